@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace flowring {
+
+/// Addresses are in network byte order. Every other field is in host byte order.
+using Ipv4Address = std::array<std::uint8_t, 4>;
+using Ipv6Address = std::array<std::uint8_t, 16>;
+
+/// What a packet means to connection tracking. Values from 32 address fragment records.
+enum class PacketKind : std::uint8_t {
+  kData = 0,  ///< A TCP segment with ACK and no SYN, FIN or RST; or any non-TCP, non-ICMP packet.
+  kTcpSyn,
+  kTcpSynAck,
+  kTcpFin,
+  kTcpRst,
+  kTcpRstAck,
+  kIcmpRequest,
+  kIcmpReply,
+  kRelatedLookup,  ///< Step 1 of an ICMP error: does the quoted tuple have a record?
+  kRelated,        ///< Step 2: the outer header, decided by the policy as `ct state related`.
+  kUnrelated,      ///< Step 2 without a record: decided as `ct state invalid`, reason `unknown`.
+  kInvalid,        ///< Decided by the policy as `ct state invalid`.
+  kUntracked,      ///< Decided by the policy as `ct state untracked`.
+  kDeleteRecord,   ///< Not a packet: deletes the tuple's record. `accept` means that it existed.
+
+  kLaterFragment = 32,  ///< Finds, or waits for, its datagram's fragment record.
+  kFragmentVerdict,     ///< Step 2 of a first fragment: `sequence` holds the verdict to store.
+};
+
+/// The fields of one packet that decide its verdict.
+template <typename Address>
+struct Descriptor {
+  Address source_address;
+  Address destination_address;
+  std::uint16_t source_port;
+  std::uint16_t destination_port;
+  std::uint16_t zone;
+  std::uint8_t protocol;
+  PacketKind kind;
+  /// TCP: the sequence number of an RST, otherwise the acknowledgement number.
+  std::uint32_t sequence;
+  /// Overwritten by the client library.
+  std::uint32_t request_id;
+};
+
+using Ipv4Descriptor = Descriptor<Ipv4Address>;
+using Ipv6Descriptor = Descriptor<Ipv6Address>;
+static_assert(sizeof(Ipv4Descriptor) == 24 && sizeof(Ipv6Descriptor) == 48);
+
+}  // namespace flowring

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace flowring {
+
+enum class Action : std::uint8_t {
+  kAccept,
+  kDrop,
+  kRefused,  ///< The packet had no effect on any record.
+  kTimeout,  ///< No verdict arrived within `max_hold_ms`; the packet's effect is indeterminate.
+  kSkip,     ///< The frame is not IP.
+};
+
+enum class Reason : std::uint8_t {
+  kEstablished,
+  kNew,
+  kRelated,
+  kPolicy,   ///< A rule denied a valid packet, or decided an untracked one.
+  kUnknown,  ///< No record exists and the packet cannot open a connection (`ct state invalid`).
+  kInvalid,  ///< The packet is malformed or contradicts its record (`ct state invalid`).
+  kTableFull,
+  kReplicaFull,
+  kUnconfirmedQuota,
+  kOverload,
+  kUnavailable,  ///< The cards that the packet needs are unreachable.
+  kNotIp,
+};
+
+/// An action and its reason, in one byte.
+enum class Verdict : std::uint8_t {};
+
+constexpr Verdict make_verdict(Action action, Reason reason) {
+  return static_cast<Verdict>(static_cast<unsigned>(action) << 4U | static_cast<unsigned>(reason));
+}
+constexpr Action get_action(Verdict verdict) {
+  return static_cast<Action>(static_cast<unsigned>(verdict) >> 4U);
+}
+constexpr Reason get_reason(Verdict verdict) {
+  return static_cast<Reason>(static_cast<unsigned>(verdict) & 0xFU);
+}
+
+/// Return the lower-case names that `flowring replay` prints.
+std::string_view to_string(Action action);
+std::string_view to_string(Reason reason);
+
+}  // namespace flowring

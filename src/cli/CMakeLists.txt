@@ -1,0 +1,1 @@
+flowring_add_module(cli flowring_daemon flowring_traffic)

@@ -1,0 +1,1 @@
+flowring_add_module(client flowring_packet flowring_transport)

@@ -1,0 +1,1 @@
+flowring_add_module(cluster flowring_wire flowring_conntrack flowring_ring)

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "packet/flow_key.h"
+
+namespace flowring {
+
+enum class RecordState : std::uint8_t {
+  kEmpty = 0,  ///< An unused table slot.
+  kTombstone,  ///< A deleted record.
+  kFragment,
+  kUnreplied,
+  kReplied,
+  kSynSent,
+  kSynSent2,
+  kSynReceived,
+  kEstablished,
+  kFinWait,
+  kCloseWait,
+  kLastAck,
+  kTimeWait,
+  kClosed,
+};
+
+/// The mutable part of a record.
+struct RecordValue {
+  /// Bits of `local_flags`. Bits 0 and 1 say that `max_ack[0]` and `max_ack[1]` are known.
+  /// kSteadyFlag: under `policy_generation`, a kData packet in either direction is accepted as
+  /// established and changes only `max_ack` and `last_seen_ms`.
+  static constexpr std::uint8_t kSteadyFlag = 0x40;
+  /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
+  static constexpr std::uint8_t kDirtyFlag = 0x80;
+
+  /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Not replicated.
+  std::array<std::uint32_t, 2> max_ack;
+  /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
+  std::uint32_t last_seen_ms;
+  RecordState state;               ///< Replicated.
+  std::uint8_t shared_flags;       ///< Replicated.
+  std::uint8_t local_flags;        ///< Not replicated: 0 on a new owner.
+  std::uint8_t policy_generation;  ///< Not replicated. 0 means that no policy was evaluated.
+
+  bool is_live() const { return state > RecordState::kTombstone; }
+};
+
+/// A record or a tombstone.
+template <typename Address>
+struct Entry {
+  FlowKey<Address> key;
+  RecordValue value;
+};
+
+static_assert(sizeof(Entry<Ipv4Address>) == 32 && sizeof(Entry<Ipv6Address>) == 56);
+
+}  // namespace flowring

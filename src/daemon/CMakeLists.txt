@@ -1,0 +1,1 @@
+flowring_add_module(daemon flowring_admin flowring_interface flowring_service flowring_store flowring_transport)

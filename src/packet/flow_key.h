@@ -1,0 +1,72 @@
+#pragma once
+
+#include <immintrin.h>
+
+#include <cstdint>
+#include <cstring>
+
+#include "base/partition.h"
+#include "flowring/descriptor.h"
+
+namespace flowring {
+
+/// A tuple with its endpoints in canonical order, so both directions have the same key.
+/// It has the layout of the start of a Descriptor.
+template <typename Address>
+struct FlowKey {
+  static constexpr std::uint8_t kKindMask = 0x3F;
+  /// The one bit of `flags` that belongs to the key: it separates fragment records from flows.
+  static constexpr std::uint8_t kFragmentFlag = 0x20;
+  /// An earlier attempt of this packet may have been applied.
+  static constexpr std::uint8_t kResentFlag = 0x40;
+  /// The packet travels from the high endpoint to the low one.
+  static constexpr std::uint8_t kReversedFlag = 0x80;
+
+  Address low_address;
+  Address high_address;
+  std::uint16_t low_port;
+  std::uint16_t high_port;
+  std::uint16_t zone;
+  std::uint8_t protocol;
+  std::uint8_t flags;
+};
+
+/// Compares two keys in full, ignoring the per-packet bits of `flags`.
+template <typename Address>
+inline bool is_same_flow(const FlowKey<Address>& left, const FlowKey<Address>& right) {
+  constexpr auto kLastWordMask = static_cast<std::int64_t>(
+      std::uint64_t{FlowKey<Address>::kFragmentFlag} << 56U | ((std::uint64_t{1} << 56U) - 1));
+  const auto compute_difference = [&](std::size_t offset) {
+    __m128i left_block;
+    __m128i right_block;
+    std::memcpy(&left_block, reinterpret_cast<const char*>(&left) + offset, sizeof left_block);
+    std::memcpy(&right_block, reinterpret_cast<const char*>(&right) + offset, sizeof right_block);
+    return left_block ^ right_block;
+  };
+  __m128i difference = compute_difference(sizeof left - 16) & _mm_set_epi64x(kLastWordMask, -1);
+  if constexpr (sizeof left > 16) {
+    difference |= compute_difference(0) | compute_difference(16);
+  }
+  return _mm_testz_si128(difference, difference) != 0;
+}
+
+/// A descriptor after the interface card has ordered its endpoints and hashed it.
+template <typename Address>
+struct Request {
+  FlowKey<Address> key;
+  std::uint32_t sequence;
+  FlowHash hash;
+
+  PacketKind get_kind() const {
+    return static_cast<PacketKind>(key.flags & FlowKey<Address>::kKindMask);
+  }
+  bool is_resent() const { return (key.flags & FlowKey<Address>::kResentFlag) != 0; }
+  bool is_reversed() const { return (key.flags & FlowKey<Address>::kReversedFlag) != 0; }
+};
+
+using Ipv4Request = Request<Ipv4Address>;
+using Ipv6Request = Request<Ipv6Address>;
+static_assert(sizeof(FlowKey<Ipv4Address>) == 16 && sizeof(FlowKey<Ipv6Address>) == 40);
+static_assert(sizeof(Ipv4Request) == 24 && sizeof(Ipv6Request) == 48);
+
+}  // namespace flowring

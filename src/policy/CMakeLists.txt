@@ -1,0 +1,1 @@
+flowring_add_module(policy flowring_packet)

@@ -1,0 +1,1 @@
+flowring_add_module(service flowring_cluster flowring_table)

@@ -1,0 +1,1 @@
+flowring_add_module(traffic flowring_client)

@@ -1,0 +1,1 @@
+flowring_add_module(transport flowring_wire)

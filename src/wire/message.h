@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+
+#include "base/bytes.h"
+#include "wire/node.h"
+
+namespace flowring {
+
+/// Links refuse a peer whose version differs.
+inline constexpr std::uint16_t kWireProtocolVersion = 1;
+
+/// The index of a cluster log entry. The first entry has version 1.
+using RingVersion = std::uint32_t;
+
+/// The limit for one message on every link, whatever its MTU.
+inline constexpr std::size_t kMaxMessageSize = 16384;
+
+/// The two independent ordered streams of a link. kControl never queues behind kData.
+enum class Channel : std::uint8_t { kControl, kData };
+
+enum class MessageType : std::uint8_t {
+  kControl = 1,  ///< A segment of a Protocol Buffers control message (cluster/).
+
+  // Between a client and an interface card (wire/client_messages.h).
+  kClientHello = 16,
+  kClusterView,
+  kClientPackets,
+  kClientVerdicts,
+
+  // Between an interface card and a service card (wire/request_messages.h).
+  kRequests = 32,
+  kReplies,
+  kDeferredReplies,
+
+  // Between service cards (service/peer_messages.h).
+  kLeaseRequest = 48,
+  kLeaseGrant,
+  kStreamData,
+  kStreamAcknowledgement,
+  kMergeRequest,
+};
+
+/// The start of every message. Integers on the wire are little-endian.
+struct MessageHeader {
+  MessageType type{};
+  std::uint8_t flags = 0;  ///< Defined by `type`.
+  std::uint16_t reserved = 0;
+  /// The sender's ring version when it built the message; 0 if the message needs none.
+  RingVersion ring_version = 0;
+};
+static_assert(sizeof(MessageHeader) == 8);
+
+/// A received message. `bytes` is 8-byte aligned and valid only during the call that passes it.
+struct InboundMessage {
+  NodeId sender = kNoNode;
+  Channel channel = Channel::kControl;
+  ByteSpan bytes;
+};
+
+/// The output of a state machine, implemented by the transport and by the simulator.
+///
+/// A link joins two incarnations and opens on first use. Each of its channels delivers messages
+/// once and in order, across outages of any length, until either side calls remove_peer().
+class MessageSink {
+ public:
+  virtual ~MessageSink() = default;
+
+  /// Records the address of `peer` without opening a link. A node that sent a message needs none.
+  virtual void add_peer(NodeId peer, const NodeAddress& address) = 0;
+
+  /// Forgets `peer` and discards its link with all queued messages.
+  virtual void remove_peer(NodeId peer) = 0;
+
+  /// Asks, once and unreliably, which incarnation listens at `address`. An answer adds that peer
+  /// and arrives as PeerEvent::Kind::kDiscovered.
+  virtual void discover_peer(const NodeAddress& address) = 0;
+
+  /// Queues the concatenation of `parts` as one message. Returns false, and queues nothing, if the
+  /// channel has no room or `peer` is unknown; the caller retries later.
+  virtual bool send_message(NodeId peer, Channel channel,
+                            std::initializer_list<ByteSpan> parts) = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "flowring/verdict.h"
+#include "wire/message.h"
+
+// Messages between an interface card and a service card, all on Channel::kData.
+
+namespace flowring {
+
+/// The verdict follows in a kDeferredReplies message.
+inline constexpr Verdict kDeferredReply{0xF0};
+/// The card does not answer this attempt. Steer again under the reply's ring version.
+inline constexpr Verdict kRedirectReply{0xF1};
+/// As kRedirectReply, but the attempt may have been applied, so the next one is marked re-sent.
+inline constexpr Verdict kRedirectAppliedReply{0xF2};
+
+/// kRequests. Followed by `ipv6_count` Ipv6Request, then `ipv4_count` Ipv4Request. A request's
+/// index is its position in that order.
+struct RequestsHeader {
+  MessageHeader header;
+  /// Opaque to the service card. With an index, it identifies one attempt.
+  std::uint32_t batch_id = 0;
+  std::uint16_t ipv6_count = 0;
+  std::uint16_t ipv4_count = 0;
+  /// On the service card's clock. A batch that arrives later is redirected.
+  std::int64_t deadline_ns = 0;
+};
+
+/// kReplies: one per kRequests, in the same order, followed by `count` Verdict.
+/// kDeferredReplies: followed by `count` DeferredReply; `batch_id` is unused.
+struct RepliesHeader {
+  MessageHeader header;
+  std::uint32_t batch_id = 0;
+  std::uint32_t count = 0;
+  /// The service card's clock, from which the interface card derives deadlines.
+  std::int64_t clock_ns = 0;
+};
+
+/// Always arrives after the kReplies message that deferred it.
+struct DeferredReply {
+  std::uint32_t batch_id = 0;
+  std::uint16_t index = 0;
+  Verdict verdict{};
+  std::uint8_t reserved = 0;
+};
+
+static_assert(sizeof(RequestsHeader) == 24 && sizeof(RepliesHeader) == 24);
+static_assert(sizeof(DeferredReply) == 8);
+
+}  // namespace flowring

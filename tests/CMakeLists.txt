@@ -1,0 +1,13 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+
+# tests/unit/<module>/ builds into <module>_test.
+foreach(module IN LISTS FLOWRING_MODULES)
+  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
+  if(sources)
+    add_executable(${module}_test ${sources})
+    target_include_directories(${module}_test PRIVATE .)
+    target_link_libraries(${module}_test PRIVATE flowring_${module} GTest::gmock_main rapidcheck)
+    add_test(NAME ${module}_test COMMAND ${module}_test)
+  endif()
+endforeach()
