@@ -8,11 +8,15 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 
 set(FLOWRING_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+option(FLOWRING_FUZZ "Link tests/fuzz with libFuzzer; requires clang" OFF)
 
 add_compile_options(-march=x86-64-v3 -maes -mpclmul -fno-semantic-interposition -Wall -Wextra)
 if(FLOWRING_SANITIZERS)
   add_compile_options(-fsanitize=${FLOWRING_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FLOWRING_SANITIZERS})
+endif()
+if(FLOWRING_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
 include(CTest)
@@ -29,4 +33,6 @@ endforeach()
 
 if(BUILD_TESTING)
   add_subdirectory(tests)
+  add_subdirectory(tests/fuzz)
+  add_subdirectory(bench)
 endif()

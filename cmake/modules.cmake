@@ -8,3 +8,16 @@ function(flowring_add_module module)
                              PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(flowring_${module} PUBLIC ${ARGN})
 endfunction()
+
+# Defines an executable named after `source`. It links the module that its name starts with, or
+# else every module below the command line, and the remaining arguments.
+function(flowring_add_program source)
+  cmake_path(GET source STEM name)
+  string(REGEX MATCH "^[a-z]+" module ${name})
+  add_executable(${name} ${source})
+  if(module IN_LIST FLOWRING_MODULES)
+    target_link_libraries(${name} PRIVATE flowring_${module} ${ARGN})
+  else()
+    target_link_libraries(${name} PRIVATE flowring_daemon flowring_traffic ${ARGN})
+  endif()
+endfunction()

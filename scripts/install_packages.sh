@@ -1,0 +1,88 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages of the given groups.
+# Usage: install_packages.sh [build] [test] [lint] [fuzz]
+set -euo pipefail
+
+build_packages=(
+  ccache
+  cmake
+  g++
+  libboost1.81-dev
+  libcli11-dev
+  libcpp-httplib-dev
+  libcurl4-openssl-dev
+  libfmt-dev
+  libpcap-dev
+  libprotobuf-dev
+  libspdlog-dev
+  libsqlite3-dev
+  libsqlitecpp-dev
+  libssl-dev
+  libtomlplusplus-dev
+  mold
+  ninja-build
+  nlohmann-json3-dev
+  pkg-config
+  prometheus-cpp-dev
+  protobuf-compiler
+  tao-pegtl-dev
+  zlib1g-dev
+)
+test_packages=(
+  etcd-client
+  etcd-server
+  iproute2
+  libbenchmark-dev
+  libgmock-dev
+  libgtest-dev
+  librapidcheck-dev
+  nftables
+  python3-pytest
+)
+lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
+fuzz_packages=(clang libclang-rt-14-dev)
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+is_installed() {
+  [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed* ]]
+}
+
+packages=()
+for group in "${@:-build}"; do
+  case $group in
+    build) packages+=("${build_packages[@]}") ;;
+    test) packages+=("${test_packages[@]}") ;;
+    lint) packages+=("${lint_packages[@]}") ;;
+    fuzz) packages+=("${fuzz_packages[@]}") ;;
+    *)
+      echo "group=$group must be build, test, lint or fuzz" >&2
+      exit 2
+      ;;
+  esac
+done
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "dpkg-query not found; assuming that equivalents are installed for: ${packages[*]}" >&2
+  exit 0
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  is_installed "$package" || missing_packages+=("$package")
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+echo "Installing ${missing_packages[*]}" >&2
+# Debian enables and starts etcd.service on installation unless the unit is masked. Flowring starts
+# its own etcd processes and needs only the executable.
+if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]] &&
+  ! systemctl cat etcd.service &>/dev/null; then
+  run_as_root systemctl --quiet mask etcd.service
+  trap 'run_as_root sh -c "systemctl --quiet unmask etcd.service; systemctl --quiet disable etcd.service"' EXIT
+fi
+run_as_root apt-get update -qq >&2
+run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends \
+  --no-remove -o DPkg::Lock::Timeout=300 "${missing_packages[@]}" >&2

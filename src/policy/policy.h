@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "flowring/descriptor.h"
+
+namespace flowring {
+
+/// The largest policy text that compile_policy() accepts.
+inline constexpr std::size_t kMaxPolicyBytes = std::size_t{1} << 20U;
+
+/// The value of `ct state`.
+enum class TrackingState : std::uint8_t { kNew, kEstablished, kRelated, kInvalid, kUntracked };
+
+/// The fields of one packet that a rule can match.
+template <typename Address>
+struct PolicyQuery {
+  Address source_address{};
+  Address destination_address{};
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+  std::uint16_t zone = 0;
+  std::uint8_t protocol = 0;
+  std::uint8_t icmp_type = 0;
+  std::uint8_t icmp_code = 0;
+  /// If false, no port, ICMP type or ICMP code expression matches, negated or not.
+  bool has_transport_header = true;
+  TrackingState state = TrackingState::kNew;
+};
+
+struct PolicyMatch {
+  bool is_accepted;
+  /// The first matching rule, or Policy::get_rule_count() for the chain's default verdict.
+  std::uint32_t rule_index;
+
+  bool operator==(const PolicyMatch&) const = default;
+};
+
+/// Invalid or unsupported policy text. what() is `line N: 'construct': reason`.
+class PolicyError : public std::runtime_error {
+ public:
+  PolicyError(std::size_t line, std::string_view construct, std::string_view reason);
+
+  std::size_t get_line() const { return line_; }
+  const std::string& get_construct() const { return construct_; }
+
+ private:
+  std::size_t line_;
+  std::string construct_;
+};
+
+namespace policy {
+struct Ruleset;
+}
+
+/// A compiled nftables policy. Immutable, so any number of threads may share one.
+class Policy {
+ public:
+  explicit Policy(const policy::Ruleset& ruleset);
+  ~Policy();
+
+  /// Does not allocate. Defined for Ipv4Address and Ipv6Address.
+  template <typename Address>
+  PolicyMatch evaluate(const PolicyQuery<Address>& query) const;
+
+  std::uint32_t get_rule_count() const { return static_cast<std::uint32_t>(rule_sources_.size()); }
+  /// `rule_index` must be less than get_rule_count().
+  std::size_t get_rule_line(std::uint32_t rule_index) const;
+  std::string_view get_rule_text(std::uint32_t rule_index) const;
+
+  /// The first rule, or the default, that accepts every established packet that reaches it.
+  std::optional<std::uint32_t> get_established_rule_index() const {
+    return established_rule_index_;
+  }
+  /// False if evaluate() accepts every query whose state is kEstablished.
+  bool can_drop_established() const { return can_drop_established_; }
+
+  /// Valid constructs whose effect the author may not expect, for display to the operator.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
+  /// The heap memory of the lookup structures.
+  std::size_t get_classifier_bytes() const;
+
+ private:
+  struct Classifiers;
+  struct RuleSource {
+    std::uint32_t line;
+    std::uint32_t text_offset;
+    std::uint32_t text_length;
+  };
+
+  std::unique_ptr<const Classifiers> classifiers_;
+  std::optional<std::uint32_t> established_rule_index_;
+  bool can_drop_established_ = false;
+  std::vector<RuleSource> rule_sources_;
+  std::string rule_texts_;
+  std::vector<std::string> warnings_;
+};
+
+/// Compiles the nftables subset of docs/policy.md. Throws PolicyError. The result depends only on
+/// `text`: no file, name service or clock is read.
+std::shared_ptr<const Policy> compile_policy(std::string_view text);
+
+/// The text of examples/mobile_core.nft, the policy of a cluster started without one.
+std::string_view get_example_policy_text();
+
+}  // namespace flowring
