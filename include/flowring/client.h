@@ -1,0 +1,83 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "flowring/descriptor.h"
+#include "flowring/packet_result.h"
+
+namespace flowring {
+
+struct ParsedPacket;
+
+struct ClientOptions {
+  /// How long the constructor waits for an interface card to answer.
+  std::chrono::milliseconds connect_timeout{5000};
+  /// Once this many packets await a verdict, submit() takes no more.
+  std::size_t max_pending_packet_count = std::size_t{1} << 20U;
+};
+
+/// A captured frame. The client reads `bytes` only during submit().
+struct RawFrame {
+  std::span<const std::byte> bytes;
+  /// The length on the wire if the capture cut `bytes` short, otherwise 0.
+  std::uint32_t original_length = 0;
+  /// The LINKTYPE_ number of the pcap format: 1 is Ethernet, 101 is raw IP.
+  std::uint16_t link_type = 1;
+  std::uint16_t zone = 0;
+};
+
+/// Submits packets to a cluster and receives their verdicts. It starts no thread and is not
+/// thread-safe: use one Client per thread, and call poll() or wait() while packets are pending.
+///
+/// Every packet that submit() takes gets exactly one result, in any order. Packets of one
+/// connection that use the same ingress are decided in submission order. When an interface card
+/// fails or leaves, its packets move to another one.
+class Client {
+ public:
+  /// Connects to the cluster whose `client.toml` and `cluster.key` are in `cluster_directory`.
+  /// Throws std::runtime_error if a file is invalid or no interface card answers.
+  explicit Client(const std::filesystem::path& cluster_directory,
+                  const ClientOptions& options = {});
+  ~Client();
+  Client(Client&&) noexcept;
+  Client& operator=(Client&&) noexcept;
+
+  /// Returns the current number of interface cards, at least 1. An `ingress_index` selects one,
+  /// modulo this number, so every value is valid.
+  std::size_t get_ingress_count() const;
+
+  /// Copies a prefix of `descriptors` and returns its length; descriptor i gets the id
+  /// `first_packet_id` + i. A short count is back-pressure: call poll(), then submit the rest.
+  std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
+                     std::uint64_t first_packet_id);
+  std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
+                     std::uint64_t first_packet_id);
+
+  /// Takes one packet of any kind, or returns false under back-pressure. A frame that is not IP
+  /// gets the verdict `skip`, and a malformed one `drop`.
+  bool submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id);
+  bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
+
+  /// Transmits the submitted packets. poll() and wait() also do.
+  void flush();
+
+  /// Writes the available results to the start of `results` and returns their count.
+  std::size_t poll(std::span<PacketResult> results);
+
+  /// As poll(), but blocks until there is a result or `timeout` has elapsed.
+  std::size_t wait(std::span<PacketResult> results, std::chrono::nanoseconds timeout);
+
+  /// Returns the number of submitted packets whose result has not been returned yet.
+  std::size_t get_pending_count() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace flowring
