@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "ring/ring.h"
+
+namespace flowring {
+
+/// Where one partition's copies should be.
+struct PartitionPlacement {
+  /// kNoCard only if no card is up.
+  CardId owner = kNoCard;
+  /// Differs from `owner`. kNoCard only if fewer than two cards are up.
+  CardId replica = kNoCard;
+
+  bool operator==(const PartitionPlacement&) const = default;
+};
+
+struct Placement {
+  /// Indexed by PartitionId.
+  std::vector<PartitionPlacement> partitions;
+  /// Partitions whose two copies are on one host: all of them in a cluster of one host.
+  std::uint32_t same_host_partition_count = 0;
+};
+
+/// Derives the owner and the replica of each partition from the ring.
+///
+/// Cards in `down_card_ids`, and cards of `tokens` that are absent from `cards`, hold nothing. Only
+/// their partitions differ from the placement with every card up: as in a repair, the surviving
+/// copy is the owner, and the new replica is the next card clockwise that has spare capacity,
+/// preferably on another host.
+///
+/// Pure and deterministic. Throws std::invalid_argument for the same inputs as plan_tokens().
+Placement compute_placement(std::span<const RingCard> cards, std::span<const Token> tokens,
+                            std::uint32_t partition_count,
+                            std::span<const CardId> down_card_ids = {});
+
+}  // namespace flowring
