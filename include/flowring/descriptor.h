@@ -25,12 +25,22 @@ enum class PacketKind : std::uint8_t {
   kInvalid,        ///< Decided by the policy as `ct state invalid`.
   kUntracked,      ///< Decided by the policy as `ct state untracked`.
   kDeleteRecord,   ///< Not a packet: deletes the tuple's record. `accept` means that it existed.
+  kTruncated,      ///< Like kInvalid, without a complete transport header: the ports are unset.
+  kSctpInit,       ///< INIT or INIT ACK. `sequence` is the initiate tag.
+  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK, which may open a path of an association.
+  kSctpControl,    ///< Another control chunk that may create a record.
+  kSctpData,       ///< Chunks that need a record.
+  kSctpAbort,      ///< ABORT or SHUTDOWN COMPLETE with the tag of the opposite direction.
 
   kLaterFragment = 32,  ///< Finds, or waits for, its datagram's fragment record.
   kFragmentVerdict,     ///< Step 2 of a first fragment: `sequence` holds the verdict to store.
 };
 
 /// The fields of one packet that decide its verdict.
+///
+/// ICMP uses the ports as follows. kIcmpRequest: `source_port` is the identifier and
+/// `destination_port` is make_icmp_port(type, code). kIcmpReply: the ports of its request, swapped.
+/// Other kinds: `destination_port` is make_icmp_port(type, code).
 template <typename Address>
 struct Descriptor {
   Address source_address;
@@ -41,10 +51,15 @@ struct Descriptor {
   std::uint8_t protocol;
   PacketKind kind;
   /// TCP: the sequence number of an RST, otherwise the acknowledgement number.
+  /// SCTP: the verification tag.
   std::uint32_t sequence;
   /// Overwritten by the client library.
   std::uint32_t request_id;
 };
+
+constexpr std::uint16_t make_icmp_port(std::uint8_t type, std::uint8_t code) {
+  return static_cast<std::uint16_t>(type << 8U | code);
+}
 
 using Ipv4Descriptor = Descriptor<Ipv4Address>;
 using Ipv6Descriptor = Descriptor<Ipv6Address>;

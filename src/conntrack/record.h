@@ -33,6 +33,13 @@ struct RecordValue {
   /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
   static constexpr std::uint8_t kDirtyFlag = 0x80;
 
+  /// Bits of `shared_flags`; the others belong to the protocol's state machine. In a kFragment
+  /// record, `shared_flags` is the datagram's Verdict instead.
+  /// kOriginReversedFlag: the high endpoint of the key opened the connection.
+  static constexpr std::uint8_t kOriginReversedFlag = 0x01;
+  /// kReplySeenFlag: a valid packet has travelled in the reply direction.
+  static constexpr std::uint8_t kReplySeenFlag = 0x02;
+
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Not replicated.
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
@@ -43,6 +50,8 @@ struct RecordValue {
   std::uint8_t policy_generation;  ///< Not replicated. 0 means that no policy was evaluated.
 
   bool is_live() const { return state > RecordState::kTombstone; }
+  bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
+  bool is_reply_seen() const { return (shared_flags & kReplySeenFlag) != 0; }
 };
 
 /// A record or a tombstone.

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "conntrack/record.h"
+#include "conntrack/tcp_sequence.h"
+#include "conntrack/timeouts.h"
+#include "packet/ip_protocol.h"
+
+namespace flowring {
+
+/// Returns the idle timeout of a live record.
+template <typename Address>
+inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
+                                    const Timeouts& timeouts) {
+  constexpr std::uint16_t kDnsPort = 53;
+  const std::uint16_t port = value.is_origin_reversed() ? key.low_port : key.high_port;
+  const auto apply_override = [&](std::uint32_t default_ms) {
+    for (const PortTimeout& port_timeout : timeouts.port_overrides) {
+      if (port_timeout.port == port && port_timeout.protocol == key.protocol) {
+        return port_timeout.timeout_ms;
+      }
+    }
+    return default_ms;
+  };
+
+  if (value.state == RecordState::kEstablished) {
+    return apply_override(timeouts.tcp_established_ms);
+  }
+  if (value.state > RecordState::kEstablished) {
+    // The state alone does not say that both sides have closed: a retransmitted FIN advances it.
+    const bool is_closed =
+        value.state == RecordState::kClosed ||
+        (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
+    return is_closed ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
+  }
+  if (value.state >= RecordState::kSynSent) {
+    return timeouts.tcp_half_open_ms;
+  }
+  if (value.state == RecordState::kFragment) {
+    return timeouts.fragment_record_ms;
+  }
+  if (key.protocol == ip_protocol::kUdp) {
+    const std::uint32_t udp_ms =
+        value.state == RecordState::kReplied ? timeouts.udp_replied_ms : timeouts.udp_unreplied_ms;
+    return apply_override(port == kDnsPort ? timeouts.dns_ms : udp_ms);
+  }
+  return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms
+                                                       : apply_override(timeouts.other_ms);
+}
+
+template <typename Address>
+inline std::uint32_t get_timeout_ms(const Entry<Address>& entry, const Timeouts& timeouts) {
+  return get_timeout_ms(entry.key, entry.value, timeouts);
+}
+
+/// Returns a lower bound on the timeout of every record of `protocol` that has kSteadyFlag.
+/// All protocols other than TCP have the same bound.
+inline std::uint32_t get_min_steady_timeout_ms(const Timeouts& timeouts, std::uint8_t protocol) {
+  const bool is_tcp = protocol == ip_protocol::kTcp;
+  std::uint32_t minimum_ms =
+      is_tcp ? timeouts.tcp_established_ms
+             : std::min({timeouts.udp_replied_ms, timeouts.dns_ms, timeouts.other_ms});
+  for (const PortTimeout& port_timeout : timeouts.port_overrides) {
+    if ((port_timeout.protocol == ip_protocol::kTcp) == is_tcp) {
+      minimum_ms = std::min(minimum_ms, port_timeout.timeout_ms);
+    }
+  }
+  return minimum_ms;
+}
+
+}  // namespace flowring

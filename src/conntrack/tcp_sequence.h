@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+
+#include "conntrack/record.h"
+
+namespace flowring {
+
+/// TCP's bits of a RecordValue. A pair has one bit for each value of Request::is_reversed().
+namespace tcp_flags {
+
+// Bits of `shared_flags`.
+inline constexpr std::uint8_t kFinSeenPair = 0x0C;
+inline constexpr std::uint8_t kSimultaneousOpen = 0x10;
+/// The last packet was a SYN that left the state unchanged. A SYN-ACK now restarts the connection.
+inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
+/// The last packet was an RST in the original direction. A SYN now reuses the tuple.
+inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
+
+// Bits of `local_flags`.
+inline constexpr std::uint8_t kAckKnownPair = 0x03;
+/// The last packet was a kData segment in this direction.
+inline constexpr std::uint8_t kLastWasDataPair = 0x0C;
+/// An RST in this direction closed the connection with a plausible but inexact sequence number.
+inline constexpr std::uint8_t kInexactResetPair = 0x30;
+
+}  // namespace tcp_flags
+
+/// Returns the bit of `pair`, two adjacent bits, that belongs to a direction.
+constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed) {
+  return static_cast<std::uint8_t>((pair & pair >> 1U) << static_cast<unsigned>(is_reversed));
+}
+
+/// Advances `max_ack`, unless `acknowledgement` is further ahead than TCP's largest window.
+inline void record_acknowledgement(RecordValue& value, bool is_reversed,
+                                   std::uint32_t acknowledgement) {
+  constexpr std::uint32_t kMaxWindow = 1U << 30U;
+  const std::uint8_t known_bit = select_direction_bit(tcp_flags::kAckKnownPair, is_reversed);
+  std::uint32_t& max_ack = value.max_ack[static_cast<std::size_t>(is_reversed)];
+  const std::uint32_t advance = acknowledgement - max_ack;
+  const std::uint32_t is_applied = static_cast<std::uint32_t>(advance < kMaxWindow) |
+                                   static_cast<std::uint32_t>((value.local_flags & known_bit) == 0);
+  max_ack += advance & -is_applied;
+  value.local_flags |= known_bit;
+}
+
+inline void record_data_segment(RecordValue& value, bool is_reversed,
+                                std::uint32_t acknowledgement) {
+  record_acknowledgement(value, is_reversed, acknowledgement);
+  value.local_flags = (value.local_flags & ~tcp_flags::kLastWasDataPair) |
+                      select_direction_bit(tcp_flags::kLastWasDataPair, is_reversed);
+}
+
+}  // namespace flowring

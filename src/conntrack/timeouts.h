@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace flowring {
+
+/// Replaces the timeout of established TCP connections, or of all UDP or SCTP connections, whose
+/// original destination port is `port`.
+struct PortTimeout {
+  std::uint8_t protocol = 0;
+  std::uint16_t port = 0;
+  std::uint32_t timeout_ms = 0;
+
+  bool operator==(const PortTimeout&) const = default;
+};
+
+/// Idle timeouts. Each must exceed `max_hold_ms` and be less than 2^31.
+struct Timeouts {
+  std::uint32_t tcp_half_open_ms = 10'000;
+  std::uint32_t tcp_established_ms = 7'440'000;
+  std::uint32_t tcp_half_closed_ms = 240'000;
+  std::uint32_t tcp_closed_ms = 10'000;
+  std::uint32_t udp_unreplied_ms = 30'000;
+  std::uint32_t udp_replied_ms = 120'000;
+  std::uint32_t dns_ms = 10'000;  ///< UDP to port 53.
+  std::uint32_t icmp_ms = 30'000;
+  std::uint32_t other_ms = 600'000;
+  /// How long after its first fragment the other fragments of a datagram find its verdict.
+  std::uint32_t fragment_record_ms = 2'000;
+  /// Searched linearly.
+  std::vector<PortTimeout> port_overrides;
+
+  bool operator==(const Timeouts&) const = default;
+};
+
+}  // namespace flowring

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+
+#include "conntrack/record.h"
+#include "conntrack/record_timeout.h"
+#include "conntrack/tcp_sequence.h"
+#include "conntrack/timeouts.h"
+#include "flowring/verdict.h"
+#include "packet/packet_kind.h"
+
+/// Connection semantics as pure functions of one packet and one record. The caller owns the table.
+namespace flowring {
+
+class Policy;
+
+struct TrackerRules {
+  const Policy* policy = nullptr;
+  const Timeouts* timeouts = nullptr;
+  std::uint8_t policy_generation = 1;  ///< From 1 to 255.
+};
+
+/// What the caller must do with Decision::value before it releases the verdict.
+enum class RecordChange : std::uint8_t {
+  kNone,
+  kLocal,   ///< Store the value without replicating it.
+  kWrite,   ///< Replace the existing record's value and replicate it.
+  kCreate,  ///< Insert a record and replicate it. Only if `existing` is nullptr.
+  kDelete,  ///< Delete the existing record and replicate that.
+  /// Decide the packet again when its fragment record is created or written, or answer
+  /// kOrphanFragmentVerdict after the fragment timeout.
+  kAwaitFragment,
+};
+
+inline constexpr std::uint32_t kNoRule = UINT32_MAX;
+inline constexpr Verdict kOrphanFragmentVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
+
+struct Decision {
+  RecordValue value;         ///< Valid for kLocal, kWrite and kCreate.
+  std::uint32_t rule_index;  ///< The policy rule that decided the packet, or kNoRule.
+  Verdict verdict;
+  RecordChange change;
+};
+
+/// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
+/// the policy now denies counts as absent, and is deleted or replaced. `value` keeps the kDirtyFlag
+/// of `existing`. A kind that does not fit the protocol is invalid.
+template <typename Address>
+Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
+                       const TrackerRules& rules, std::uint32_t now_ms);
+
+/// Equivalent to decide_packet() for a kData packet whose record has kSteadyFlag and the current
+/// policy generation, and has been idle for less than get_min_steady_timeout_ms(). The verdict is
+/// (accept, established), by the policy's established rule. Branch-free.
+inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint32_t sequence,
+                                 std::uint32_t now_ms) {
+  record_data_segment(value, is_reversed, sequence);
+  value.last_seen_ms = now_ms;
+}
+
+/// Brings a live record to the current policy generation. Returns false, and leaves the record
+/// unchanged, if the policy denies its original direction as `ct state new`.
+template <typename Address>
+bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules);
+
+/// Returns true for half-open TCP connections and unreplied flows.
+constexpr bool is_unconfirmed(RecordState state) {
+  return state == RecordState::kUnreplied ||
+         (state >= RecordState::kSynSent && state <= RecordState::kSynReceived);
+}
+
+/// Returns a state that is equal on an owner and its replicas. The step from kFinWait to kCloseWait
+/// changes no verdict and no timeout, so it is not replicated.
+constexpr RecordState get_replicated_state(RecordState state) {
+  return state == RecordState::kCloseWait ? RecordState::kFinWait : state;
+}
+
+}  // namespace flowring

@@ -1,0 +1,214 @@
+#include "packet/flow_hasher.h"
+
+#include <cpuid.h>
+
+#include <utility>
+
+// GCC 12 warns about the deliberately undefined operands inside its own AVX-512 intrinsics.
+#pragma GCC diagnostic ignored "-Wuninitialized"
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
+
+#define FLOWRING_AVX512_AES __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,vaes")))
+
+namespace flowring {
+namespace {
+
+/// The descriptors that one 512-bit vector processes, one in each 128-bit lane.
+constexpr std::size_t kLaneCount = 4;
+
+template <int RoundConstant>
+__m128i expand_round_key(__m128i key) {
+  const __m128i mixed = _mm_shuffle_epi32(_mm_aeskeygenassist_si128(key, RoundConstant), 0xFF);
+  key ^= _mm_slli_si128(key, 4);
+  key ^= _mm_slli_si128(key, 8);
+  return key ^ mixed;
+}
+
+template <int... RoundConstants>
+void expand_key(__m128i key, __m128i* round_keys) {
+  *round_keys = key;
+  ((*++round_keys = key = expand_round_key<RoundConstants>(key)), ...);
+}
+
+Aes128 derive_cipher(const HashKey& key, std::uint64_t ip_version) {
+  const Aes128 cipher(_mm_loadu_si128(reinterpret_cast<const __m128i*>(key.data())));
+  return Aes128(cipher.encrypt_block(FlowHasher::make_block(ip_version, 0)));
+}
+
+bool has_avx512_aes() {
+  // CPUID traps in a virtual machine, so it runs once.
+  static const bool is_supported = [] {
+    unsigned eax = 0;
+    unsigned ebx = 0;
+    unsigned ecx = 0;
+    unsigned edx = 0;
+    __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx);
+    return (ecx & bit_VAES) != 0 && __builtin_cpu_supports("avx512bw") &&
+           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
+  }();
+  return is_supported;
+}
+
+FLOWRING_AVX512_AES inline __m512i broadcast_block(__m128i block) {
+  return _mm512_broadcast_i32x4(block);
+}
+
+FLOWRING_AVX512_AES inline __m512i broadcast_words(std::uint64_t low_word,
+                                                   std::uint64_t high_word) {
+  return broadcast_block(FlowHasher::make_block(low_word, high_word));
+}
+
+/// Aes128 on four blocks at once. The round keys stay in registers for a whole batch.
+class WideAes128 {
+ public:
+  FLOWRING_AVX512_AES explicit WideAes128(const Aes128& cipher) {
+#pragma GCC unroll 11
+    for (int round = 0; round <= Aes128::kRoundCount; ++round) {
+      round_keys_[round] = broadcast_block(cipher.get_round_key(round));
+    }
+  }
+
+  FLOWRING_AVX512_AES __m512i encrypt_blocks(__m512i blocks) const {
+    blocks ^= round_keys_[0];
+#pragma GCC unroll 9
+    for (int round = 1; round < Aes128::kRoundCount; ++round) {
+      blocks = _mm512_aesenc_epi128(blocks, round_keys_[round]);
+    }
+    return _mm512_aesenclast_epi128(blocks, round_keys_[Aes128::kRoundCount]);
+  }
+
+ private:
+  __m512i round_keys_[Aes128::kRoundCount + 1];
+};
+
+FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
+                                                   const Ipv4Descriptor* input,
+                                                   Ipv4Request* output) {
+  // The 96 input bytes are 12 words. The tuples are words 0-1, 3-4, 6-7 and 9-10.
+  const __m512i front = _mm512_loadu_si512(input);
+  const __m512i back =
+      _mm512_zextsi256_si512(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(input) + 2));
+  const __m512i reversed_bit = broadcast_words(0, FlowHasher::kTailReversedBit);
+  const __m512i tuples = _mm512_andnot_si512(
+      reversed_bit,
+      _mm512_permutex2var_epi64(front, _mm512_setr_epi64(0, 1, 3, 4, 6, 7, 9, 10), back));
+
+  const __mmask8 is_reversed = _mm512_cmpgt_epi64_mask(
+      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_source_shuffle())),
+      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_destination_shuffle())));
+  const __m512i swapped =
+      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_swap_shuffle()));
+  const __m512i keys = _mm512_mask_or_epi64(tuples, is_reversed, swapped, reversed_bit);
+  const __m512i hashes =
+      cipher.encrypt_blocks(keys & broadcast_words(UINT64_MAX, FlowHasher::kTailKeyMask));
+
+  // Indexes from 16 select hashes. The blends keep each descriptor's `sequence`.
+  const __m512i front_indexes =
+      _mm512_setr_epi32(0, 1, 2, 3, 0, 16, 4, 5, 6, 7, 0, 20, 8, 9, 10, 11);
+  const __m512i back_indexes =
+      _mm512_setr_epi32(0, 24, 12, 13, 14, 15, 0, 28, 0, 0, 0, 0, 0, 0, 0, 0);
+  _mm512_storeu_si512(output,
+                      _mm512_mask_blend_epi32(
+                          0x0410, _mm512_permutex2var_epi32(keys, front_indexes, hashes), front));
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(output) + 2,
+                      _mm512_castsi512_si256(_mm512_mask_blend_epi32(
+                          0x0041, _mm512_permutex2var_epi32(keys, back_indexes, hashes), back)));
+}
+
+/// Returns four of the 12 blocks of three vectors.
+template <int A, int B, int C, int D>
+FLOWRING_AVX512_AES inline __m512i select_blocks(__m512i first, __m512i second, __m512i third) {
+  constexpr __mmask8 kThirdMask = A / 8 * 0x03 | B / 8 * 0x0C | C / 8 * 0x30 | D / 8 * 0xC0;
+  const __m512i indexes = _mm512_setr_epi64(2L * A, 2L * A + 1, 2L * B, 2L * B + 1, 2L * C,
+                                            2L * C + 1, 2L * D, 2L * D + 1);
+  return _mm512_mask_permutexvar_epi64(_mm512_permutex2var_epi64(first, indexes, second),
+                                       kThirdMask, indexes, third);
+}
+
+/// Returns two set bits for each lane whose source endpoint is greater than its destination.
+FLOWRING_AVX512_AES inline __mmask8 compare_endpoints(__m512i sources, __m512i destinations,
+                                                      __m512i tails) {
+  const __m512i port_mask = broadcast_words(UINT16_MAX, 0);
+  const unsigned is_port_greater =
+      _mm512_cmpgt_epu64_mask(tails & port_mask, _mm512_srli_epi64(tails, 16) & port_mask);
+  const unsigned is_greater = _mm512_cmpgt_epu64_mask(sources, destinations);
+  const unsigned is_equal = _mm512_cmpeq_epu64_mask(sources, destinations);
+  const unsigned low_result = is_greater | (is_equal & is_port_greater);
+  const unsigned result = (is_greater >> 1U | (is_equal >> 1U & low_result)) & 0x55U;
+  return static_cast<__mmask8>(result * 3);
+}
+
+FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
+                                                   const Ipv6Descriptor* input,
+                                                   Ipv6Request* output) {
+  const auto* input_vectors = reinterpret_cast<const __m512i*>(input);
+  const __m512i first = _mm512_loadu_si512(input_vectors);
+  const __m512i second = _mm512_loadu_si512(input_vectors + 1);
+  const __m512i third = _mm512_loadu_si512(input_vectors + 2);
+  const __m512i reversed_bit = broadcast_words(FlowHasher::kTailReversedBit, 0);
+  const __m512i sources = select_blocks<0, 3, 6, 9>(first, second, third);
+  const __m512i destinations = select_blocks<1, 4, 7, 10>(first, second, third);
+  __m512i tails =
+      _mm512_andnot_si512(reversed_bit, select_blocks<2, 5, 8, 11>(first, second, third));
+
+  const __mmask8 is_reversed = compare_endpoints(sources, destinations, tails);
+  const __m512i lows = _mm512_mask_blend_epi64(is_reversed, sources, destinations);
+  const __m512i highs = _mm512_mask_blend_epi64(is_reversed, destinations, sources);
+  const __m512i swapped_tails = _mm512_rolv_epi32(tails, broadcast_words(16, 0));
+  tails = _mm512_mask_or_epi64(tails, is_reversed, swapped_tails, reversed_bit);
+
+  __m512i hashes = cipher.encrypt_blocks(lows);
+  hashes = cipher.encrypt_blocks(hashes ^ highs);
+  hashes = cipher.encrypt_blocks(hashes ^ (tails & broadcast_words(FlowHasher::kTailKeyMask, 0)));
+  tails = _mm512_mask_shuffle_epi32(tails, 0x8888, hashes, _MM_PERM_AAAA);
+
+  auto* output_vectors = reinterpret_cast<__m512i*>(output);
+  _mm512_storeu_si512(output_vectors, select_blocks<0, 4, 8, 1>(lows, highs, tails));
+  _mm512_storeu_si512(output_vectors + 1, select_blocks<5, 9, 2, 6>(lows, highs, tails));
+  _mm512_storeu_si512(output_vectors + 2, select_blocks<10, 3, 7, 11>(lows, highs, tails));
+}
+
+/// Converts whole groups of kLaneCount descriptors. Returns the number converted.
+template <typename Address>
+FLOWRING_AVX512_AES std::size_t make_wide_requests(const Aes128& cipher,
+                                                   std::span<const Descriptor<Address>> descriptors,
+                                                   Request<Address>* output) {
+  const WideAes128 wide_cipher(cipher);
+  std::size_t index = 0;
+  for (; index + kLaneCount <= descriptors.size(); index += kLaneCount) {
+    make_four_requests(wide_cipher, &descriptors[index], output + index);
+  }
+  return index;
+}
+
+}  // namespace
+
+Aes128::Aes128(__m128i key) {
+  expand_key<0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1B, 0x36>(key, round_keys_);
+}
+
+FlowHasher::FlowHasher(const HashKey& key)
+    : ipv4_cipher_(derive_cipher(key, 4)),
+      ipv6_cipher_(derive_cipher(key, 6)),
+      has_avx512_aes_(has_avx512_aes()) {}
+
+template <typename Address>
+void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
+                               Request<Address>* output) const {
+  std::size_t index = 0;
+  if (has_avx512_aes_ && descriptors.size() >= kLaneCount) {
+    index =
+        make_wide_requests(sizeof(Address) == 4 ? ipv4_cipher_ : ipv6_cipher_, descriptors, output);
+  }
+  for (; index < descriptors.size(); ++index) {
+    output[index].hash = make_key(descriptors[index], output[index].key);
+    output[index].sequence = descriptors[index].sequence;
+  }
+}
+
+template void FlowHasher::make_requests(std::span<const Ipv4Descriptor>, Ipv4Request*) const;
+template void FlowHasher::make_requests(std::span<const Ipv6Descriptor>, Ipv6Request*) const;
+
+}  // namespace flowring

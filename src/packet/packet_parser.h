@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <variant>
+
+#include "base/bytes.h"
+#include "packet/packet_steps.h"
+
+namespace flowring {
+
+/// One frame as it was captured.
+struct CapturedFrame {
+  /// A LINKTYPE_ value of the pcap file format. 1 is Ethernet and 101 is raw IP.
+  std::uint32_t link_type = 1;
+  ByteSpan bytes;
+  /// The length before truncation to a snapshot length. Smaller values mean `bytes.size()`.
+  std::uint32_t original_length = 0;
+  std::uint16_t zone = 0;
+  /// The firewall is a router, so a packet whose hop limit is 0 or 1 is invalid.
+  bool is_routed = false;
+};
+
+inline constexpr Verdict kNotIpVerdict = make_verdict(Action::kSkip, Reason::kNotIp);
+inline constexpr Verdict kMalformedVerdict = make_verdict(Action::kDrop, Reason::kInvalid);
+
+/// The steps of an IP packet, or kNotIpVerdict, or kMalformedVerdict for a bad IP header.
+using ParsedPacket = std::variant<Verdict, Ipv4PacketSteps, Ipv6PacketSteps>;
+
+/// Accepts any bytes and never throws. A frame of an unsupported link type is not IP.
+ParsedPacket parse_packet(const CapturedFrame& frame);
+
+bool is_supported_link_type(std::uint32_t link_type);
+
+}  // namespace flowring

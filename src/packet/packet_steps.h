@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "flowring/descriptor.h"
+#include "flowring/verdict.h"
+
+namespace flowring {
+
+/// The descriptors that decide one packet. The client submits get_descriptor() and passes its
+/// verdict to apply_verdict(), until that returns the packet's verdict.
+///
+///   most packets            the tuple
+///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
+///   first fragment          the steps of its datagram, then kFragmentVerdict
+template <typename Address>
+class PacketSteps {
+ public:
+  /// Leaves the unused descriptors uninitialized: the parser constructs one object per packet.
+  explicit PacketSteps(const Descriptor<Address>& first_step) { descriptors_[0] = first_step; }
+
+  void append_step(const Descriptor<Address>& descriptor) {
+    descriptors_.at(step_count_++) = descriptor;
+  }
+
+  /// Returns the descriptor of the current step.
+  const Descriptor<Address>& get_descriptor() const { return descriptors_[step_index_]; }
+  Descriptor<Address>& get_descriptor() { return descriptors_[step_index_]; }
+
+  std::span<const Descriptor<Address>> get_all_descriptors() const {
+    return {descriptors_.data(), step_count_};
+  }
+
+  /// If false, the verdict of the only descriptor is final and apply_verdict() may be skipped.
+  bool has_follow_up() const { return step_count_ > 1; }
+
+  /// Takes the current step's verdict. Returns the packet's, or nullopt if another step follows.
+  std::optional<Verdict> apply_verdict(Verdict verdict) {
+    const Action action = get_action(verdict);
+    const PacketKind kind = get_descriptor().kind;
+    if (kind == PacketKind::kFragmentVerdict) {
+      // Without the fragment record the other fragments are dropped. The earlier step had its
+      // effect, so the packet cannot be reported as refused.
+      const bool is_lost = action != Action::kAccept && get_action(verdict_) == Action::kAccept;
+      return is_lost ? make_verdict(Action::kTimeout, get_reason(verdict)) : verdict_;
+    }
+    const bool is_lookup = kind == PacketKind::kRelatedLookup;
+    if (step_index_ + 1 == step_count_ || (is_lookup && action > Action::kDrop)) {
+      return verdict;
+    }
+    verdict_ = verdict;
+    Descriptor<Address>& next_step = descriptors_[++step_index_];
+    if (is_lookup) {
+      next_step.kind = action == Action::kAccept ? PacketKind::kRelated : PacketKind::kUnrelated;
+    } else {
+      next_step.sequence = static_cast<std::uint32_t>(verdict);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::array<Descriptor<Address>, 3> descriptors_;
+  std::uint8_t step_count_ = 1;
+  std::uint8_t step_index_ = 0;
+  Verdict verdict_{};
+};
+
+using Ipv4PacketSteps = PacketSteps<Ipv4Address>;
+using Ipv6PacketSteps = PacketSteps<Ipv6Address>;
+
+}  // namespace flowring
