@@ -1,1 +1,2 @@
-flowring_add_module(transport flowring_wire)
+find_package(OpenSSL 3.0 REQUIRED GLOBAL)
+flowring_add_module(transport flowring_wire OpenSSL::Crypto)

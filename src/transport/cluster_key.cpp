@@ -1,0 +1,90 @@
+#include "transport/cluster_key.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.h"
+#include "transport/file_descriptor.h"
+
+namespace flowring {
+
+ClusterKey generate_cluster_key() {
+  ClusterKey key;
+  FLOWRING_CHECK(RAND_priv_bytes(key.bytes.data(), sizeof(key.bytes)) == 1);
+  return key;
+}
+
+ClusterKey load_cluster_key(const std::filesystem::path& path) {
+  const std::string operation = fmt::format("cannot read cluster key file {}", path.string());
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  struct stat status {};
+  check_system_call(::fstat(file.get(), &status), operation);
+  std::string text(256, '\0');
+  text.resize(check_system_call(::read(file.get(), text.data(), text.size()), operation));
+  if ((status.st_mode & S_IRWXO) != 0) {
+    throw std::runtime_error(fmt::format(
+        "cluster key file {0} has mode {1:04o}, so other users can access it; run: chmod 600 {0}",
+        path.string(), status.st_mode & ACCESSPERMS));
+  }
+
+  if (text.starts_with("\xEF\xBB\xBF")) {
+    text.erase(0, 3);
+  }
+  std::erase_if(text, [](unsigned char character) { return std::isspace(character) != 0; });
+  ClusterKey key;
+  std::size_t key_size = 0;
+  if (text.size() != 2 * key.bytes.size() ||
+      OPENSSL_hexstr2buf_ex(key.bytes.data(), key.bytes.size(), &key_size, text.c_str(), 0) != 1 ||
+      key_size != key.bytes.size()) {
+    throw std::runtime_error(
+        fmt::format("cluster key file {} must contain 64 hexadecimal digits", path.string()));
+  }
+  return key;
+}
+
+void save_cluster_key(const ClusterKey& key, const std::filesystem::path& path) {
+  const std::string operation = fmt::format("cannot create cluster key file {}", path.string());
+  const FileDescriptor file(check_system_call(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), operation));
+  const std::string text = fmt::format("{:02x}\n", fmt::join(key.bytes, ""));
+  for (std::string_view rest = text; !rest.empty();) {
+    rest.remove_prefix(check_system_call(::write(file.get(), rest.data(), rest.size()), operation));
+  }
+  check_system_call(::fsync(file.get()), operation);
+}
+
+DerivedKey derive_key(const ClusterKey& key, std::string_view purpose, ByteSpan context) {
+  std::vector<std::uint8_t> input(purpose.size() + 1 + context.size());
+  std::copy(purpose.begin(), purpose.end(), input.begin());
+  std::copy_n(reinterpret_cast<const std::uint8_t*>(context.data()), context.size(),
+              input.data() + purpose.size() + 1);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> digest{};
+  FLOWRING_CHECK(HMAC(EVP_sha256(), key.bytes.data(), sizeof(key.bytes), input.data(), input.size(),
+                      digest.data(), nullptr) != nullptr);
+  DerivedKey derived_key{};
+  std::copy_n(digest.begin(), derived_key.size(), derived_key.begin());
+  return derived_key;
+}
+
+DerivedKey derive_hash_key(const ClusterKey& key) { return derive_key(key, "flow hash"); }
+
+std::string derive_admin_token(const ClusterKey& key) {
+  return fmt::format("{:02x}", fmt::join(derive_key(key, "admin token"), ""));
+}
+
+NodeId generate_node_id() {
+  NodeId node_id = kNoNode;
+  while (node_id == kNoNode) {
+    FLOWRING_CHECK(RAND_bytes(reinterpret_cast<std::uint8_t*>(&node_id), sizeof(node_id)) == 1);
+  }
+  return node_id;
+}
+
+}  // namespace flowring

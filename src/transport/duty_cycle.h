@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+
+#include "base/clock.h"
+#include "transport/transport.h"
+#include "wire/state_machine.h"
+
+namespace flowring {
+
+struct IdleConfig {
+  /// If true, the thread polls without yielding its core. Otherwise it yields after every cycle.
+  bool has_dedicated_core = false;
+  /// The longest time to keep polling without input before sleeping. The actual time adapts to
+  /// the traffic, so that occasional heartbeats cause almost no polling.
+  Duration max_polling_time = std::chrono::milliseconds(2);
+};
+
+/// Drives a StateMachine from a Transport and the monotonic clock. Both must outlive it.
+/// Not thread-safe; other threads call Transport::interrupt_wait().
+class DutyCycle {
+ public:
+  DutyCycle(Transport& transport, StateMachine& state_machine, const IdleConfig& config = {});
+
+  /// Runs one cycle without blocking. Returns whether it had input or work remains.
+  bool run_once();
+
+  /// Applies the idle strategy (spin, yield or sleep) and runs cycles until one has work, a timer
+  /// of the state machine is due, Transport::interrupt_wait() is called, or `deadline` passes.
+  /// Runs at least one cycle before it sleeps. Returns whether the last cycle had work.
+  bool run_or_wait_until(TimePoint deadline);
+
+  /// Runs until `is_stopped` is true. Whoever sets it then calls Transport::interrupt_wait().
+  void run_until_stopped(const std::atomic<bool>& is_stopped);
+
+  /// Returns the total duration of the cycles that had work.
+  Duration get_busy_time() const { return busy_time_; }
+
+  /// Returns the last reading of the clock.
+  TimePoint get_time() const { return now_; }
+
+ private:
+  Transport& transport_;
+  StateMachine& state_machine_;
+  IdleConfig config_;
+  TimePoint now_;
+  Duration busy_time_{};
+};
+
+}  // namespace flowring
