@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "cluster/member.h"
+#include "cluster/reports.h"
+
+namespace flowring {
+
+/// What a process needs to join a cluster. The fields up to `record_limit` are those of Member.
+struct MemberConfig {
+  NodeId node_id = kNoNode;
+  CardId card_id = 0;
+  MemberRole role = MemberRole::kServiceCard;
+  NodeAddress address;
+  std::uint32_t pid = 0;
+  double weight = 1;
+  std::uint64_t record_limit = 0;
+  /// A controller's list may include its own address.
+  std::vector<NodeAddress> controller_addresses;
+  /// Optional. Sets `busy_seconds`, and, if `is_detailed`, `cpu_seconds` and `resident_bytes`.
+  std::function<void(CardStatistics&)> fill_process_statistics;
+};
+
+}  // namespace flowring

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/partition.h"
+#include "cluster/assignment.h"
+#include "flowring/verdict.h"
+
+namespace flowring {
+
+/// What an owner tells the controller about its partitions. Stale items are ignored.
+struct PartitionReport {
+  /// Rule 7: this replica copy has acknowledged the end marker.
+  struct CompleteCopy {
+    PartitionId partition = 0;
+    NodeId holder = kNoNode;
+    RingVersion created_version = 0;
+  };
+  /// Rule 8: the new owner has the release for `term`.
+  struct ActiveTransfer {
+    PartitionId partition = 0;
+    RingVersion term = 0;
+    /// The partition's live records, from which `moved_record_fraction` is computed.
+    std::uint32_t record_count = 0;
+  };
+  /// Rule 10: the incomplete owner's remaining sources in `term`.
+  struct Recovery {
+    PartitionId partition = 0;
+    RingVersion term = 0;
+    std::vector<Copy> sources;
+  };
+
+  std::vector<CompleteCopy> complete_copies;
+  std::vector<ActiveTransfer> active_transfers;
+  std::vector<Recovery> recoveries;
+
+  bool is_empty() const {
+    return complete_copies.empty() && active_transfers.empty() && recoveries.empty();
+  }
+};
+
+struct PartitionLoad {
+  PartitionId partition = 0;
+  std::uint64_t packets_per_second = 0;
+};
+
+/// One card's figures. Counts and seconds are totals since the incarnation started.
+struct CardStatistics {
+  /// Set by the caller of fill_statistics(): true for a status request, false for a heartbeat.
+  bool is_detailed = true;
+
+  std::uint64_t owned_record_count = 0;
+  std::uint64_t replica_record_count = 0;
+  std::uint64_t packet_count = 0;
+  /// Records that this card has sent in backfills.
+  std::uint64_t copied_record_count = 0;
+  /// The version of the newest policy, active or staged, that is ready for use.
+  RingVersion compiled_policy_version = 0;
+  double busy_seconds = 0;
+  std::vector<PartitionLoad> hottest_partitions;
+
+  // The remaining fields are sent only if `is_detailed`, and need not be filled otherwise.
+  double cpu_seconds = 0;
+  std::uint64_t resident_bytes = 0;
+  std::map<std::string, std::uint64_t> counters;
+  std::map<std::string, std::uint64_t> gauges;
+  std::map<Verdict, std::uint64_t> verdict_counts;
+  /// By rule index of the active policy.
+  std::vector<std::uint64_t> rule_hit_counts;
+};
+
+}  // namespace flowring

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "conntrack/timeouts.h"
+
+namespace flowring {
+
+/// Cluster-wide values that the log distributes and an operator can change at run time.
+/// describe_settings() gives the name and meaning of each.
+struct Settings {
+  Duration suspicion_timeout = std::chrono::milliseconds(25);
+  Duration lease_duration = std::chrono::milliseconds(20);
+  Duration max_hold = std::chrono::seconds(1);
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  Duration heartbeat_timeout = std::chrono::seconds(1);
+  Duration fragment_timeout = std::chrono::milliseconds(500);
+  Duration rejoin_delay = std::chrono::milliseconds(500);
+  Duration dead_member_retention = std::chrono::minutes(10);
+  Timeouts timeouts;
+  std::uint32_t unconfirmed_quota_percent = 33;
+  std::uint32_t virtual_node_count = 32;
+  std::uint32_t max_open_transfers = 32;
+  std::uint32_t max_open_backfills = 256;
+};
+
+/// Setting names, such as "suspicion_timeout_ms", and their values as decimal text.
+using SettingValues = std::map<std::string, std::string>;
+
+struct SettingDescription {
+  std::string name;
+  std::uint64_t value = 0;
+  std::string description;
+};
+
+/// Returns every setting, per-port timeouts included.
+std::vector<SettingDescription> describe_settings(const Settings& settings);
+
+/// Returns the values from which apply_setting_values() rebuilds `settings`.
+SettingValues get_setting_values(const Settings& settings);
+
+/// Returns `settings` with `values` applied. Throws std::invalid_argument if a name is unknown, a
+/// value is out of range, or the result is inconsistent.
+Settings apply_setting_values(Settings settings, const SettingValues& values);
+
+}  // namespace flowring

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/member.h"
+#include "cluster/reports.h"
+#include "cluster/settings.h"
+
+// The commands that an operator gives a controller, and their results. `policy show` and
+// `settings show` need no command: they read Controller::get_state().
+
+namespace flowring {
+
+/// Polls every reachable member. Completes within `status_timeout`, with AdminResult::status.
+struct GetStatusCommand {};
+
+/// Completes when no card can answer under an older policy. The caller has compiled `text`.
+struct LoadPolicyCommand {
+  std::string text;
+};
+
+/// Completes when every reachable card has applied `values`.
+struct SetSettingsCommand {
+  SettingValues values;
+};
+
+/// Takes `card_ids` and the cards of `host` out of service. Completes with AdminResult::rebalance.
+struct RemoveCardsCommand {
+  enum class Mode : std::uint8_t {
+    kRemove,   ///< Drain, then remove the members, whose processes then exit.
+    kDrain,    ///< Drain. The cards stay idle members until they are resumed or restarted.
+    kRestart,  ///< As kDrain, but two service cards may remain, and no spare capacity is needed.
+    kForce,    ///< Confirm that the processes are dead, and remove them. Stop them first.
+  };
+
+  std::vector<CardId> card_ids;
+  std::string host;  ///< Empty for none.
+  Mode mode = Mode::kRemove;
+};
+
+/// Ends the drain of `card_ids` and of the cards of `host`. Completes with AdminResult::rebalance.
+struct ResumeCardsCommand {
+  std::vector<CardId> card_ids;
+  std::string host;
+};
+
+/// Completes with AdminResult::rebalance.
+struct SetWeightCommand {
+  CardId card_id = 0;
+  double weight = 1;
+};
+
+/// Completes when every card of `card_ids` is active, no move is left, and every reachable card
+/// has the latest ring version and policy. AdminResult::rebalance covers the latest rebalance, so
+/// the command may be given before or after starting the cards.
+struct WaitUntilBalancedCommand {
+  std::vector<CardId> card_ids;
+};
+
+using AdminCommand =
+    std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand, RemoveCardsCommand,
+                 ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand>;
+
+/// Chosen by the caller, and unique among its unfinished commands.
+using AdminCommandId = std::uint64_t;
+
+struct MemberStatus {
+  Member member;
+  /// "active", "joining", "draining", "drained", "suspected" or "dead".
+  std::string state;
+  /// Why it is suspected or dead.
+  std::string failure_reason;
+  RingVersion ring_version = 0;
+  bool is_leader = false;
+  /// False if it did not answer the poll. `statistics` is then that of its last heartbeat, with
+  /// record counts of 0 if it is suspected or dead.
+  bool is_fresh = false;
+  CardStatistics statistics;
+};
+
+struct ClusterStatus {
+  RingVersion ring_version = 0;
+  RingVersion policy_version = 0;
+  bool is_rebalancing = false;
+  bool is_store_available = true;
+  std::uint64_t connection_count = 0;
+  std::uint32_t degraded_partition_count = 0;
+  std::uint64_t lost_partition_count = 0;
+  /// Partitions that are not yet where the planner puts them.
+  std::uint32_t moving_partition_count = 0;
+  /// Partitions with all copies on one host.
+  std::uint32_t same_host_partition_count = 0;
+  /// The newest incarnation of each card, by card id.
+  std::vector<MemberStatus> service_cards;
+  std::vector<MemberStatus> interface_cards;
+  std::vector<MemberStatus> controllers;
+};
+
+struct RebalanceSummary {
+  /// Records whose owner changed, over all records; the fraction of partitions if there are none.
+  double moved_record_fraction = 0;
+  std::uint64_t copied_record_count = 0;
+  Duration duration{};
+};
+
+struct AdminResult {
+  enum class Outcome : std::uint8_t {
+    kSuccess,
+    kRefused,    ///< `error_message` gives the reason.
+    kNotLeader,  ///< Repeat the command at `leader_card_id`, or at each other controller.
+  };
+
+  AdminCommandId id = 0;
+  Outcome outcome = Outcome::kSuccess;
+  std::string error_message;
+  std::optional<CardId> leader_card_id;
+  ClusterStatus status;
+  RebalanceSummary rebalance;
+};
+
+}  // namespace flowring

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/cluster_state.h"
+#include "cluster/member_config.h"
+#include "controller/admin.h"
+#include "controller/store_request.h"
+#include "wire/state_machine.h"
+
+namespace flowring {
+
+struct ControllerConfig {
+  /// `role` is ignored.
+  MemberConfig member;
+
+  /// Names one start of the whole cluster, and is the same for all its controllers. A value above
+  /// the log's asserts that every earlier process has stopped: the cluster starts again with no
+  /// members and no records, and keeps its policy and settings.
+  std::uint64_t start_generation = 1;
+  /// The cluster starts when this many service cards ask to join. At least 2.
+  std::uint32_t initial_service_card_count = 3;
+
+  // Used only if the store is empty.
+  std::uint32_t partition_count = kPartitionCount;
+  std::string initial_policy_text;
+  Settings initial_settings;
+
+  // Applied once per `start_generation`, over the stored or initial values.
+  std::optional<std::string> policy_override;
+  SettingValues setting_overrides;
+
+  /// The number of entries between snapshots.
+  std::uint32_t snapshot_interval = 1024;
+  /// How long GetStatusCommand waits for a silent member.
+  Duration status_timeout = std::chrono::milliseconds(300);
+};
+
+/// Something that an operator wants in the log, such as a suspicion with its reason.
+struct ControllerEvent {
+  enum class Severity : std::uint8_t { kInfo, kWarning, kError };
+
+  Severity severity{};
+  std::string message;
+};
+
+struct TargetPlacement;
+using PlanResult = std::shared_ptr<const TargetPlacement>;
+/// A run of the ring planner. It owns its input and may run on any thread.
+using PlanTask = std::function<PlanResult()>;
+
+/// Decides membership, failover and rebalancing, commits each decision to the metadata store, and
+/// then publishes it. Any number of controllers may share a store: the conditional append keeps
+/// them safe, and the author of the last entry leads. Not thread-safe.
+///
+/// Call process_timeouts() after any other method, since it makes the decisions.
+class Controller : public StateMachine {
+ public:
+  /// The controller's output besides messages. No method may call back into the controller.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// Run execute_store_request() and pass its result to handle_store_result(). At most one
+    /// kSaveSnapshot and one other request are outstanding; they may run in any order.
+    virtual void start_store_request(StoreRequest request) = 0;
+    /// Run `task`, on another thread than the store's, and pass its result to
+    /// handle_plan_result(). At most one is outstanding.
+    virtual void start_plan_task(PlanTask task) = 0;
+    virtual void handle_admin_result(AdminResult result) = 0;
+    virtual void handle_event(const ControllerEvent& event) = 0;
+  };
+
+  /// `sink` and `listener` must outlive the controller. The constructor calls neither.
+  Controller(const ControllerConfig& config, MessageSink& sink, Listener& listener);
+  ~Controller() override;
+
+  void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
+  void handle_peer_event(const PeerEvent& event, TimePoint now) override;
+  TimePoint process_timeouts(TimePoint now) override;
+
+  void handle_store_result(const StoreResult& result, TimePoint now);
+  void handle_plan_result(PlanResult result, TimePoint now);
+
+  /// Starts `command`, which ends in one Listener::handle_admin_result() unless it is cancelled.
+  /// Only GetStatusCommand has a timeout. Every command can safely be repeated.
+  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now);
+  /// Forgets a command. What it has committed stays in effect.
+  void cancel_admin_command(AdminCommandId id);
+
+  const ClusterState& get_state() const;
+  bool is_leader() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace flowring

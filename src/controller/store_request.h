@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "wire/message.h"
+
+namespace flowring {
+
+class MetadataStore;
+
+/// One operation on the metadata store.
+struct StoreRequest {
+  enum class Kind : std::uint8_t {
+    kAppend,        ///< Store `bytes` as entry `version` if the last entry is `version` - 1.
+    kRead,          ///< Read all from entry `version`, starting with the snapshot if it covers it.
+    kSaveSnapshot,  ///< Store `bytes` as the state at `version`, and drop the entries it covers.
+  };
+
+  Kind kind{};
+  RingVersion version = 0;
+  std::string bytes;
+};
+
+struct StoreResult {
+  enum class Outcome : std::uint8_t {
+    kSuccess,
+    kConflict,  ///< kAppend had no effect, because its condition is false.
+    kUnknown,   ///< The operation failed or timed out. It may still take effect.
+  };
+
+  StoreRequest::Kind kind{};
+  Outcome outcome = Outcome::kSuccess;
+  std::string error_message;
+
+  // The result of kRead.
+  std::string snapshot;  ///< Empty if `entries` start at the requested version.
+  std::vector<std::string> entries;
+  RingVersion last_version = 0;  ///< The newest version in the store, whatever was requested.
+};
+
+/// Runs `request`, blocking the calling thread. Returns a store failure as Outcome::kUnknown.
+StoreResult execute_store_request(MetadataStore& store, const StoreRequest& request);
+
+}  // namespace flowring
