@@ -25,12 +25,12 @@ enum class PacketKind : std::uint8_t {
   kInvalid,        ///< Decided by the policy as `ct state invalid`.
   kUntracked,      ///< Decided by the policy as `ct state untracked`.
   kDeleteRecord,   ///< Not a packet: deletes the tuple's record. `accept` means that it existed.
-  kTruncated,      ///< Like kInvalid, without a complete transport header: the ports are unset.
-  kSctpInit,       ///< INIT or INIT ACK. `sequence` is the initiate tag.
-  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK, which may open a path of an association.
-  kSctpControl,    ///< Another control chunk that may create a record.
-  kSctpData,       ///< Chunks that need a record.
-  kSctpAbort,      ///< ABORT or SHUTDOWN COMPLETE with the tag of the opposite direction.
+  kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
+  kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
+  kSctpInitAck,    ///< `sequence` is the initiate tag.
+  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK: may create the record of another path.
+  kSctpData,       ///< Other chunks: they need a record and their direction's verification tag.
+  kSctpReflected,  ///< ABORT or SHUTDOWN COMPLETE with the tag of the opposite direction.
 
   kLaterFragment = 32,  ///< Finds, or waits for, its datagram's fragment record.
   kFragmentVerdict,     ///< Step 2 of a first fragment: `sequence` holds the verdict to store.

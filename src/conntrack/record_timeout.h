@@ -55,6 +55,14 @@ inline std::uint32_t get_timeout_ms(const Entry<Address>& entry, const Timeouts&
   return get_timeout_ms(entry.key, entry.value, timeouts);
 }
 
+/// A `last_seen_ms` slightly ahead of `now_ms` counts as not idle.
+template <typename Address>
+inline bool is_expired(const FlowKey<Address>& key, const RecordValue& value,
+                       const Timeouts& timeouts, std::uint32_t now_ms) {
+  const auto idle_ms = static_cast<std::int32_t>(now_ms - value.last_seen_ms);
+  return idle_ms >= std::int64_t{get_timeout_ms(key, value, timeouts)};
+}
+
 /// Returns a lower bound on the timeout of every record of `protocol` that has kSteadyFlag.
 /// All protocols other than TCP have the same bound.
 inline std::uint32_t get_min_steady_timeout_ms(const Timeouts& timeouts, std::uint8_t protocol) {

@@ -24,7 +24,9 @@ inline constexpr Verdict kNotIpVerdict = make_verdict(Action::kSkip, Reason::kNo
 inline constexpr Verdict kMalformedVerdict = make_verdict(Action::kDrop, Reason::kInvalid);
 
 /// The steps of an IP packet, or kNotIpVerdict, or kMalformedVerdict for a bad IP header.
-using ParsedPacket = std::variant<Verdict, Ipv4PacketSteps, Ipv6PacketSteps>;
+struct ParsedPacket : std::variant<Verdict, Ipv4PacketSteps, Ipv6PacketSteps> {
+  using variant::variant;
+};
 
 /// Accepts any bytes and never throws. A frame of an unsupported link type is not IP.
 ParsedPacket parse_packet(const CapturedFrame& frame);

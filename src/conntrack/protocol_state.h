@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "conntrack/record.h"
+
+/// The state machines of the protocols. They know neither the policy nor the address family.
+namespace flowring {
+
+/// The fields of a Request that a state machine reads.
+struct PacketEvent {
+  PacketKind kind;
+  bool is_reversed;
+  bool is_resent;
+  std::uint32_t sequence;
+};
+
+enum class TransitionResult : std::uint8_t {
+  kValid,
+  kInvalid,  ///< The packet contradicts the record, which is unchanged.
+  kReopen,   ///< The record's connection is over: decide the packet as if there were none.
+};
+
+/// Apply one packet to `value`. The caller maintains kReplySeenFlag and the idle timer.
+TransitionResult apply_tcp_packet(RecordValue& value, PacketEvent event);
+TransitionResult apply_sctp_packet(RecordValue& value, PacketEvent event);
+
+/// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
+/// it remains only to give a re-sent RST the same verdict (protocol rule 4).
+inline bool is_aborted(const RecordValue& value) {
+  return value.state == RecordState::kClosed && !value.is_reply_seen();
+}
+
+}  // namespace flowring

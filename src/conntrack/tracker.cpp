@@ -1,0 +1,297 @@
+#include "conntrack/tracker.h"
+
+#include "conntrack/protocol_state.h"
+#include "packet/ip_protocol.h"
+#include "policy/policy.h"
+
+namespace flowring {
+namespace {
+
+/// The ICMP bit of `shared_flags`: the record also stands for a query in the opposite direction.
+constexpr std::uint8_t kOppositeQueryFlag = 0x04;
+
+constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
+constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
+
+template <typename Address>
+PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, bool is_reversed,
+                            TrackingState state, bool has_transport_header = true) {
+  // The direction is unpredictable, so it selects by index and not by branch.
+  const std::array addresses = {&key.low_address, &key.high_address};
+  const std::array ports = {key.low_port, key.high_port};
+  const auto source_index = static_cast<std::size_t>(is_reversed);
+  const std::uint16_t destination_port = ports[1 - source_index];
+  return policy.evaluate(
+      PolicyQuery<Address>{.source_address = *addresses[source_index],
+                           .destination_address = *addresses[1 - source_index],
+                           .source_port = ports[source_index],
+                           .destination_port = destination_port,
+                           .zone = key.zone,
+                           .protocol = key.protocol,
+                           .icmp_type = static_cast<std::uint8_t>(destination_port >> 8U),
+                           .icmp_code = static_cast<std::uint8_t>(destination_port),
+                           .has_transport_header = has_transport_header,
+                           .state = state});
+}
+
+template <typename Address>
+bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, const TrackerRules& rules) {
+  if (value.policy_generation == rules.policy_generation) [[likely]] {
+    return true;
+  }
+  if (value.state != RecordState::kFragment &&
+      !evaluate_policy(*rules.policy, key, value.is_origin_reversed(), TrackingState::kNew)
+           .is_accepted) {
+    return false;
+  }
+  value.policy_generation = rules.policy_generation;
+  if (rules.policy->get_established_rule_index() != 0U) {
+    value.local_flags &= ~RecordValue::kSteadyFlag;
+  }
+  return true;
+}
+
+/// Returns true if a flow of `protocol` can contain a packet of `kind`.
+template <typename Address>
+bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      return kind <= PacketKind::kTcpRstAck;
+    case ip_protocol::kIcmpOf<Address>:
+      return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
+    case ip_protocol::kSctp:
+      return kind == PacketKind::kData ||
+             (kind >= PacketKind::kSctpInit && kind <= PacketKind::kSctpReflected);
+    default:
+      return kind == PacketKind::kData;
+  }
+}
+
+bool can_open_connection(PacketKind kind, std::uint8_t protocol) {
+  return kind == PacketKind::kTcpSyn || kind == PacketKind::kIcmpRequest ||
+         kind == PacketKind::kSctpInit || kind == PacketKind::kSctpHeartbeat ||
+         (kind == PacketKind::kData && protocol != ip_protocol::kTcp);
+}
+
+/// The arguments and the result of one decide_packet() call.
+template <typename Address>
+class PacketDecider {
+ public:
+  PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
+                Decision& decision)
+      : key_(request.key),
+        event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
+        rules_(rules),
+        now_ms_(now_ms),
+        decision_(decision) {}
+
+  void decide_packet(const RecordValue* existing) {
+    if (is_flow_packet<Address>(event_.kind, key_.protocol)) [[likely]] {
+      if (!load_record(existing) || !continue_connection()) {
+        open_connection(existing);
+      }
+      return;
+    }
+    switch (event_.kind) {
+      case PacketKind::kRelatedLookup:
+        decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
+                                ? kFoundVerdict
+                                : kNotFoundVerdict;
+        break;
+      case PacketKind::kDeleteRecord:
+        decision_.verdict = load_record(existing) ? kFoundVerdict : kNotFoundVerdict;
+        decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
+        break;
+      case PacketKind::kLaterFragment:
+        find_fragment_verdict(existing);
+        break;
+      case PacketKind::kFragmentVerdict:
+        create_record(existing, RecordState::kFragment, static_cast<std::uint8_t>(event_.sequence));
+        decision_.verdict = kFoundVerdict;
+        break;
+      case PacketKind::kRelated:
+        apply_policy(TrackingState::kRelated, Reason::kRelated);
+        break;
+      case PacketKind::kUntracked:
+        apply_policy(TrackingState::kUntracked, Reason::kPolicy);
+        break;
+      default:
+        apply_policy(TrackingState::kInvalid,
+                     event_.kind == PacketKind::kUnrelated ? Reason::kUnknown : Reason::kInvalid);
+    }
+  }
+
+ private:
+  /// Copies a usable record into the decision, or schedules the deletion of an unusable one.
+  bool load_record(const RecordValue* existing) {
+    if (existing == nullptr) {
+      return false;
+    }
+    decision_.value = *existing;
+    const bool is_usable = !is_expired(key_, *existing, *rules_.timeouts, now_ms_) &&
+                           revalidate_value(key_, decision_.value, rules_);
+    decision_.change = is_usable ? RecordChange::kLocal : RecordChange::kDelete;
+    return is_usable;
+  }
+
+  void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
+    const std::uint8_t dirty_flag =
+        existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
+    decision_.value = {{0, 0}, now_ms_, state, shared_flags, dirty_flag, rules_.policy_generation};
+    decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
+  }
+
+  PolicyMatch find_rule(TrackingState state, bool is_reversed) const {
+    if (state == TrackingState::kEstablished && rules_.policy->get_established_rule_index() == 0U) {
+      return {true, 0};
+    }
+    return evaluate_policy(*rules_.policy, key_, is_reversed, state,
+                           event_.kind != PacketKind::kTruncated);
+  }
+
+  /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
+  bool apply_policy(TrackingState state, Reason reason) {
+    const PolicyMatch match = find_rule(state, event_.is_reversed);
+    decision_.rule_index = match.rule_index;
+    decision_.verdict =
+        match.is_accepted
+            ? make_verdict(Action::kAccept, reason)
+            : make_verdict(Action::kDrop,
+                           state == TrackingState::kInvalid ? reason : Reason::kPolicy);
+    return match.is_accepted;
+  }
+
+  void open_connection(const RecordValue* existing) {
+    if (!can_open_connection(event_.kind, key_.protocol)) {
+      apply_policy(TrackingState::kInvalid, Reason::kUnknown);
+    } else if (apply_policy(TrackingState::kNew, Reason::kNew)) {
+      create_record(
+          existing,
+          event_.kind == PacketKind::kTcpSyn ? RecordState::kSynSent : RecordState::kUnreplied,
+          event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+      if (key_.protocol == ip_protocol::kSctp) {
+        apply_sctp_packet(decision_.value, event_);
+      }
+    }
+  }
+
+  /// Decides a packet from its record. Returns false if the record's connection is over.
+  bool continue_connection() {
+    const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
+    TransitionResult result = TransitionResult::kValid;
+    if (key_.protocol == ip_protocol::kTcp) {
+      result = apply_tcp_packet(decision_.value, event_);
+    } else if (key_.protocol == ip_protocol::kSctp) {
+      result = apply_sctp_packet(decision_.value, event_);
+    } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
+      decide_opposite_query();
+      return true;
+    }
+
+    if (result == TransitionResult::kValid) {
+      decide_valid_packet(is_reply);
+    } else if (result == TransitionResult::kInvalid) {
+      apply_policy(TrackingState::kInvalid, Reason::kInvalid);
+    } else {
+      decision_.change = RecordChange::kDelete;
+    }
+    return result != TransitionResult::kReopen;
+  }
+
+  /// As in Linux, a valid packet updates its record even if the policy then drops it.
+  void decide_valid_packet(bool is_reply) {
+    RecordValue& value = decision_.value;
+    value.last_seen_ms = now_ms_;
+    value.local_flags &= ~RecordValue::kSteadyFlag;
+    if (!value.is_reply_seen()) {
+      if (!is_reply) {
+        apply_policy(TrackingState::kNew, Reason::kNew);
+        return;
+      }
+      value.shared_flags |= is_aborted(value) ? 0 : RecordValue::kReplySeenFlag;
+      value.state = value.state == RecordState::kUnreplied ? RecordState::kReplied : value.state;
+    }
+    apply_policy(TrackingState::kEstablished, Reason::kEstablished);
+    if (is_steady()) {
+      value.local_flags |= RecordValue::kSteadyFlag;
+    }
+  }
+
+  bool is_steady() const {
+    const RecordValue& value = decision_.value;
+    const bool is_stable =
+        value.state == RecordState::kReplied
+            ? key_.protocol != ip_protocol::kSctp && key_.protocol != ip_protocol::kIcmpOf<Address>
+            : value.state == RecordState::kEstablished &&
+                  (value.shared_flags & tcp_flags::kLastWasIgnoredSyn) == 0;
+    return is_stable && rules_.policy->get_established_rule_index() == decision_.rule_index &&
+           find_rule(TrackingState::kEstablished, !event_.is_reversed).rule_index ==
+               decision_.rule_index;
+  }
+
+  /// Two hosts that query each other share a key if each identifier equals the other query's
+  /// make_icmp_port(). The second query must pass the policy on its own.
+  void decide_opposite_query() {
+    RecordValue& value = decision_.value;
+    if (event_.kind == PacketKind::kIcmpRequest) {
+      if (apply_policy(TrackingState::kNew, Reason::kNew)) {
+        value.shared_flags |= kOppositeQueryFlag;
+        value.last_seen_ms = now_ms_;
+      }
+    } else if ((value.shared_flags & kOppositeQueryFlag) != 0 &&
+               find_rule(TrackingState::kNew, !event_.is_reversed).is_accepted) {
+      apply_policy(TrackingState::kEstablished, Reason::kEstablished);
+    } else {
+      apply_policy(TrackingState::kInvalid, Reason::kUnknown);
+    }
+  }
+
+  void find_fragment_verdict(const RecordValue* existing) {
+    if (load_record(existing)) {
+      decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
+    } else {
+      decision_.verdict = kOrphanFragmentVerdict;
+      decision_.change = RecordChange::kAwaitFragment;
+    }
+  }
+
+  const FlowKey<Address>& key_;
+  const PacketEvent event_;
+  const TrackerRules& rules_;
+  const std::uint32_t now_ms_;
+  Decision& decision_;
+};
+
+bool has_replicated_change(const RecordValue& before, const RecordValue& after) {
+  return before.shared_flags != after.shared_flags ||
+         get_replicated_state(before.state) != get_replicated_state(after.state);
+}
+
+}  // namespace
+
+template <typename Address>
+[[gnu::flatten]] Decision decide_packet(const Request<Address>& request,
+                                        const RecordValue* existing, const TrackerRules& rules,
+                                        std::uint32_t now_ms) {
+  Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
+  PacketDecider<Address>(request, rules, now_ms, decision).decide_packet(existing);
+  if (existing != nullptr && decision.change == RecordChange::kLocal &&
+      has_replicated_change(*existing, decision.value)) {
+    decision.change = RecordChange::kWrite;
+  }
+  return decision;
+}
+
+template <typename Address>
+bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
+  return revalidate_value(entry.key, entry.value, rules);
+}
+
+template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
+                                std::uint32_t);
+template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
+                                std::uint32_t);
+template bool revalidate_policy(Entry<Ipv4Address>&, const TrackerRules&);
+template bool revalidate_policy(Entry<Ipv6Address>&, const TrackerRules&);
+
+}  // namespace flowring

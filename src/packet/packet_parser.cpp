@@ -1,0 +1,194 @@
+#include "packet/packet_parser.h"
+
+#include <optional>
+
+#include "packet/ip_header.h"
+#include "packet/transport_header.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::uint16_t kIpv4EtherType = 0x0800;
+constexpr std::uint16_t kIpv6EtherType = 0x86DD;
+
+struct LinkHeader {
+  std::size_t length;
+  std::uint16_t ether_type;
+};
+
+std::uint16_t get_raw_ether_type(PacketView packet) {
+  switch (packet.read_uint8(0) >> 4U) {
+    case 4:
+      return kIpv4EtherType;
+    case 6:
+      return kIpv6EtherType;
+    default:
+      return 0;
+  }
+}
+
+/// A loopback header is a 32-bit address family in the byte order of the capturing host.
+std::uint16_t get_loopback_ether_type(PacketView frame) {
+  switch (frame.read_uint8(0) | frame.read_uint8(3)) {
+    case 2:
+      return kIpv4EtherType;
+    case 10:  // AF_INET6 differs between operating systems.
+    case 23:
+    case 24:
+    case 28:
+    case 30:
+      return kIpv6EtherType;
+    default:
+      return 0;
+  }
+}
+
+/// Returns nullopt if `link_type` is unsupported.
+std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView frame) {
+  switch (link_type) {
+    case 1:  // LINKTYPE_ETHERNET
+      return LinkHeader{14, frame.read_uint16(12)};
+    case 113:  // LINKTYPE_LINUX_SLL
+      return LinkHeader{16, frame.read_uint16(14)};
+    case 276:  // LINKTYPE_LINUX_SLL2
+      return LinkHeader{20, frame.read_uint16(0)};
+    case 0:    // LINKTYPE_NULL
+    case 108:  // LINKTYPE_LOOP
+      return LinkHeader{4, get_loopback_ether_type(frame)};
+    case 12:   // DLT_RAW
+    case 14:   // DLT_RAW on OpenBSD
+    case 101:  // LINKTYPE_RAW
+    case 228:  // LINKTYPE_IPV4
+    case 229:  // LINKTYPE_IPV6
+      return LinkHeader{0, get_raw_ether_type(frame)};
+    default:
+      return std::nullopt;
+  }
+}
+
+LinkHeader skip_vlan_tags(LinkHeader header, PacketView frame) {
+  while (header.ether_type == 0x8100 || header.ether_type == 0x88A8 ||
+         header.ether_type == 0x9100) {
+    header = {header.length + 4, frame.read_uint16(header.length + 2)};
+  }
+  return header;
+}
+
+template <typename Address>
+TransportSegment get_segment(const IpHeader<Address>& header, PacketView packet) {
+  return {packet.get_suffix(header.header_length), header.protocol,
+          sizeof(Address) == sizeof(Ipv6Address), header.has_more_fragments};
+}
+
+template <typename Address>
+Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHeader transport,
+                                    std::uint16_t zone) {
+  return {header.source_address,
+          header.destination_address,
+          transport.ports.source,
+          transport.ports.destination,
+          zone,
+          header.protocol,
+          transport.kind,
+          transport.sequence,
+          0};
+}
+
+/// Returns a descriptor whose key is the datagram's fragment record. The ports hold the fragment
+/// identifier. Keys ignore direction but identifiers do not, so the protocol field holds it.
+template <typename Address>
+Descriptor<Address> make_fragment_descriptor(IpHeader<Address> header, PacketKind kind,
+                                             std::uint16_t zone) {
+  header.protocol = header.source_address < header.destination_address ? 0 : 1;
+  const PortPair ports = {static_cast<std::uint16_t>(header.fragment_id >> 16U),
+                          static_cast<std::uint16_t>(header.fragment_id)};
+  return make_descriptor(header, {ports, kind}, zone);
+}
+
+/// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.
+template <typename Address>
+PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quoted_packet) {
+  const auto header = read_ip_header<Address>(quoted_packet);
+  const std::optional<PortPair> ports = read_flow_ports(get_segment(header, quoted_packet));
+  // An error must travel to the sender of the quoted packet. Otherwise, quoting any known flow
+  // would carry a payload to any host.
+  if (!ports || header.fragment_offset != 0 || header.source_address != error.destination_address ||
+      std::max(header.header_length, header.kFixedLength) > quoted_packet.get_captured_length()) {
+    error.kind = PacketKind::kInvalid;
+    return PacketSteps<Address>(error);
+  }
+  PacketSteps<Address> steps(
+      make_descriptor(header, {*ports, PacketKind::kRelatedLookup}, error.zone));
+  steps.append_step(error);
+  return steps;
+}
+
+/// Parses a packet that is unfragmented or a first fragment.
+template <typename Address>
+ParsedPacket parse_datagram(const IpHeader<Address>& header, PacketView packet,
+                            const CapturedFrame& frame) {
+  const TransportSegment segment = get_segment(header, packet);
+  TransportHeader transport = {{}, PacketKind::kTruncated};
+  if (header.header_length <= packet.get_captured_length()) {
+    transport = parse_transport_header(segment);
+  }
+  if (frame.is_routed && header.hop_limit <= 1 && transport.kind != PacketKind::kTruncated) {
+    transport.kind = PacketKind::kInvalid;
+  }
+  const Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
+  ParsedPacket result(std::in_place_type<PacketSteps<Address>>, descriptor);
+  auto& steps = std::get<PacketSteps<Address>>(result);
+  if (transport.kind == PacketKind::kRelated) {
+    steps = make_error_steps(descriptor, segment.bytes.get_suffix(kIcmpHeaderLength));
+  }
+  if (header.has_more_fragments) {
+    steps.append_step(make_fragment_descriptor(header, PacketKind::kFragmentVerdict, frame.zone));
+  }
+  return result;
+}
+
+template <typename Address>
+ParsedPacket parse_ip_packet(PacketView packet, const CapturedFrame& frame) {
+  const auto header = read_ip_header<Address>(packet);
+  if (std::min({packet.get_captured_length(), header.header_length, header.total_length}) <
+          header.kFixedLength ||
+      header.total_length > packet.get_length()) {
+    return kMalformedVerdict;
+  }
+  if (header.fragment_offset == 0) {
+    return parse_datagram(header, packet.get_prefix(header.total_length), frame);
+  }
+  // This fragment could overwrite the TCP flags of an accepted first fragment (RFC 1858).
+  if (header.protocol == ip_protocol::kTcp && header.fragment_offset == 8) {
+    return kMalformedVerdict;
+  }
+  return PacketSteps<Address>(
+      make_fragment_descriptor(header, PacketKind::kLaterFragment, frame.zone));
+}
+
+}  // namespace
+
+ParsedPacket parse_packet(const CapturedFrame& frame) {
+  const PacketView bytes(frame.bytes,
+                         std::max<std::size_t>(frame.original_length, frame.bytes.size()));
+  const std::optional<LinkHeader> tagged_header = read_link_header(frame.link_type, bytes);
+  if (!tagged_header) {
+    return kNotIpVerdict;
+  }
+  const auto [header_length, ether_type] = skip_vlan_tags(*tagged_header, bytes);
+  if (ether_type != kIpv4EtherType && ether_type != kIpv6EtherType) {
+    return kNotIpVerdict;
+  }
+  const PacketView packet = bytes.get_suffix(header_length);
+  if (ether_type != get_raw_ether_type(packet)) {
+    return kMalformedVerdict;
+  }
+  return ether_type == kIpv4EtherType ? parse_ip_packet<Ipv4Address>(packet, frame)
+                                      : parse_ip_packet<Ipv6Address>(packet, frame);
+}
+
+bool is_supported_link_type(std::uint32_t link_type) {
+  return read_link_header(link_type, {}).has_value();
+}
+
+}  // namespace flowring

@@ -1,0 +1,270 @@
+#include "packet/transport_header.h"
+
+#include "packet/ip_protocol.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kPortsLength = 4;
+constexpr TransportHeader kTruncatedHeader = {{}, PacketKind::kTruncated};
+
+bool is_icmp(const TransportSegment& segment) {
+  return segment.protocol == (segment.is_ipv6 ? ip_protocol::kIcmpv6 : ip_protocol::kIcmp);
+}
+
+/// The kind of an ICMP type and, for a reply, the type of its request.
+struct IcmpClass {
+  PacketKind kind;
+  std::uint8_t request_type = 0;
+};
+
+IcmpClass classify_icmpv4_type(std::uint8_t type) {
+  switch (type) {
+    case 8:   // Echo.
+    case 13:  // Timestamp.
+    case 15:  // Information.
+    case 17:  // Address mask.
+      return {PacketKind::kIcmpRequest};
+    case 0:
+      return {PacketKind::kIcmpReply, 8};
+    case 14:
+    case 16:
+    case 18:
+      return {PacketKind::kIcmpReply, static_cast<std::uint8_t>(type - 1)};
+    case 3:   // Destination unreachable.
+    case 4:   // Source quench.
+    case 5:   // Redirect.
+    case 11:  // Time exceeded.
+    case 12:  // Parameter problem.
+      return {PacketKind::kRelated};
+    default:
+      return {PacketKind::kInvalid};
+  }
+}
+
+IcmpClass classify_icmpv6_type(std::uint8_t type) {
+  switch (type) {
+    case 128:  // Echo.
+    case 139:  // Node information.
+      return {PacketKind::kIcmpRequest};
+    case 129:
+    case 140:
+      return {PacketKind::kIcmpReply, static_cast<std::uint8_t>(type - 1)};
+    case 130:  // Multicast listener discovery.
+    case 131:
+    case 132:
+    case 143:
+    case 133:  // Neighbor discovery.
+    case 134:
+    case 135:
+    case 136:
+    case 151:  // Multicast router discovery.
+    case 152:
+      return {PacketKind::kUntracked};
+    default:
+      return {type < 128 ? PacketKind::kRelated : PacketKind::kInvalid};
+  }
+}
+
+TransportHeader parse_icmp_header(const TransportSegment& segment) {
+  const PacketView& bytes = segment.bytes;
+  if (bytes.get_captured_length() == 0) {
+    return kTruncatedHeader;
+  }
+  const std::uint8_t type = bytes.read_uint8(0);
+  const std::uint8_t code = bytes.read_uint8(1);
+  if (bytes.get_captured_length() < kIcmpHeaderLength) {
+    return {{0, make_icmp_port(type, code)}, PacketKind::kInvalid};
+  }
+  const auto [kind, request_type] =
+      segment.is_ipv6 ? classify_icmpv6_type(type) : classify_icmpv4_type(type);
+  const std::uint16_t identifier = bytes.read_uint16(4);
+  switch (kind) {
+    case PacketKind::kIcmpRequest:
+      return {{identifier, make_icmp_port(type, code)}, kind};
+    case PacketKind::kIcmpReply:
+      return {{make_icmp_port(request_type, code), identifier}, kind};
+    default:
+      return {{0, make_icmp_port(type, code)}, kind};
+  }
+}
+
+PacketKind classify_tcp_flags(std::uint8_t flags) {
+  constexpr unsigned kFin = 0x01;
+  constexpr unsigned kSyn = 0x02;
+  constexpr unsigned kRst = 0x04;
+  constexpr unsigned kAck = 0x10;
+  constexpr unsigned kUrg = 0x20;
+  switch (flags & (kFin | kSyn | kRst | kAck | kUrg)) {
+    case kAck:
+    case kAck | kUrg:
+      return PacketKind::kData;
+    case kSyn:
+    case kSyn | kUrg:
+      return PacketKind::kTcpSyn;
+    case kSyn | kAck:
+      return PacketKind::kTcpSynAck;
+    case kFin | kAck:
+    case kFin | kAck | kUrg:
+      return PacketKind::kTcpFin;
+    case kRst:
+      return PacketKind::kTcpRst;
+    case kRst | kAck:
+      return PacketKind::kTcpRstAck;
+    default:
+      return PacketKind::kInvalid;
+  }
+}
+
+TransportHeader parse_tcp_header(const TransportSegment& segment, PortPair ports) {
+  constexpr std::size_t kFlagsOffset = 13;
+  constexpr std::size_t kFixedLength = 20;
+  const PacketView& bytes = segment.bytes;
+  const std::size_t header_length = std::size_t{4} * (bytes.read_uint8(12) >> 4U);
+  if (header_length < kFixedLength ||
+      (header_length > bytes.get_length() && !segment.is_fragment)) {
+    return {ports, PacketKind::kInvalid};
+  }
+  // Flags that are missing from the capture or from the first fragment read as 0, which is invalid.
+  const PacketKind kind = classify_tcp_flags(bytes.read_uint8(kFlagsOffset));
+  const bool is_reset = kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAck;
+  return {ports, kind, bytes.read_uint32(is_reset ? 4 : 8)};
+}
+
+TransportHeader parse_udp_header(const TransportSegment& segment, PortPair ports) {
+  constexpr std::size_t kHeaderLength = 8;
+  const std::size_t length = segment.bytes.read_uint16(4);
+  const bool is_valid =
+      length >= kHeaderLength && (length <= segment.bytes.get_length() || segment.is_fragment);
+  return {ports, is_valid ? PacketKind::kData : PacketKind::kInvalid};
+}
+
+enum SctpChunkType : std::uint8_t {
+  kInit = 1,
+  kInitAck = 2,
+  kHeartbeat = 4,
+  kHeartbeatAck = 5,
+  kAbort = 6,
+  kShutdownAck = 8,
+  kCookieEcho = 10,
+  kCookieAck = 11,
+  kShutdownComplete = 14,
+};
+
+PacketKind classify_sctp_chunk(PacketView chunk) {
+  constexpr std::uint8_t kReflectedTagFlag = 1;
+  switch (chunk.read_uint8(0)) {
+    case kInit:
+      return PacketKind::kSctpInit;
+    case kInitAck:
+      return PacketKind::kSctpInitAck;
+    case kHeartbeat:
+    case kHeartbeatAck:
+      return PacketKind::kSctpHeartbeat;
+    case kShutdownAck:
+      return PacketKind::kData;  // Valid without an association and with any tag (RFC 9260, 8.4).
+    case kAbort:
+    case kShutdownComplete:
+      return (chunk.read_uint8(1) & kReflectedTagFlag) != 0 ? PacketKind::kSctpReflected
+                                                            : PacketKind::kSctpData;
+    default:
+      return PacketKind::kSctpData;
+  }
+}
+
+/// Returns the kind that all captured chunks share, else kSctpData; or kInvalid for a bad bundle.
+PacketKind classify_sctp_chunks(PacketView chunks) {
+  constexpr std::size_t kChunkHeaderLength = 4;
+  PacketKind kind = PacketKind::kInvalid;
+  bool must_be_alone = false;
+  for (bool is_first = true; chunks.get_captured_length() >= kChunkHeaderLength; is_first = false) {
+    const std::uint8_t type = chunks.read_uint8(0);
+    const std::size_t length = chunks.read_uint16(2);
+    must_be_alone |= type == kInit || type == kInitAck || type == kShutdownComplete;
+    const bool must_be_first = must_be_alone || type == kCookieEcho || type == kCookieAck;
+    if (length == 0 || (must_be_first && !is_first)) {
+      return PacketKind::kInvalid;
+    }
+    const PacketKind chunk_kind = classify_sctp_chunk(chunks);
+    kind = is_first || kind == chunk_kind ? chunk_kind : PacketKind::kSctpData;
+    chunks = chunks.get_suffix((length + 3) / 4 * 4);
+  }
+  return kind;
+}
+
+TransportHeader parse_sctp_header(const TransportSegment& segment, PortPair ports) {
+  constexpr std::size_t kHeaderLength = 12;
+  constexpr std::size_t kInitChunkLength = 20;
+  const std::uint32_t verification_tag = segment.bytes.read_uint32(4);
+  const PacketView chunks = segment.bytes.get_suffix(kHeaderLength);
+  const PacketKind kind = classify_sctp_chunks(chunks);
+  if (kind != PacketKind::kSctpInit && kind != PacketKind::kSctpInitAck) {
+    return {ports, kind, verification_tag};
+  }
+  if ((chunks.get_length() < kInitChunkLength && !segment.is_fragment) ||
+      (kind == PacketKind::kSctpInit && verification_tag != 0)) {
+    return {ports, PacketKind::kInvalid};
+  }
+  return {ports, kind, chunks.read_uint32(4)};
+}
+
+/// Only PPTP's version 1 of GRE has a port: the receiver's call identifier.
+std::optional<PortPair> read_gre_ports(PacketView bytes) {
+  constexpr std::uint16_t kPppEtherType = 0x880B;
+  if (bytes.get_length() < 8 || (bytes.read_uint8(1) & 7U) != 1) {
+    return PortPair{};
+  }
+  if (bytes.read_uint16(2) != kPppEtherType) {
+    return std::nullopt;
+  }
+  return PortPair{0, bytes.read_uint16(6)};
+}
+
+}  // namespace
+
+std::optional<PortPair> read_flow_ports(const TransportSegment& segment) {
+  switch (segment.protocol) {
+    case ip_protocol::kTcp:
+    case ip_protocol::kUdp:
+    case ip_protocol::kSctp:
+      if (segment.bytes.get_captured_length() < kPortsLength) {
+        return std::nullopt;
+      }
+      return PortPair{segment.bytes.read_uint16(0), segment.bytes.read_uint16(2)};
+    case ip_protocol::kGre:
+      return read_gre_ports(segment.bytes);
+    case ip_protocol::kNoNextHeader:
+      return segment.is_ipv6 ? std::nullopt : std::optional(PortPair{});
+    default:
+      break;
+  }
+  if (!is_icmp(segment)) {
+    return PortPair{};
+  }
+  const TransportHeader header = parse_icmp_header(segment);
+  const bool is_query =
+      header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
+  return is_query ? std::optional(header.ports) : std::nullopt;
+}
+
+TransportHeader parse_transport_header(const TransportSegment& segment) {
+  if (is_icmp(segment)) {
+    return parse_icmp_header(segment);
+  }
+  const std::optional<PortPair> ports = read_flow_ports(segment);
+  if (!ports) {
+    return kTruncatedHeader;
+  }
+  switch (segment.protocol) {
+    case ip_protocol::kTcp:
+      return parse_tcp_header(segment, *ports);
+    case ip_protocol::kUdp:
+      return parse_udp_header(segment, *ports);
+    case ip_protocol::kSctp:
+      return parse_sctp_header(segment, *ports);
+    default:
+      return {*ports, PacketKind::kData};
+  }
+}
+
+}  // namespace flowring
