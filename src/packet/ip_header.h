@@ -18,6 +18,8 @@ struct IpHeader {
   /// The offset of the transport header, or of a later fragment's data.
   std::size_t header_length = 0;
   std::size_t total_length = 0;
+  /// The offset in this packet of the part that belongs to the fragmented payload.
+  std::size_t fragment_data_offset = 0;
   /// With the addresses, identifies a fragmented datagram. For IPv4 it includes the protocol.
   std::uint32_t fragment_id = 0;
   std::uint16_t fragment_offset = 0;  ///< In bytes.
@@ -35,6 +37,7 @@ inline IpHeader<Ipv4Address> read_ip_header(PacketView packet) {
   constexpr std::uint16_t kMoreFragmentsFlag = 0x2000;
   IpHeader<Ipv4Address> header;
   header.header_length = std::size_t{4} * (packet.read_uint8(0) & 0xFU);
+  header.fragment_data_offset = header.header_length;
   // Segmentation offload leaves a total length of 0 in captures of outgoing packets.
   const std::uint16_t total_length = packet.read_uint16(2);
   header.total_length = total_length == 0 ? packet.get_length() : total_length;
@@ -89,6 +92,7 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
       header.fragment_offset = extension.read_uint16(2) & kFragmentOffsetMask;
       header.has_more_fragments = (extension.read_uint16(2) & 1U) != 0;
       header.fragment_id = extension.read_uint32(4);
+      header.fragment_data_offset = header.header_length + extension_length;
     }
     header.protocol = extension.read_uint8(0);
     header.header_length += extension_length;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "packet/fragment_extent.h"
 #include "packet/ip_header.h"
 #include "packet/transport_header.h"
 
@@ -102,7 +103,11 @@ Descriptor<Address> make_fragment_descriptor(IpHeader<Address> header, PacketKin
   header.protocol = header.source_address < header.destination_address ? 0 : 1;
   const PortPair ports = {static_cast<std::uint16_t>(header.fragment_id >> 16U),
                           static_cast<std::uint16_t>(header.fragment_id)};
-  return make_descriptor(header, {ports, kind}, zone);
+  const FragmentExtent extent = {
+      header.fragment_offset,
+      static_cast<std::uint16_t>(header.total_length - header.fragment_data_offset),
+      header.has_more_fragments};
+  return make_descriptor(header, {ports, kind, extent.to_sequence()}, zone);
 }
 
 /// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.

@@ -1,0 +1,77 @@
+#include "traffic/replay/packet_scheduler.h"
+
+#include <utility>
+
+namespace flowring {
+
+template <typename Address>
+PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Address>& steps,
+                                                          std::uint64_t packet_index) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const SlotIndex slot_index = free_slots_.back();
+  free_slots_.pop_back();
+
+  // The first descriptor of an ICMP error is the quoted tuple, so it joins that connection's queue.
+  const Request<Address> request = hasher_.make_request(steps.get_descriptor());
+  Slot& slot = slots_[slot_index];
+  slot.packet_index = packet_index;
+  slot.packet.emplace<PacketSteps<Address>>(steps);
+  if (request.get_kind() == PacketKind::kLaterFragment) {
+    slot.queue_index = kOrphanQueue;
+    slot.packet_class = PacketClass::kLaterFragment;
+  } else {
+    slot.queue_index = request.hash % kOrphanQueue;
+    slot.packet_class = request.is_reversed() ? PacketClass::kReverse : PacketClass::kForward;
+  }
+  return slot_index;
+}
+
+template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv4PacketSteps&,
+                                                                   std::uint64_t);
+template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv6PacketSteps&,
+                                                                   std::uint64_t);
+
+void PacketScheduler::enqueue_packet(SlotIndex slot_index) {
+  Queue& queue = queues_[slots_[slot_index].queue_index];
+  push_slot(queue.waiting_list, slot_index);
+  if (queue.waiting_list.head == slot_index) {
+    release_packets(queue);
+  }
+}
+
+void PacketScheduler::complete_packet(SlotIndex slot_index) {
+  Queue& queue = queues_[slots_[slot_index].queue_index];
+  free_slots_.push_back(slot_index);
+  --active_count_;
+  if (--queue.active_count == 0) {
+    release_packets(queue);
+  }
+}
+
+void PacketScheduler::release_packets(Queue& queue) {
+  while (queue.waiting_list.head != kNoSlot) {
+    const PacketClass packet_class = slots_[queue.waiting_list.head].packet_class;
+    if (queue.active_count > 0 && queue.active_class != packet_class) {
+      return;
+    }
+    queue.active_class = packet_class;
+    ++queue.active_count;
+    ++active_count_;
+    push_slot(ready_list_, pop_slot(queue.waiting_list));
+  }
+}
+
+void PacketScheduler::push_slot(SlotList& list, SlotIndex slot_index) {
+  slots_[slot_index].next_slot = kNoSlot;
+  (list.head == kNoSlot ? list.head : slots_[list.tail].next_slot) = slot_index;
+  list.tail = slot_index;
+}
+
+PacketScheduler::SlotIndex PacketScheduler::pop_slot(SlotList& list) {
+  return std::exchange(list.head, slots_[list.head].next_slot);
+}
+
+}  // namespace flowring

@@ -1,0 +1,184 @@
+#include "traffic/replay/replay.h"
+
+#include <exception>
+
+#include "traffic/replay/fragment_matcher.h"
+#include "traffic/replay/result_writer.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Packets read per duty cycle.
+constexpr std::size_t kBatchSize = 1024;
+/// Enough outstanding packets to hide the round trip, and too few to overload a cluster.
+constexpr std::size_t kMaxActiveCount = 4096;
+/// How many packets may wait for earlier ones while the replay looks for other connections.
+constexpr std::size_t kMaxAllocatedCount = std::size_t{1} << 18U;
+/// How long a later fragment waits for its first fragment to arrive from a paced or live input.
+constexpr Duration kOrphanInterval = 20ms;
+constexpr Duration kProgressInterval = 2s;
+constexpr Duration kMaxWait = 1ms;
+
+class Replay {
+ public:
+  Replay(CaptureReader& reader, Client& client, const ReplayOptions& options, std::FILE* output)
+      : reader_(reader), client_(client), options_(options), writer_(output) {}
+
+  ReplaySummary run_to_completion() {
+    while (!reader_.is_at_end() || scheduler_.get_allocated_count() > 0) {
+      const Duration timeout = read_packets();
+      submit_packets();
+      receive_results(timeout);
+      writer_.write_lines(now_);
+      matcher_.advance_window(writer_.get_packet_count(), writer_.get_decided_count());
+      report_progress();
+    }
+    writer_.flush_lines();
+    if (capture_error_) {
+      std::rethrow_exception(capture_error_);
+    }
+    summary_.duration = Clock::now() - start_time_;
+    return summary_;
+  }
+
+ private:
+  bool can_add_packet() const {
+    return scheduler_.get_active_count() < kMaxActiveCount &&
+           scheduler_.get_allocated_count() < kMaxAllocatedCount && matcher_.can_add_packet() &&
+           writer_.can_add_packet();
+  }
+
+  /// Reads one batch. Returns how long the duty cycle may then wait for results.
+  Duration read_packets() {
+    for (std::size_t count = 0; count < kBatchSize; ++count) {
+      if (!can_add_packet()) {
+        return kMaxWait;
+      }
+      if (!next_record_) {
+        read_next_record();
+      }
+      const Duration delay = next_record_ ? compute_delay(*next_record_) : kMaxWait;
+      if (delay > Duration::zero()) {
+        release_orphans();
+        return delay;
+      }
+      add_packet(next_record_->frame);
+      next_record_.reset();
+    }
+    return Duration::zero();
+  }
+
+  void read_next_record() {
+    try {
+      next_record_ = reader_.read_record();
+    } catch (const CaptureError&) {
+      capture_error_ = std::current_exception();
+    }
+  }
+
+  /// Returns the time until `record` is due, from 0 to kMaxWait.
+  Duration compute_delay(const CaptureRecord& record) {
+    if (!options_.speed) {
+      return Duration::zero();
+    }
+    if (writer_.get_packet_count() == 0) {
+      first_timestamp_s_ = record.timestamp_s;
+      start_time_ = now_;
+    }
+    const double delay_s = (record.timestamp_s - first_timestamp_s_) / *options_.speed -
+                           to_seconds(now_ - start_time_);
+    return std::chrono::ceil<Duration>(
+        std::chrono::duration<double>(std::clamp(delay_s, 0.0, to_seconds(kMaxWait))));
+  }
+
+  /// Called while the input has no packet to offer.
+  void release_orphans() {
+    if (reader_.is_at_end()) {
+      matcher_.release_orphans(writer_.get_packet_count());
+    } else if (now_ >= next_orphan_time_) {
+      matcher_.release_orphans(std::exchange(orphan_end_index_, writer_.get_packet_count()));
+      next_orphan_time_ = now_ + kOrphanInterval;
+    }
+  }
+
+  void add_packet(CapturedFrame& frame) {
+    frame.zone = options_.zone;
+    frame.is_routed = options_.is_routed;
+    const ParsedPacket packet = parse_packet(frame);
+    const std::uint64_t packet_index = writer_.add_packet();
+    if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
+      matcher_.add_packet(*ipv4_steps, packet_index);
+    } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(&packet)) {
+      matcher_.add_packet(*ipv6_steps, packet_index);
+    } else {
+      record_result(packet_index, std::get<Verdict>(packet), Duration::zero());
+    }
+  }
+
+  void submit_packets() {
+    now_ = Clock::now();
+    for (; scheduler_.has_ready_packet() && submitted_count_ < kMaxActiveCount;
+         ++submitted_count_) {
+      const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
+      PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+      if (!client_.submit(slot.get_ingress_index(), slot.packet, slot_index)) {
+        return;
+      }
+      slot.submit_time = now_;
+      scheduler_.pop_ready_packet();
+    }
+  }
+
+  void receive_results(Duration timeout) {
+    const std::size_t result_count =
+        timeout > Duration::zero() ? client_.wait(results_, timeout) : client_.poll(results_);
+    now_ = Clock::now();
+    submitted_count_ -= result_count;
+    for (const PacketResult& result : std::span(results_).first(result_count)) {
+      const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
+      const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+      record_result(slot.packet_index, result.verdict, now_ - slot.submit_time);
+      scheduler_.complete_packet(slot_index);
+    }
+  }
+
+  void record_result(std::uint64_t packet_index, Verdict verdict, Duration latency) {
+    writer_.set_result(packet_index, verdict, latency);
+    ++summary_.action_counts.at(static_cast<std::size_t>(get_action(verdict)));
+  }
+
+  void report_progress() {
+    if (now_ - start_time_ >= summary_.duration + kProgressInterval && options_.report_progress) {
+      summary_.duration = now_ - start_time_;
+      options_.report_progress(summary_);
+    }
+  }
+
+  CaptureReader& reader_;
+  Client& client_;
+  const ReplayOptions& options_;
+  ResultWriter writer_;
+  PacketScheduler scheduler_;
+  FragmentMatcher matcher_{scheduler_};
+  std::optional<CaptureRecord> next_record_;  ///< Read but not yet due.
+  std::exception_ptr capture_error_;
+  std::array<PacketResult, kMaxActiveCount> results_{};
+  std::size_t submitted_count_ = 0;
+  TimePoint now_ = Clock::now();
+  TimePoint start_time_ = now_;
+  double first_timestamp_s_ = 0;
+  TimePoint next_orphan_time_;
+  std::uint64_t orphan_end_index_ = 0;
+  ReplaySummary summary_;
+};
+
+}  // namespace
+
+ReplaySummary replay_capture(CaptureReader& reader, Client& client, const ReplayOptions& options,
+                             std::FILE* output) {
+  return Replay(reader, client, options, output).run_to_completion();
+}
+
+}  // namespace flowring
