@@ -1,1 +1,10 @@
+find_package(pegtl 3 REQUIRED)
 flowring_add_module(policy flowring_packet)
+target_link_libraries(flowring_policy PRIVATE taocpp::pegtl)
+
+# Embeds the default policy as a string literal.
+set(example_path ${PROJECT_SOURCE_DIR}/examples/mobile_core.nft)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${example_path})
+file(READ ${example_path} example_text)
+file(CONFIGURE OUTPUT example_policy.inc CONTENT "R\"nft(@example_text@)nft\"" @ONLY)
+target_include_directories(flowring_policy PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

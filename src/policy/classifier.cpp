@@ -1,0 +1,140 @@
+#include "policy/classifier.h"
+
+#include <immintrin.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "policy/policy_limits.h"
+#include "policy/rule_order.h"
+
+namespace flowring::policy {
+namespace {
+
+constexpr std::uint32_t encode_result(std::size_t rule_index, bool is_accepted) {
+  return static_cast<std::uint32_t>(rule_index) << 1U | (is_accepted ? 1U : 0U);
+}
+static_assert(encode_result(kMaxRuleCount - 1, true) <= UINT16_MAX);
+
+constexpr std::uint32_t encode_state_and_protocol(std::uint32_t state, FieldValue protocol) {
+  return state << 8U | static_cast<std::uint8_t>(protocol);
+}
+
+IntervalSet combine_states_and_protocols(const Rule& rule) {
+  std::vector<Interval> intervals;
+  for (std::uint32_t state = 0; state <= static_cast<std::uint32_t>(TrackingState::kUntracked);
+       ++state) {
+    if (rule.fields[kState].contains(state)) {
+      for (const auto& [first, last] : rule.fields[kProtocol].get_intervals()) {
+        intervals.push_back(
+            {encode_state_and_protocol(state, first), encode_state_and_protocol(state, last)});
+      }
+    }
+  }
+  return IntervalSet(std::move(intervals));
+}
+
+/// Returns the lowest bit that is set in every bitmap, or kRulesPerBlock.
+template <typename... Bitmaps>
+std::size_t find_common_bit(const Bitmaps&... bitmaps) {
+  static_assert(sizeof(RuleBitmap) == 2 * sizeof(__m256i));
+  const __m256i halves[] = {(reinterpret_cast<const __m256i*>(&bitmaps)[0] & ...),
+                            (reinterpret_cast<const __m256i*>(&bitmaps)[1] & ...)};
+  const auto find_zero_bytes = [](__m256i half) -> std::uint64_t {
+    return static_cast<std::uint32_t>(
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(half, _mm256_setzero_si256())));
+  };
+  const std::size_t byte_index =
+      std::countr_one(find_zero_bytes(halves[0]) | find_zero_bytes(halves[1]) << 32U);
+  if (byte_index == sizeof halves) {
+    return kRulesPerBlock;
+  }
+  return byte_index * 8 +
+         std::countr_zero(reinterpret_cast<const std::uint8_t*>(halves)[byte_index]);
+}
+
+template <typename... Rows>
+std::uint32_t find_min_result(const std::uint16_t* results, std::uint32_t min_result,
+                              const Rows&... rows) {
+  for (std::uint64_t blocks = (rows.get_summary() & ...); blocks != 0; blocks &= blocks - 1) {
+    const std::size_t block = std::countr_zero(blocks);
+    const std::uint16_t* block_results = results + block * kRulesPerBlock;
+    if (block_results[0] > min_result) {
+      continue;
+    }
+    const std::size_t bit_index = find_common_bit(rows.get_bitmap(block)...);
+    if (bit_index != kRulesPerBlock) {
+      min_result = std::min<std::uint32_t>(min_result, block_results[bit_index]);
+    }
+  }
+  return min_result;
+}
+
+}  // namespace
+
+template <typename Address>
+Classifier<Address>::Classifier(const Ruleset& ruleset)
+    : default_result_(encode_result(ruleset.rules.size(),
+                                    ruleset.is_accepted_by_default[kFamilyIndex<Address>])) {
+  const std::vector<std::uint32_t> order =
+      compute_rule_order(ruleset.rules, kAddressFamilies[kFamilyIndex<Address>]);
+  std::vector<FieldConstraint> constraints(order.size());
+  const auto build_index = [&]<typename Key>(FieldIndex<Key>& index, Field field) {
+    std::transform(order.begin(), order.end(), constraints.begin(), [&](std::uint32_t rule_index) {
+      const Rule& rule = ruleset.rules[rule_index];
+      return FieldConstraint{&rule.fields[field], rule.source};
+    });
+    index = FieldIndex<Key>(constraints);
+  };
+  build_index(source_addresses_, kSourceAddress);
+  build_index(destination_addresses_, kDestinationAddress);
+  build_index(source_ports_, kSourcePort);
+  build_index(destination_ports_, kDestinationPort);
+  build_index(zones_, kZone);
+
+  std::vector<IntervalSet> combined_values;
+  combined_values.reserve(order.size());  // `constraints` points into it.
+  results_.reserve(order.size());
+  for (std::size_t bit_index = 0; bit_index < order.size(); ++bit_index) {
+    const Rule& rule = ruleset.rules[order[bit_index]];
+    constraints[bit_index].values =
+        &combined_values.emplace_back(combine_states_and_protocols(rule));
+    results_.push_back(encode_result(order[bit_index], *rule.is_accepted));
+  }
+  states_and_protocols_ = FieldIndex<std::uint32_t>(constraints);
+}
+
+template <typename Address>
+[[gnu::flatten]] PolicyMatch Classifier<Address>::find_match(
+    const PolicyQuery<Address>& query) const {
+  std::uint32_t source_port = query.source_port;
+  std::uint32_t destination_port = query.destination_port;
+  if (!query.has_transport_header) {
+    source_port = destination_port = kAbsentPort;
+  } else if (query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6) {
+    source_port = std::uint32_t{query.icmp_type} << 8U | query.icmp_code;
+  }
+  const std::uint32_t result =
+      find_min_result(results_.data(), default_result_,
+                      source_addresses_.find_row(get_address_value(query.source_address)),
+                      destination_addresses_.find_row(get_address_value(query.destination_address)),
+                      source_ports_.find_row(source_port),
+                      destination_ports_.find_row(destination_port), zones_.find_row(query.zone),
+                      states_and_protocols_.find_row(encode_state_and_protocol(
+                          static_cast<std::uint32_t>(query.state), query.protocol)));
+  return {(result & 1U) != 0, result >> 1U};
+}
+
+template <typename Address>
+std::size_t Classifier<Address>::get_byte_count() const {
+  return source_addresses_.get_byte_count() + destination_addresses_.get_byte_count() +
+         source_ports_.get_byte_count() + destination_ports_.get_byte_count() +
+         zones_.get_byte_count() + states_and_protocols_.get_byte_count() +
+         std::span(results_).size_bytes();
+}
+
+template class Classifier<Ipv4Address>;
+template class Classifier<Ipv6Address>;
+
+}  // namespace flowring::policy

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "policy/address_value.h"
+#include "policy/field_index.h"
+#include "policy/policy.h"
+#include "policy/ruleset.h"
+
+namespace flowring::policy {
+
+/// Finds the first matching rule for one address family, by intersecting one bit vector of rules
+/// per packet field. Only blocks that are non-empty in every field are read. Immutable.
+template <typename Address>
+class Classifier {
+ public:
+  /// Keeps no reference to `ruleset`. Throws PolicyError beyond a memory limit.
+  explicit Classifier(const Ruleset& ruleset);
+
+  PolicyMatch find_match(const PolicyQuery<Address>& query) const;
+  std::size_t get_byte_count() const;
+
+ private:
+  using AddressKey = decltype(get_address_value(Address{}));
+
+  FieldIndex<AddressKey> source_addresses_;
+  FieldIndex<AddressKey> destination_addresses_;
+  FieldIndex<std::uint32_t> source_ports_;
+  FieldIndex<std::uint32_t> destination_ports_;
+  FieldIndex<std::uint32_t> zones_;
+  /// Keyed by `state << 8 | protocol`.
+  FieldIndex<std::uint32_t> states_and_protocols_;
+  /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.
+  std::vector<std::uint16_t> results_;
+  std::uint32_t default_result_;
+};
+
+}  // namespace flowring::policy

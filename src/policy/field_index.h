@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "policy/boundary_tree.h"
+#include "policy/interval_set.h"
+#include "policy/token.h"
+
+namespace flowring::policy {
+
+inline constexpr std::size_t kRulesPerBlock = 512;
+inline constexpr std::size_t kMaxBlockCount = 64;
+
+/// One bit for each rule of a block.
+struct alignas(kRulesPerBlock / 8) RuleBitmap {
+  std::array<std::uint64_t, kRulesPerBlock / 64> words;
+
+  bool operator==(const RuleBitmap&) const = default;
+};
+
+/// The values of one packet field that one rule matches.
+struct FieldConstraint {
+  const IntervalSet* values;
+  Token rule_source;
+};
+
+/// A view of the rules that match one value of a field.
+class RuleRow {
+ public:
+  /// A row is a 64-bit summary followed by one bitmap index per block.
+  static constexpr std::size_t kSummaryLength = sizeof(std::uint64_t) / sizeof(std::uint16_t);
+
+  RuleRow(const std::uint16_t* row, const std::vector<RuleBitmap>* bitmaps_by_block)
+      : row_(row), bitmaps_by_block_(bitmaps_by_block) {}
+
+  /// Bit N is set if block N has a matching rule.
+  std::uint64_t get_summary() const {
+    std::uint64_t summary = 0;
+    std::memcpy(&summary, row_, sizeof summary);
+    return summary;
+  }
+
+  const RuleBitmap& get_bitmap(std::size_t block) const {
+    return bitmaps_by_block_[block][row_[kSummaryLength + block]];
+  }
+
+ private:
+  const std::uint16_t* row_;
+  const std::vector<RuleBitmap>* bitmaps_by_block_;
+};
+
+/// The distinct rows and bitmaps of one field.
+struct RowTable {
+  std::vector<std::uint16_t> rows;
+  std::vector<std::vector<RuleBitmap>> bitmaps_by_block;
+  std::size_t byte_count = 0;
+};
+
+/// Maps a value of one packet field to the rules that match it. Immutable. Key is std::uint32_t
+/// or FieldValue.
+template <typename Key>
+class FieldIndex {
+ public:
+  FieldIndex() = default;
+  /// `constraints[N]` becomes bit N. Throws PolicyError beyond kMaxFieldIndexBytes.
+  explicit FieldIndex(std::span<const FieldConstraint> constraints);
+
+  RuleRow find_row(Key key) const {
+    return {&table_.rows[row_offsets_[tree_.find_interval(key)]], table_.bitmaps_by_block.data()};
+  }
+
+  std::size_t get_byte_count() const {
+    return tree_.get_byte_count() + std::span(row_offsets_).size_bytes() + table_.byte_count;
+  }
+
+ private:
+  BoundaryTree<Key> tree_;
+  std::vector<std::uint32_t> row_offsets_;
+  RowTable table_;
+};
+
+}  // namespace flowring::policy

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+namespace flowring::policy {
+
+/// The numeric value of any packet field, up to an IPv6 address.
+using FieldValue = __uint128_t;
+inline constexpr FieldValue kMaxFieldValue = ~FieldValue{0};
+
+/// Returns the value whose low `bit_count` bits, 0 to 128, are set.
+constexpr FieldValue make_low_mask(unsigned bit_count) {
+  return bit_count == 0 ? 0 : kMaxFieldValue >> (128 - bit_count);
+}
+
+/// Both bounds are inclusive.
+struct Interval {
+  FieldValue first;
+  FieldValue last;
+
+  bool operator==(const Interval&) const = default;
+};
+
+/// A set of values, stored as sorted intervals that neither overlap nor adjoin.
+class IntervalSet {
+ public:
+  /// The set of all values.
+  IntervalSet() : IntervalSet(0, kMaxFieldValue) {}
+  IntervalSet(FieldValue first, FieldValue last) : intervals_{{first, last}} {}
+  /// The union of `intervals`, which may be in any order.
+  explicit IntervalSet(std::vector<Interval> intervals);
+
+  const std::vector<Interval>& get_intervals() const { return intervals_; }
+  bool is_empty() const { return intervals_.empty(); }
+  bool contains(FieldValue first, FieldValue last) const;
+  bool contains(FieldValue value) const { return contains(value, value); }
+
+  /// Returns the values up to `max_value` that are absent. No member may exceed `max_value`.
+  IntervalSet compute_complement(FieldValue max_value) const;
+  void intersect_with(const IntervalSet& other);
+
+  bool operator==(const IntervalSet&) const = default;
+
+ private:
+  std::vector<Interval> intervals_;
+};
+
+}  // namespace flowring::policy

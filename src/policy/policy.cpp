@@ -1,0 +1,124 @@
+#include "policy/policy.h"
+
+#include <tuple>
+
+#include "policy/classifier.h"
+#include "policy/ruleset.h"
+
+namespace flowring {
+namespace {
+
+using policy::Classifier;
+using policy::Rule;
+using policy::Ruleset;
+
+/// How one address family's chain treats established packets.
+struct EstablishedHandling {
+  std::optional<std::uint32_t> accepting_rule_index;
+  bool can_drop = false;
+};
+
+bool is_unconditional_except_state(const Rule& rule) {
+  const auto fields = {policy::kSourceAddress, policy::kDestinationAddress,
+                       policy::kSourcePort,    policy::kDestinationPort,
+                       policy::kZone,          policy::kProtocol};
+  return std::all_of(fields.begin(), fields.end(), [&](policy::Field field) {
+    return rule.fields[field].contains(0, policy::kMaxFieldValue);
+  });
+}
+
+EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::size_t family_index) {
+  bool can_drop = false;
+  bool is_remainder_accepted = ruleset.is_accepted_by_default[family_index];
+  std::uint32_t rule_index = 0;
+  for (; rule_index < ruleset.rules.size(); ++rule_index) {
+    const Rule& rule = ruleset.rules[rule_index];
+    if (!rule.applies_to_family(policy::kAddressFamilies[family_index]) ||
+        !rule.fields[policy::kState].contains(static_cast<unsigned>(TrackingState::kEstablished))) {
+      continue;
+    }
+    if (is_unconditional_except_state(rule)) {
+      is_remainder_accepted = *rule.is_accepted;
+      break;
+    }
+    can_drop = can_drop || !*rule.is_accepted;
+  }
+  if (!is_remainder_accepted) {
+    return {std::nullopt, true};
+  }
+  return {rule_index, can_drop};
+}
+
+/// Appends a rule's text as one line: each continuation, with its comment lines, becomes a space.
+void append_joined_lines(std::string_view text, std::string& output) {
+  for (std::size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+    if (const std::size_t last = text.find_last_not_of(" \t\\\r\n", end);
+        last != std::string_view::npos && !text.starts_with('#')) {
+      output.append(text.substr(0, last + 1)).push_back(' ');
+    }
+    text.remove_prefix(text.find_first_not_of(" \t", end + 1));
+  }
+  output.append(text);
+}
+
+}  // namespace
+
+struct Policy::Classifiers {
+  std::tuple<Classifier<Ipv4Address>, Classifier<Ipv6Address>> by_family;
+};
+
+Policy::Policy(const Ruleset& ruleset)
+    : classifiers_(new Classifiers{decltype(Classifiers::by_family)(ruleset, ruleset)}),
+      warnings_(ruleset.warnings) {
+  const auto ipv4 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv4Address>);
+  const auto ipv6 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv6Address>);
+  // An empty optional is less than any index.
+  established_rule_index_ = std::min(ipv4.accepting_rule_index, ipv6.accepting_rule_index);
+  can_drop_established_ = ipv4.can_drop || ipv6.can_drop;
+
+  rule_sources_.reserve(ruleset.rules.size());
+  for (const Rule& rule : ruleset.rules) {
+    const std::size_t offset = rule_texts_.size();
+    append_joined_lines(rule.source.text, rule_texts_);
+    rule_sources_.push_back({static_cast<std::uint32_t>(rule.source.line),
+                             static_cast<std::uint32_t>(offset),
+                             static_cast<std::uint32_t>(rule_texts_.size() - offset)});
+  }
+  rule_texts_.shrink_to_fit();
+}
+
+Policy::~Policy() = default;
+
+template <typename Address>
+PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query) const {
+  return std::get<Classifier<Address>>(classifiers_->by_family).find_match(query);
+}
+
+template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv4Address>&) const;
+template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv6Address>&) const;
+
+std::size_t Policy::get_rule_line(std::uint32_t rule_index) const {
+  return rule_sources_.at(rule_index).line;
+}
+
+std::string_view Policy::get_rule_text(std::uint32_t rule_index) const {
+  const RuleSource& source = rule_sources_.at(rule_index);
+  return std::string_view(rule_texts_).substr(source.text_offset, source.text_length);
+}
+
+std::size_t Policy::get_classifier_bytes() const {
+  const auto& [ipv4, ipv6] = classifiers_->by_family;
+  return ipv4.get_byte_count() + ipv6.get_byte_count();
+}
+
+std::shared_ptr<const Policy> compile_policy(std::string_view text) {
+  return std::make_shared<const Policy>(policy::parse_ruleset(text));
+}
+
+std::string_view get_example_policy_text() {
+  return
+#include "example_policy.inc"
+      ;
+}
+
+}  // namespace flowring
