@@ -1,17 +1,14 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "cluster/assignment_table.h"
-#include "cluster/member.h"
+#include "cluster/member_table.h"
 #include "cluster/settings.h"
 
 namespace flowring {
@@ -37,8 +34,9 @@ class LogError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The positions of each service card's virtual nodes.
-using TokensByCard = std::map<CardId, std::vector<PartitionId>>;
+namespace proto {
+class LogEntry;
+}
 
 /// The result of applying the cluster log up to one ring version. Not thread-safe. Applying an
 /// entry or snapshot invalidates all references.
@@ -59,26 +57,18 @@ class ClusterState {
   }
   const AssignmentTable& get_assignments() const { return assignments_; }
   std::uint64_t get_lost_partition_count() const { return lost_partition_count_; }
-  const TokensByCard& get_tokens() const { return tokens_; }
+  const std::vector<Token>& get_tokens() const { return tokens_; }
+  /// Identifies the cards and options for which the tokens were planned.
+  std::uint64_t get_ring_input_hash() const { return ring_input_hash_; }
 
   /// Returns the members in the order in which they joined.
-  const std::vector<Member>& get_members() const { return members_; }
-  /// Returns nullptr if `node_id` is not a member.
-  const Member* find_member(NodeId node_id) const {
-    const auto found = member_indexes_.find(node_id);
-    return found == member_indexes_.end() ? nullptr : &members_[found->second];
-  }
-  /// Returns the newest incarnation of `card_id`, or nullptr. Linear in the member count.
-  const Member* find_card(CardId card_id) const;
-  /// Also true for a node that is not a member: the log removes only those that answer nothing.
-  bool is_confirmed_dead(NodeId node_id) const {
-    const Member* member = find_member(node_id);
-    return member == nullptr || member->state == MemberState::kDead;
-  }
-  bool is_reachable(NodeId node_id) const {
-    const Member* member = find_member(node_id);
-    return member != nullptr && member->is_reachable();
-  }
+  const std::vector<Member>& get_members() const { return members_.get_members(); }
+  const MemberTable& get_member_table() const { return members_; }
+  // Shorthands for the methods of MemberTable.
+  const Member* find_member(NodeId node_id) const { return members_.find_member(node_id); }
+  const Member* find_card(CardId card_id) const { return members_.find_card(card_id); }
+  bool is_confirmed_dead(NodeId node_id) const { return members_.is_confirmed_dead(node_id); }
+  bool is_reachable(NodeId node_id) const { return members_.is_reachable(node_id); }
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
@@ -95,9 +85,9 @@ class ClusterState {
   StateChange apply_snapshot(std::string_view snapshot_bytes);
 
  private:
-  friend class EntryApplier;
-
-  void rebuild_member_indexes();
+  void check_continuity(const proto::LogEntry& entry) const;
+  void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
+  void apply_policy_change(proto::LogEntry& entry);
 
   RingVersion version_ = 0;
   AssignmentTable assignments_;
@@ -106,9 +96,9 @@ class ClusterState {
   std::uint64_t start_generation_ = 0;
   std::uint64_t lost_partition_count_ = 0;
   NodeId leader_ = kNoNode;
-  std::vector<Member> members_;
-  boost::unordered_flat_map<NodeId, std::size_t> member_indexes_;
-  TokensByCard tokens_;
+  MemberTable members_;
+  std::vector<Token> tokens_;
+  std::uint64_t ring_input_hash_ = 0;
   Settings settings_;
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;

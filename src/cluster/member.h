@@ -1,14 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
-#include "wire/node.h"
+#include "ring/ring.h"
+#include "wire/message.h"
 
 namespace flowring {
-
-/// Names a card or controller across its incarnations. Unique over all roles.
-using CardId = std::uint32_t;
 
 enum class MemberRole : std::uint8_t { kServiceCard, kInterfaceCard, kController };
 
@@ -21,7 +20,7 @@ enum class MemberState : std::uint8_t {
 /// One incarnation, as the cluster log describes it.
 struct Member {
   NodeId node_id = kNoNode;
-  CardId card_id = 0;
+  CardId card_id = 0;  ///< Unique over all roles.
   MemberRole role = MemberRole::kServiceCard;
   NodeAddress address;
   std::uint32_t pid = 0;
@@ -30,6 +29,11 @@ struct Member {
   std::uint64_t record_limit = 0;
   MemberState state = MemberState::kActive;
   bool is_suspected = false;
+  /// The controller removes it once it is drained or dead and no assignment names it.
+  bool is_leaving = false;
+  RingVersion joined_version = 0;
+  /// Why it is suspected or dead.
+  std::string failure_reason = {};
 
   /// Neither dead nor suspected.
   bool is_reachable() const { return state != MemberState::kDead && !is_suspected; }
@@ -41,5 +45,11 @@ struct Member {
 
 /// Returns "service card", "interface card" or "controller".
 std::string_view to_string(MemberRole role);
+
+/// Returns a name for messages, such as "service card 7".
+std::string format_member_name(const Member& member);
+
+/// Explains to an incarnation why it must exit. `member` is dead, or nullptr if it was removed.
+std::string format_removal_reason(const Member* member);
 
 }  // namespace flowring

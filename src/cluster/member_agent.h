@@ -30,7 +30,7 @@ class MemberAgent {
   };
 
   /// `sink` and `listener` must outlive the agent. The constructor calls neither.
-  MemberAgent(const MemberConfig& config, MessageSink& sink, Listener& listener);
+  MemberAgent(MemberConfig config, MessageSink& sink, Listener& listener);
   MemberAgent(const MemberAgent&) = delete;
   MemberAgent& operator=(const MemberAgent&) = delete;
   ~MemberAgent();
@@ -67,7 +67,8 @@ class MemberAgent {
   const std::string& get_removal_reason() const { return removal_reason_; }
 
   /// Reports that a grant, acknowledgement or reply of `peer` is `suspicion_timeout` late. Call it
-  /// at least once per `suspicion_timeout` while that holds; the agent limits the rate.
+  /// at least once per `suspicion_timeout` while that holds; four calls resolve a cut link sooner.
+  /// The agent limits the rate.
   void report_overdue(NodeId peer, TimePoint now);
 
   /// Best effort: the card repeats each item until the log answers it.

@@ -24,4 +24,10 @@ struct MemberConfig {
   std::function<void(CardStatistics&)> fill_process_statistics;
 };
 
+/// Returns the active member that `config` describes.
+inline Member make_member(const MemberConfig& config) {
+  return {config.node_id, config.card_id, config.role,        config.address,
+          config.pid,     config.weight,  config.record_limit};
+}
+
 }  // namespace flowring

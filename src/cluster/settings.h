@@ -27,6 +27,8 @@ struct Settings {
   std::uint32_t virtual_node_count = 32;
   std::uint32_t max_open_transfers = 32;
   std::uint32_t max_open_backfills = 256;
+
+  bool operator==(const Settings&) const = default;
 };
 
 /// Setting names, such as "suspicion_timeout_ms", and their values as decimal text.
@@ -43,6 +45,10 @@ std::vector<SettingDescription> describe_settings(const Settings& settings);
 
 /// Returns the values from which apply_setting_values() rebuilds `settings`.
 SettingValues get_setting_values(const Settings& settings);
+
+/// Sets one value, without checking it against the others. A per-port timeout has a name such as
+/// "udp_port_5060_timeout_ms", and the value 0 removes it. Throws std::invalid_argument.
+void set_setting_value(Settings& settings, const std::string& name, const std::string& value_text);
 
 /// Returns `settings` with `values` applied. Throws std::invalid_argument if a name is unknown, a
 /// value is out of range, or the result is inconsistent.

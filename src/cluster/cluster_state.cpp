@@ -1,0 +1,115 @@
+#include "cluster/cluster_state.h"
+
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "cluster/log_codec.h"
+
+namespace flowring {
+namespace {
+
+void apply_member_update(Member member, MemberTable& members) {
+  if (members.find_member(member.node_id) != nullptr) {
+    FLOWRING_CHECK(member.state == MemberState::kDead ||
+                   !members.is_confirmed_dead(member.node_id));
+  } else if (const Member* predecessor = members.find_card(member.card_id)) {
+    FLOWRING_CHECK(predecessor->state == MemberState::kDead);
+  }
+  members.update_member(std::move(member));
+}
+
+}  // namespace
+
+StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
+  proto::LogEntry entry;
+  check_log_field(entry.ParseFromArray(entry_bytes.data(), static_cast<int>(entry_bytes.size())),
+                  "entry encoding");
+  check_continuity(entry);
+
+  // Decode everything first, so that a malformed entry changes nothing.
+  const bool is_start = entry.has_start();
+  const std::vector<PartitionStep> steps = decode_steps(
+      entry.steps(), is_start ? entry.start().partition_count() : get_partition_count());
+  std::vector<Member> updated_members;
+  for (const proto::Member& message : entry.updated_members()) {
+    updated_members.push_back(decode_member(message));
+  }
+  std::vector<Token> tokens;
+  if (entry.has_ring_change()) {
+    tokens = decode_ring_change(entry.ring_change(), is_start ? tokens : tokens_);
+  }
+  if (!entry.settings().empty()) {
+    settings_ = decode_settings(entry.settings());
+  }
+
+  version_ = entry.version();
+  cluster_id_ = entry.cluster_id();
+  history_hash_ = entry.history_hash();
+  leader_ = entry.author();
+  if (is_start) {
+    start_cluster(entry.start().generation(), entry.start().partition_count());
+  }
+  StateChange change;
+  change.has_member_change = !updated_members.empty() || !entry.removed_members().empty();
+  change.has_policy_change = entry.has_staged_policy() || entry.activates_policy();
+  change.has_settings_change = !entry.settings().empty();
+  for (Member& member : updated_members) {
+    apply_member_update(std::move(member), members_);
+  }
+  for (const PartitionStep& step : steps) {
+    assignments_.update_range(step.range, [&](Assignment& assignment) {
+      apply_step(step, version_, members_, assignment);
+    });
+    if (step.kind == StepKind::kDeclareLoss) {
+      lost_partition_count_ += step.range.end - step.range.begin;
+    }
+    change.partitions.push_back(step.range);
+  }
+  members_.remove_members(
+      {entry.removed_members().data(), static_cast<std::size_t>(entry.removed_members_size())});
+  if (entry.has_ring_change()) {
+    tokens_ = std::move(tokens);
+    ring_input_hash_ = entry.ring_change().input_hash();
+  }
+  apply_policy_change(entry);
+  return change;
+}
+
+void ClusterState::check_continuity(const proto::LogEntry& entry) const {
+  check_format_version(entry.format_version());
+  if (entry.version() != version_ + 1 || entry.previous_history_hash() != history_hash_ ||
+      (version_ != 0 && entry.cluster_id() != cluster_id_)) {
+    throw LogError(fmt::format(
+        "entry version={} of cluster_id={:x} does not continue the history of cluster_id={:x} at "
+        "version={}",
+        entry.version(), entry.cluster_id(), cluster_id_, version_));
+  }
+  if (entry.has_start() || version_ == 0) {
+    check_partition_count(entry.start().partition_count(), get_partition_count());
+  }
+}
+
+void ClusterState::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
+  start_generation_ = generation;
+  assignments_ = AssignmentTable(partition_count);
+  lost_partition_count_ = 0;
+  members_ = {};
+  tokens_.clear();
+  ring_input_hash_ = 0;
+  staged_policy_ = {};
+}
+
+void ClusterState::apply_policy_change(proto::LogEntry& entry) {
+  if (entry.has_staged_policy()) {
+    staged_policy_ = {
+        version_, std::make_shared<const std::string>(std::move(*entry.mutable_staged_policy()))};
+  }
+  if (entry.activates_policy()) {
+    FLOWRING_CHECK(staged_policy_.version != 0);
+    active_policy_ = std::exchange(staged_policy_, {});
+  }
+}
+
+}  // namespace flowring

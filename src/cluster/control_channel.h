@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/clock.h"
+#include "cluster/cluster_state.h"
+#include "cluster/control.pb.h"
+#include "wire/message.h"
+
+namespace flowring {
+
+/// Carries control messages of any size as MessageType::kControl segments. Messages arrive in
+/// order, but a peer that stops reading loses whole ones, so every sender must be able to repeat.
+class ControlChannel {
+ public:
+  /// Both arguments must outlive the channel.
+  ControlChannel(MessageSink& sink, const ClusterState& state) : sink_(sink), state_(state) {}
+
+  /// Adds the cluster id and the ring version to `message`, and sends it to each of `peers`.
+  void send_message(std::span<const NodeId> peers, proto::ControlMessage& message);
+  void send_message(NodeId peer, proto::ControlMessage& message) {
+    send_message({&peer, 1}, message);
+  }
+
+  /// Returns the message that `segment` completes, unless it is malformed or of another cluster.
+  std::optional<proto::ControlMessage> receive_segment(const InboundMessage& segment);
+
+  /// Returns whether output for `peer` waits for room in its link.
+  bool is_blocked(NodeId peer) const { return output_queues_.contains(peer); }
+  bool has_blocked_output() const { return !output_queues_.empty(); }
+  /// Discards the partial input and the queued output of `peer`.
+  void forget_peer(NodeId peer);
+
+  /// Retries blocked output. Returns the time of the next retry.
+  TimePoint process_timeouts(TimePoint now);
+
+  std::uint64_t get_malformed_count() const { return malformed_count_; }
+  std::uint64_t get_foreign_count() const { return foreign_count_; }
+  std::uint64_t get_discarded_count() const { return discarded_count_; }
+
+ private:
+  struct OutputQueue {
+    std::deque<std::shared_ptr<const std::string>> messages;
+    std::size_t byte_count = 0;
+    /// The bytes of the first message that have been sent.
+    std::size_t offset = 0;
+    std::optional<TimePoint> progress_time;
+  };
+
+  /// Sends `bytes` from `offset` until the link is full. Returns the new offset.
+  std::size_t send_segments(NodeId peer, const std::string& bytes, std::size_t offset);
+  void flush_queue(NodeId peer, OutputQueue& queue, TimePoint now);
+  std::optional<proto::ControlMessage> parse_message(std::string_view bytes);
+
+  MessageSink& sink_;
+  const ClusterState& state_;
+  std::map<NodeId, OutputQueue> output_queues_;
+  std::map<NodeId, std::string> partial_inputs_;
+  std::uint64_t malformed_count_ = 0;
+  std::uint64_t foreign_count_ = 0;
+  std::uint64_t discarded_count_ = 0;
+};
+
+}  // namespace flowring

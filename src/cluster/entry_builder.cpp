@@ -1,0 +1,122 @@
+#include "cluster/entry_builder.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "cluster/log_codec.h"
+
+namespace flowring {
+
+bool EntryBuilder::is_empty() const {
+  return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
+         !tokens_ && !settings_ && !staged_policy_ && !activates_policy_;
+}
+
+void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
+  FLOWRING_CHECK(is_empty());
+  start_generation_ = generation;
+  partition_count_ = partition_count;
+  members_.emplace();
+}
+
+void EntryBuilder::update_member(Member member) {
+  if (get_members().find_member(member.node_id) != nullptr) {
+    FLOWRING_CHECK(member.state == MemberState::kDead ||
+                   !get_members().is_confirmed_dead(member.node_id));
+  } else {
+    member.joined_version = get_version();
+    const Member* predecessor = get_members().find_card(member.card_id);
+    if (predecessor != nullptr && predecessor->state != MemberState::kDead) {
+      Member dead_member = *predecessor;
+      dead_member.state = MemberState::kDead;
+      dead_member.is_leaving = true;
+      dead_member.failure_reason = "a new incarnation joined";
+      store_member(std::move(dead_member));
+    }
+  }
+  store_member(std::move(member));
+}
+
+void EntryBuilder::store_member(Member member) {
+  if (!members_) {
+    members_ = state_.get_member_table();
+  }
+  if (std::find(updated_nodes_.begin(), updated_nodes_.end(), member.node_id) ==
+      updated_nodes_.end()) {
+    updated_nodes_.push_back(member.node_id);
+  }
+  members_->update_member(std::move(member));
+}
+
+void EntryBuilder::add_step(const PartitionStep& step) {
+  FLOWRING_CHECK(step.range.begin < step.range.end && step.range.end <= partition_count_);
+  has_step_.resize(partition_count_);
+  for (PartitionId partition = step.range.begin; partition < step.range.end; ++partition) {
+    FLOWRING_CHECK(!has_step_[partition]);
+    has_step_[partition] = true;
+  }
+  if (!steps_.empty()) {
+    PartitionStep& last = steps_.back();
+    if (last.range.end == step.range.begin && last.kind == step.kind && last.node == step.node &&
+        last.new_replica == step.new_replica) {
+      last.range.end = step.range.end;
+      return;
+    }
+  }
+  steps_.push_back(step);
+}
+
+void EntryBuilder::check_step(const PartitionStep& step) const {
+  const auto check_assignment = [&](PartitionRange, const Assignment& assignment) {
+    FLOWRING_CHECK(can_apply_step(step, assignment, get_members()));
+  };
+  if (start_generation_) {
+    check_assignment(step.range, {});
+  } else {
+    state_.get_assignments().visit_range(step.range, check_assignment);
+  }
+}
+
+void EntryBuilder::set_tokens(std::vector<Token> tokens, std::uint64_t ring_input_hash) {
+  tokens_ = std::move(tokens);
+  ring_input_hash_ = ring_input_hash;
+}
+
+std::string EntryBuilder::serialize_entry() const {
+  for (const PartitionStep& step : steps_) {
+    check_step(step);
+  }
+  proto::LogEntry entry;
+  entry.set_format_version(kLogFormatVersion);
+  // A node id is random, so the first author's serves as the cluster id.
+  entry.set_cluster_id(state_.get_version() == 0 ? author_ : state_.get_cluster_id());
+  entry.set_version(get_version());
+  entry.set_previous_history_hash(state_.get_history_hash());
+  entry.set_author(author_);
+  std::span<const Token> old_tokens = state_.get_tokens();
+  if (start_generation_) {
+    entry.mutable_start()->set_generation(*start_generation_);
+    entry.mutable_start()->set_partition_count(partition_count_);
+    old_tokens = {};
+  }
+  for (const NodeId node : updated_nodes_) {
+    *entry.add_updated_members() = encode_member(*get_members().find_member(node));
+  }
+  *entry.mutable_steps() = encode_steps(steps_);
+  entry.mutable_removed_members()->Add(removed_nodes_.begin(), removed_nodes_.end());
+  if (tokens_) {
+    *entry.mutable_ring_change() = encode_ring_change(old_tokens, *tokens_, ring_input_hash_);
+  }
+  if (settings_) {
+    *entry.mutable_settings() = encode_settings(*settings_);
+  }
+  if (staged_policy_) {
+    entry.set_staged_policy(*staged_policy_);
+  }
+  entry.set_activates_policy(activates_policy_);
+  // The author computes the hash, so that a card only compares two integers.
+  entry.set_history_hash(compute_stable_hash(entry.SerializeAsString()));
+  return entry.SerializeAsString();
+}
+
+}  // namespace flowring

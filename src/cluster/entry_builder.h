@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_state.h"
+#include "cluster/partition_step.h"
+
+namespace flowring {
+
+/// Collects the entry that follows a state, and checks each step before it can reach the log. The
+/// state must outlive the builder and stay unchanged.
+class EntryBuilder {
+ public:
+  EntryBuilder(const ClusterState& state, NodeId author) : state_(state), author_(author) {}
+
+  RingVersion get_version() const { return state_.get_version() + 1; }
+  /// Returns the members with this entry's updates, but without its removals. update_member()
+  /// invalidates the result.
+  const MemberTable& get_members() const {
+    return members_ ? *members_ : state_.get_member_table();
+  }
+  bool has_member_update() const { return !updated_nodes_.empty(); }
+  bool has_step(PartitionId partition) const { return !has_step_.empty() && has_step_[partition]; }
+  bool is_empty() const;
+
+  /// Discards all members, tokens and assignments. Must be the first change.
+  void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
+  /// Adds or replaces a member. A new incarnation confirms that its predecessor is dead.
+  void update_member(Member member);
+  /// Requires that no assignment names `node_id`.
+  void remove_member(NodeId node_id) { removed_nodes_.push_back(node_id); }
+  /// Requires can_apply_step(), and that none of its partitions has a step in this entry. Update
+  /// the members that it depends on first.
+  void add_step(const PartitionStep& step);
+  void set_tokens(std::vector<Token> tokens, std::uint64_t ring_input_hash);
+  void set_settings(const Settings& settings) { settings_ = settings; }
+  void stage_policy(std::string text) { staged_policy_ = std::move(text); }
+  void activate_policy() { activates_policy_ = true; }
+
+  std::string serialize_entry() const;
+
+ private:
+  void store_member(Member member);
+  void check_step(const PartitionStep& step) const;
+
+  const ClusterState& state_;
+  NodeId author_;
+  std::optional<std::uint64_t> start_generation_;
+  std::uint32_t partition_count_ = state_.get_partition_count();
+  std::optional<MemberTable> members_;
+  std::vector<NodeId> updated_nodes_;
+  std::vector<NodeId> removed_nodes_;
+  std::vector<PartitionStep> steps_;
+  std::vector<bool> has_step_;
+  std::optional<std::vector<Token>> tokens_;
+  std::uint64_t ring_input_hash_ = 0;
+  std::optional<Settings> settings_;
+  std::optional<std::string> staged_policy_;
+  bool activates_policy_ = false;
+};
+
+}  // namespace flowring

@@ -1,0 +1,206 @@
+#include "cluster/log_codec.h"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <limits>
+#include <tuple>
+
+#include <fmt/core.h>
+#include <boost/crc.hpp>
+
+namespace flowring {
+namespace {
+
+bool is_token_before(const Token& left, const Token& right) {
+  return std::tie(left.position, left.card_id, left.allows_same_host_replica) <
+         std::tie(right.position, right.card_id, right.allows_same_host_replica);
+}
+
+std::vector<Token> subtract_tokens(std::span<const Token> left, std::span<const Token> right) {
+  std::vector<Token> difference;
+  std::set_difference(left.begin(), left.end(), right.begin(), right.end(),
+                      std::back_inserter(difference), is_token_before);
+  return difference;
+}
+
+}  // namespace
+
+void check_log_field(bool is_valid, std::string_view field_name) {
+  if (!is_valid) {
+    throw LogError(fmt::format("cluster log data has an invalid {}", field_name));
+  }
+}
+
+void check_format_version(std::uint32_t format_version) {
+  if (format_version != kLogFormatVersion) {
+    throw LogError(fmt::format("cluster log has format_version={}, but this build supports only {}",
+                               format_version, kLogFormatVersion));
+  }
+}
+
+void check_partition_count(std::uint32_t partition_count, std::uint32_t current_partition_count) {
+  check_log_field(partition_count != 0 && partition_count <= kPartitionCount &&
+                      (current_partition_count == 0 || partition_count == current_partition_count),
+                  "partition_count");
+}
+
+std::uint64_t compute_stable_hash(std::string_view bytes) {
+  constexpr std::uint64_t kEcmaPolynomial = 0x42F0E1EBA9EA3693;
+  boost::crc_optimal<64, kEcmaPolynomial, ~0ULL, ~0ULL, true, true> crc;
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
+}
+
+proto::Member encode_member(const Member& member) {
+  proto::Member message;
+  message.set_node_id(member.node_id);
+  message.set_card_id(member.card_id);
+  message.set_role(static_cast<std::uint32_t>(member.role));
+  message.set_host(member.address.host);
+  message.set_ip_address(member.address.ip_address);
+  message.set_port(member.address.port);
+  message.set_pid(member.pid);
+  message.set_weight(member.weight);
+  message.set_record_limit(member.record_limit);
+  message.set_state(static_cast<std::uint32_t>(member.state));
+  message.set_is_suspected(member.is_suspected);
+  message.set_is_leaving(member.is_leaving);
+  message.set_joined_version(member.joined_version);
+  message.set_failure_reason(member.failure_reason);
+  return message;
+}
+
+Member decode_member(const proto::Member& message) {
+  check_log_field(message.node_id() != kNoNode, "node_id");
+  check_log_field(message.card_id() != kNoCard, "card_id");
+  check_log_field(message.role() <= static_cast<std::uint32_t>(MemberRole::kController), "role");
+  check_log_field(message.state() <= static_cast<std::uint32_t>(MemberState::kDead), "state");
+  check_log_field(message.port() <= std::numeric_limits<std::uint16_t>::max(), "port");
+  check_log_field(std::isfinite(message.weight()) && message.weight() > 0, "weight");
+  return {
+      .node_id = message.node_id(),
+      .card_id = message.card_id(),
+      .role = static_cast<MemberRole>(message.role()),
+      .address = {message.host(), message.ip_address(), static_cast<std::uint16_t>(message.port())},
+      .pid = message.pid(),
+      .weight = message.weight(),
+      .record_limit = message.record_limit(),
+      .state = static_cast<MemberState>(message.state()),
+      .is_suspected = message.is_suspected(),
+      .is_leaving = message.is_leaving(),
+      .joined_version = message.joined_version(),
+      .failure_reason = message.failure_reason(),
+  };
+}
+
+SettingMessages encode_settings(const Settings& settings) {
+  SettingMessages messages;
+  for (const auto& [name, value] : get_setting_values(settings)) {
+    proto::Setting* message = messages.Add();
+    message->set_name(name);
+    message->set_value(value);
+  }
+  return messages;
+}
+
+Settings decode_settings(const SettingMessages& messages) {
+  Settings settings;
+  try {
+    for (const proto::Setting& message : messages) {
+      set_setting_value(settings, message.name(), message.value());
+    }
+  } catch (const std::invalid_argument& error) {
+    throw LogError(fmt::format("cluster log data has an invalid setting: {}", error.what()));
+  }
+  return settings;
+}
+
+proto::PartitionSteps encode_steps(std::span<const PartitionStep> steps) {
+  proto::PartitionSteps message;
+  boost::unordered_flat_map<NodeId, std::uint32_t> node_indexes;
+  const auto get_node_index = [&](NodeId node) {
+    const auto [position, is_new] = node_indexes.try_emplace(node, message.node_ids_size());
+    if (is_new) {
+      message.add_node_ids(node);
+    }
+    return position->second;
+  };
+  for (const PartitionStep& step : steps) {
+    message.add_kinds(static_cast<std::uint32_t>(step.kind));
+    message.add_first_partitions(step.range.begin);
+    message.add_partition_counts(step.range.end - step.range.begin);
+    message.add_nodes(get_node_index(step.node));
+    message.add_new_replicas(get_node_index(step.new_replica));
+  }
+  return message;
+}
+
+std::vector<PartitionStep> decode_steps(const proto::PartitionSteps& message,
+                                        std::uint32_t partition_count) {
+  const int step_count = message.kinds_size();
+  check_log_field(message.first_partitions_size() == step_count &&
+                      message.partition_counts_size() == step_count &&
+                      message.nodes_size() == step_count &&
+                      message.new_replicas_size() == step_count,
+                  "step count");
+  const auto get_node = [&](std::uint32_t index) {
+    check_log_field(index < static_cast<std::uint32_t>(message.node_ids_size()), "node index");
+    return message.node_ids(static_cast<int>(index));
+  };
+  std::vector<PartitionStep> steps;
+  steps.reserve(step_count);
+  for (int index = 0; index < step_count; ++index) {
+    const PartitionId begin = message.first_partitions(index);
+    const PartitionId end = begin + message.partition_counts(index);
+    check_log_field(begin < end && end <= partition_count, "partition range");
+    check_log_field(message.kinds(index) <= static_cast<std::uint32_t>(StepKind::kDeclareLoss),
+                    "step kind");
+    steps.push_back({static_cast<StepKind>(message.kinds(index)), PartitionRange{begin, end},
+                     get_node(message.nodes(index)), get_node(message.new_replicas(index))});
+  }
+  return steps;
+}
+
+proto::RingChange encode_ring_change(std::span<const Token> old_tokens,
+                                     std::span<const Token> new_tokens, std::uint64_t input_hash) {
+  proto::RingChange message;
+  message.set_input_hash(input_hash);
+  for (const Token& token : subtract_tokens(old_tokens, new_tokens)) {
+    message.add_removed_positions(token.position);
+  }
+  for (const Token& token : subtract_tokens(new_tokens, old_tokens)) {
+    message.add_positions(token.position);
+    message.add_card_ids(token.card_id);
+    message.add_allows_same_host_replica(token.allows_same_host_replica);
+  }
+  return message;
+}
+
+std::vector<Token> decode_ring_change(const proto::RingChange& message,
+                                      std::span<const Token> old_tokens) {
+  const int added_count = message.positions_size();
+  check_log_field(message.card_ids_size() == added_count &&
+                      message.allows_same_host_replica_size() == added_count,
+                  "token count");
+  std::vector<Token> tokens;
+  tokens.reserve(old_tokens.size() + added_count);
+  auto removed = message.removed_positions().begin();
+  for (const Token& token : old_tokens) {
+    if (removed != message.removed_positions().end() && *removed == token.position) {
+      ++removed;
+    } else {
+      tokens.push_back(token);
+    }
+  }
+  for (int index = 0; index < added_count; ++index) {
+    check_log_field(index == 0 || message.positions(index - 1) < message.positions(index),
+                    "token order");
+    tokens.push_back({message.positions(index), message.card_ids(index),
+                      message.allows_same_host_replica(index)});
+  }
+  std::inplace_merge(tokens.begin(), tokens.end() - added_count, tokens.end(), is_token_before);
+  return tokens;
+}
+
+}  // namespace flowring

@@ -1,0 +1,220 @@
+#include "cluster/log_replicator.h"
+
+#include <algorithm>
+
+#include "cluster/relay_groups.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMaxRecentEntryCount = 4096;
+constexpr std::size_t kMaxRecentBytes = std::size_t{2} << 20U;
+/// A missing entry is usually already on its way from the controller.
+constexpr Duration kFetchDelay = std::chrono::milliseconds(1);
+
+}  // namespace
+
+LogReplicator::LogReplicator(NodeId self, ClusterState& state, MessageSink& sink,
+                             ControlChannel& channel, ChangeHandler change_handler)
+    : self_(self),
+      state_(state),
+      sink_(sink),
+      channel_(channel),
+      change_handler_(std::move(change_handler)) {}
+
+void LogReplicator::apply_entry(std::string entry_bytes, TimePoint now) {
+  const std::uint64_t previous_history_hash = state_.get_history_hash();
+  const StateChange change = state_.apply_entry(entry_bytes);
+  while (recent_entries_.size() >= kMaxRecentEntryCount || recent_byte_count_ > kMaxRecentBytes) {
+    recent_byte_count_ -= recent_entries_.front().bytes.size();
+    recent_entries_.pop_front();
+  }
+  recent_byte_count_ += entry_bytes.size();
+  recent_entries_.push_back({std::move(entry_bytes), previous_history_hash});
+  finish_change(change, now);
+}
+
+void LogReplicator::apply_snapshot(std::string_view snapshot_bytes, TimePoint now) {
+  const StateChange change = state_.apply_snapshot(snapshot_bytes);
+  recent_entries_.clear();
+  recent_byte_count_ = 0;
+  finish_change(change, now);
+}
+
+void LogReplicator::finish_change(const StateChange& change, TimePoint now) {
+  if (fetch_ && fetch_->version <= state_.get_version()) {
+    fetch_.reset();
+  }
+  if (change.has_member_change) {
+    synchronize_peers();
+    std::erase_if(responses_, [&](const auto& item) { return item.second.expiry_time <= now; });
+  }
+  change_handler_(change, now);
+}
+
+void LogReplicator::synchronize_peers() {
+  for (const NodeId peer : std::vector(peers_.begin(), peers_.end())) {
+    if (state_.is_confirmed_dead(peer)) {
+      peers_.erase(peer);
+      forget_peer(peer);
+      sink_.remove_peer(peer);
+    }
+  }
+  for (const Member& member : state_.get_members()) {
+    if (member.state != MemberState::kDead && member.node_id != self_ &&
+        peers_.insert(member.node_id).second) {
+      sink_.add_peer(member.node_id, member.address);
+    }
+  }
+}
+
+void LogReplicator::publish_last_entry(TimePoint now) {
+  std::vector<const Member*> recipients;
+  std::vector<NodeId> new_cards;
+  for (const Member& member : state_.get_members()) {
+    if (member.state == MemberState::kDead || member.node_id == self_) {
+      continue;
+    }
+    if (member.joined_version == state_.get_version() && member.role != MemberRole::kController) {
+      new_cards.push_back(member.node_id);
+    } else {
+      recipients.push_back(&member);
+    }
+  }
+  proto::ControlMessage message = make_entries_message(recent_entries_.empty() ? 0 : 1);
+  for (const RelayGroup& group : make_relay_groups(recipients)) {
+    message.mutable_log_data()->mutable_relay_targets()->Assign(group.targets.begin(),
+                                                                group.targets.end());
+    channel_.send_message(group.relays, message);
+  }
+  if (!new_cards.empty()) {
+    send_snapshot(new_cards, now);
+  }
+}
+
+void LogReplicator::handle_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+  if (message.has_log_request()) {
+    send_missing_entries(sender, message.ring_version(), now);
+  } else if (message.has_log_data()) {
+    try {
+      handle_log_data(sender, message, now);
+    } catch (const LogError&) {
+      ++rejected_count_;
+    }
+  }
+}
+
+void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+  proto::LogData& data = *message.mutable_log_data();
+  if (!data.relay_targets().empty()) {
+    std::vector<NodeId> targets(data.relay_targets().begin(), data.relay_targets().end());
+    std::erase_if(targets, [&](NodeId target) { return !peers_.contains(target); });
+    data.clear_relay_targets();
+    channel_.send_message(targets, message);
+  }
+  if (data.last_version() <= state_.get_version()) {
+    return;
+  }
+  const std::int64_t missing_count = data.last_version() - state_.get_version();
+  if (!data.snapshot().empty()) {
+    apply_snapshot(data.snapshot(), now);
+  } else if (missing_count > data.entries_size()) {
+    note_peer_version(sender, data.last_version(), now);
+  } else {
+    for (auto entry = data.mutable_entries()->end() - missing_count;
+         entry != data.mutable_entries()->end(); ++entry) {
+      apply_entry(std::move(*entry), now);
+    }
+  }
+}
+
+void LogReplicator::send_missing_entries(NodeId peer, RingVersion peer_version, TimePoint now) {
+  if (const auto found = responses_.find(peer);
+      found != responses_.end() && now < found->second.expiry_time) {
+    peer_version = std::max(peer_version, found->second.version);
+  }
+  if (peer_version >= state_.get_version() || channel_.is_blocked(peer)) {
+    return;
+  }
+  const std::size_t missing_count = state_.get_version() - peer_version;
+  if (peer_version == 0 || missing_count > recent_entries_.size()) {
+    send_snapshot({&peer, 1}, now);
+    return;
+  }
+  proto::ControlMessage message = make_entries_message(missing_count);
+  channel_.send_message(peer, message);
+  responses_[peer] = {state_.get_version(), now + state_.get_settings().heartbeat_timeout};
+}
+
+void LogReplicator::send_snapshot(std::span<const NodeId> peers, TimePoint now) {
+  proto::ControlMessage message = make_entries_message(0);
+  message.mutable_log_data()->set_snapshot(state_.serialize_snapshot());
+  channel_.send_message(peers, message);
+  for (const NodeId peer : peers) {
+    responses_[peer] = {state_.get_version(), now + state_.get_settings().heartbeat_timeout};
+  }
+}
+
+proto::ControlMessage LogReplicator::make_entries_message(std::size_t entry_count) const {
+  proto::ControlMessage message;
+  message.mutable_log_data()->set_last_version(state_.get_version());
+  for (std::size_t index = recent_entries_.size() - entry_count; index < recent_entries_.size();
+       ++index) {
+    message.mutable_log_data()->add_entries(recent_entries_[index].bytes);
+  }
+  return message;
+}
+
+void LogReplicator::note_peer_version(NodeId peer, RingVersion version, TimePoint now) {
+  if (version <= state_.get_version()) {
+    return;
+  }
+  const Settings& settings = state_.get_settings();
+  if (!fetch_) {
+    // A snapshot costs a card's polling thread milliseconds, so wait longer for the controller's.
+    fetch_ = Fetch{};
+    fetch_->request_time =
+        now + (state_.get_version() == 0 ? settings.suspicion_timeout / 2 : kFetchDelay);
+  }
+  fetch_->version = std::max(fetch_->version, version);
+  fetch_->source = peer;
+  fetch_->expiry_time = now + settings.heartbeat_timeout;
+}
+
+void LogReplicator::forget_peer(NodeId peer) {
+  responses_.erase(peer);
+  channel_.forget_peer(peer);
+}
+
+TimePoint LogReplicator::process_timeouts(TimePoint now) {
+  if (!fetch_) {
+    return TimePoint::max();
+  }
+  if (now >= fetch_->request_time) {
+    proto::ControlMessage message;
+    message.mutable_log_request();
+    const bool asks_leader =
+        fetch_->attempt_count++ % 2 == 1 && peers_.contains(state_.get_leader());
+    const NodeId source = asks_leader ? state_.get_leader() : fetch_->source;
+    if (!channel_.is_blocked(source)) {
+      channel_.send_message(source, message);
+    }
+    if (now >= fetch_->expiry_time) {
+      fetch_.reset();
+      return TimePoint::max();
+    }
+    fetch_->request_time = now + state_.get_settings().suspicion_timeout / 4;
+  }
+  return fetch_->request_time;
+}
+
+std::optional<std::uint64_t> LogReplicator::find_history_hash(RingVersion version) const {
+  if (version > state_.get_version() || state_.get_version() - version > recent_entries_.size()) {
+    return std::nullopt;
+  }
+  const std::size_t age = state_.get_version() - version;
+  return age == 0 ? state_.get_history_hash()
+                  : recent_entries_[recent_entries_.size() - age].previous_history_hash;
+}
+
+}  // namespace flowring

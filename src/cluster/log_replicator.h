@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "cluster/cluster_state.h"
+#include "cluster/control_channel.h"
+
+namespace flowring {
+
+/// Keeps one process's ClusterState current: applies committed entries, relays them, fetches
+/// missing ones and serves other processes' fetches. It also keeps the sink's peers equal to the
+/// live members. Cards and controllers use it alike. Not thread-safe.
+class LogReplicator {
+ public:
+  using ChangeHandler = std::function<void(const StateChange&, TimePoint)>;
+
+  /// The references must outlive the replicator. `change_handler` runs after each state change.
+  LogReplicator(NodeId self, ClusterState& state, MessageSink& sink, ControlChannel& channel,
+                ChangeHandler change_handler);
+
+  /// Both throw LogError, like the methods of ClusterState.
+  void apply_entry(std::string entry_bytes, TimePoint now);
+  void apply_snapshot(std::string_view snapshot_bytes, TimePoint now);
+
+  /// Sends the last entry to every live member, and a snapshot to those that joined with it.
+  void publish_last_entry(TimePoint now);
+
+  /// Handles LogRequest and LogData, and ignores other messages.
+  void handle_message(NodeId sender, proto::ControlMessage& message, TimePoint now);
+  /// Records that `peer` has `version`. What is still missing shortly afterwards is fetched.
+  void note_peer_version(NodeId peer, RingVersion version, TimePoint now);
+  /// Call it when messages to or from `peer` were lost.
+  void forget_peer(NodeId peer);
+  TimePoint process_timeouts(TimePoint now);
+
+  /// Returns the history hash at `version`, if that version is recent.
+  std::optional<std::uint64_t> find_history_hash(RingVersion version) const;
+  std::uint64_t get_rejected_count() const { return rejected_count_; }
+
+ private:
+  struct RecentEntry {
+    std::string bytes;
+    std::uint64_t previous_history_hash = 0;
+  };
+  struct Fetch {
+    RingVersion version = 0;
+    NodeId source = kNoNode;
+    TimePoint request_time;
+    TimePoint expiry_time;
+    std::uint32_t attempt_count = 0;
+  };
+  /// What is already on its way to a peer, so that a repeated request does not duplicate it.
+  struct Response {
+    RingVersion version = 0;
+    TimePoint expiry_time;
+  };
+
+  void finish_change(const StateChange& change, TimePoint now);
+  void synchronize_peers();
+  void handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now);
+  void send_missing_entries(NodeId peer, RingVersion peer_version, TimePoint now);
+  void send_snapshot(std::span<const NodeId> peers, TimePoint now);
+  proto::ControlMessage make_entries_message(std::size_t entry_count) const;
+
+  NodeId self_;
+  ClusterState& state_;
+  MessageSink& sink_;
+  ControlChannel& channel_;
+  ChangeHandler change_handler_;
+  /// Consecutive, and ending at the state's version.
+  std::deque<RecentEntry> recent_entries_;
+  std::size_t recent_byte_count_ = 0;
+  boost::unordered_flat_set<NodeId> peers_;
+  std::optional<Fetch> fetch_;
+  std::map<NodeId, Response> responses_;
+  std::uint64_t rejected_count_ = 0;
+};
+
+}  // namespace flowring

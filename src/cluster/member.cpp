@@ -1,0 +1,28 @@
+#include "cluster/member.h"
+
+#include <fmt/core.h>
+
+namespace flowring {
+
+std::string_view to_string(MemberRole role) {
+  switch (role) {
+    case MemberRole::kServiceCard:
+      return "service card";
+    case MemberRole::kInterfaceCard:
+      return "interface card";
+    case MemberRole::kController:
+      break;
+  }
+  return "controller";
+}
+
+std::string format_member_name(const Member& member) {
+  return fmt::format("{} {}", to_string(member.role), member.card_id);
+}
+
+std::string format_removal_reason(const Member* member) {
+  return member == nullptr ? "this card was removed from the cluster"
+                           : "the cluster confirmed this card as dead: " + member->failure_reason;
+}
+
+}  // namespace flowring

@@ -1,0 +1,167 @@
+#include "cluster/member_agent.h"
+
+#include <algorithm>
+
+#include "cluster/controller_session.h"
+#include "cluster/held_message_queue.h"
+#include "cluster/log_replicator.h"
+#include "cluster/report_codec.h"
+
+namespace flowring {
+
+/// The parts that need Protocol Buffers, which member_agent.h keeps from its includers.
+class MemberAgent::Implementation {
+ public:
+  Implementation(MemberAgent& agent, MessageSink& sink, Listener& listener)
+      : agent_(agent),
+        sink_(sink),
+        listener_(listener),
+        channel_(sink, agent.state_),
+        replicator_(
+            agent.config_.node_id, agent.state_, sink, channel_,
+            [this](const StateChange& change, TimePoint now) { handle_state_change(change, now); }),
+        session_(agent.config_, agent.state_, sink, channel_,
+                 [this](CardStatistics& statistics) { fill_statistics(statistics); }) {}
+
+  ControllerSession& get_session() { return session_; }
+  bool has_held_messages() const { return !held_messages_.is_empty(); }
+
+  bool admit_message(const InboundMessage& message, TimePoint now) {
+    const auto* header = ByteReader(message.bytes).read_value<MessageHeader>();
+    if (header == nullptr || header->type == MessageType::kControl) {
+      if (std::optional<proto::ControlMessage> control = channel_.receive_segment(message)) {
+        handle_control_message(message.sender, *control, now);
+      }
+      return false;
+    }
+    if (header->ring_version <= agent_.state_.get_version() &&
+        !held_messages_.has_predecessor(message)) {
+      return true;
+    }
+    ++held_message_count_;
+    replicator_.note_peer_version(message.sender, header->ring_version, now);
+    if (!held_messages_.hold_message(message, header->ring_version)) {
+      reset_link(message.sender);
+    }
+    return false;
+  }
+
+  void handle_peer_event(const PeerEvent& event) {
+    if (event.kind != PeerEvent::Kind::kDiscovered) {
+      replicator_.forget_peer(event.peer);
+    }
+    session_.handle_peer_event(event);
+  }
+
+  TimePoint process_timeouts(TimePoint now) {
+    return std::min({session_.process_timeouts(now), replicator_.process_timeouts(now),
+                     channel_.process_timeouts(now)});
+  }
+
+ private:
+  void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+    if (!message.heartbeat_reply().removal_reason().empty()) {
+      agent_.removal_reason_ = message.heartbeat_reply().removal_reason();
+      return;
+    }
+    // Until the log lists this card, a fetch would return a state without it.
+    if (agent_.is_joined() || message.heartbeat_reply().is_member()) {
+      replicator_.note_peer_version(sender, message.ring_version(), now);
+    }
+    session_.handle_message(sender, message);
+    replicator_.handle_message(sender, message, now);
+  }
+
+  void handle_state_change(const StateChange& change, TimePoint now) {
+    const Member* self = agent_.state_.find_member(agent_.config_.node_id);
+    if (self == nullptr || self->state == MemberState::kDead) {
+      agent_.removal_reason_ = format_removal_reason(self);
+    }
+    session_.handle_state_change(change);
+    listener_.handle_state_change(change, now);
+    if (!agent_.is_removed()) {
+      held_messages_.release_messages(
+          agent_.state_.get_version(),
+          [&](const InboundMessage& message) { listener_.handle_held_message(message, now); });
+    }
+  }
+
+  /// Discards the link's messages in the way that the peer can detect: it gets kReset.
+  void reset_link(NodeId peer) {
+    ++held_overflow_count_;
+    held_messages_.discard_messages(peer);
+    replicator_.forget_peer(peer);
+    sink_.remove_peer(peer);
+    if (!agent_.state_.is_confirmed_dead(peer)) {
+      sink_.add_peer(peer, agent_.state_.find_member(peer)->address);
+    }
+  }
+
+  void fill_statistics(CardStatistics& statistics) {
+    listener_.fill_statistics(statistics);
+    if (statistics.is_detailed) {
+      statistics.counters["held_message_count"] = held_message_count_;
+      statistics.counters["held_message_overflow_count"] = held_overflow_count_;
+      statistics.counters["rejected_log_data_count"] = replicator_.get_rejected_count();
+    }
+  }
+
+  MemberAgent& agent_;
+  MessageSink& sink_;
+  Listener& listener_;
+  ControlChannel channel_;
+  LogReplicator replicator_;
+  ControllerSession session_;
+  HeldMessageQueue held_messages_;
+  std::uint64_t held_message_count_ = 0;
+  std::uint64_t held_overflow_count_ = 0;
+};
+
+MemberAgent::MemberAgent(MemberConfig config, MessageSink& sink, Listener& listener)
+    : config_(std::move(config)),
+      implementation_(std::make_unique<Implementation>(*this, sink, listener)) {}
+
+MemberAgent::~MemberAgent() = default;
+
+bool MemberAgent::admit_exceptional_message(const InboundMessage& message, TimePoint now) {
+  if (is_removed()) {
+    return false;
+  }
+  if (implementation_->admit_message(message, now)) {
+    return true;
+  }
+  needs_slow_path_ = is_removed() || implementation_->has_held_messages();
+  next_timeout_ = TimePoint::min();
+  return false;
+}
+
+void MemberAgent::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  implementation_->handle_peer_event(event);
+  next_timeout_ = now;
+}
+
+TimePoint MemberAgent::process_due_timeouts(TimePoint now) {
+  next_timeout_ =
+      is_removed() ? TimePoint::max() : std::max(now, implementation_->process_timeouts(now));
+  return next_timeout_;
+}
+
+void MemberAgent::report_overdue(NodeId peer, TimePoint now) {
+  if (implementation_->get_session().report_overdue(peer, now)) {
+    next_timeout_ = TimePoint::min();
+  }
+}
+
+void MemberAgent::send_report(const PartitionReport& report) {
+  proto::ControlMessage message;
+  *message.mutable_partition_report() = encode_partition_report(report);
+  implementation_->get_session().send_to_controllers(message);
+  next_timeout_ = TimePoint::min();
+}
+
+void MemberAgent::request_heartbeat() {
+  implementation_->get_session().request_heartbeat();
+  next_timeout_ = TimePoint::min();
+}
+
+}  // namespace flowring

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/member.h"
+
+namespace flowring {
+
+/// The members in the order in which they joined. A change invalidates all references.
+class MemberTable {
+ public:
+  const std::vector<Member>& get_members() const { return members_; }
+
+  /// Returns nullptr if `node_id` is not a member.
+  const Member* find_member(NodeId node_id) const {
+    const auto found = indexes_by_node_.find(node_id);
+    return found == indexes_by_node_.end() ? nullptr : &members_[found->second];
+  }
+  /// Returns the newest incarnation of `card_id`, or nullptr.
+  const Member* find_card(CardId card_id) const {
+    const auto found = indexes_by_card_.find(card_id);
+    return found == indexes_by_card_.end() ? nullptr : &members_[found->second];
+  }
+  /// Also true for a node that is not a member: the log removes only those that answer nothing.
+  bool is_confirmed_dead(NodeId node_id) const {
+    const Member* member = find_member(node_id);
+    return member == nullptr || member->state == MemberState::kDead;
+  }
+  bool is_reachable(NodeId node_id) const {
+    const Member* member = find_member(node_id);
+    return member != nullptr && member->is_reachable();
+  }
+
+  /// Replaces the member with the same node id, or appends `member`.
+  void update_member(Member member);
+  void remove_members(std::span<const NodeId> node_ids);
+
+ private:
+  std::vector<Member> members_;
+  boost::unordered_flat_map<NodeId, std::size_t> indexes_by_node_;
+  boost::unordered_flat_map<CardId, std::size_t> indexes_by_card_;
+};
+
+}  // namespace flowring

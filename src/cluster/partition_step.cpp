@@ -1,0 +1,197 @@
+#include "cluster/partition_step.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+
+namespace flowring {
+namespace {
+
+bool can_hold_new_copy(NodeId node, const MemberTable& members) {
+  return members.is_reachable(node) && members.find_member(node)->role == MemberRole::kServiceCard;
+}
+
+bool is_steady(const Assignment& assignment) {
+  return assignment.transfer_source == kNoNode &&
+         count_complete_copies(assignment) == assignment.replicas.size() + 1;
+}
+
+bool can_remove_replica(const Assignment& assignment, NodeId node) {
+  const Copy* replica = find_replica(assignment, node);
+  return replica != nullptr && node != assignment.transfer_source &&
+         count_complete_copies(assignment) - (replica->is_complete ? 1 : 0) == 2;
+}
+
+bool can_retire_copy(const Assignment& assignment, NodeId node, const MemberTable& members) {
+  if (!holds_live_copy(assignment, node) || members.is_reachable(node) ||
+      can_remove_replica(assignment, node)) {
+    return false;
+  }
+  const auto is_reachable = [&](const Copy& copy) { return members.is_reachable(copy.holder); };
+  return members.is_confirmed_dead(node) || is_reachable(assignment.owner) ||
+         std::any_of(assignment.replicas.begin(), assignment.replicas.end(), is_reachable);
+}
+
+bool can_repair(const PartitionStep& step, const Assignment& assignment,
+                const MemberTable& members) {
+  const bool has_cause = step.node == kNoNode
+                             ? assignment.replicas.empty() && step.new_replica != kNoNode
+                             : can_retire_copy(assignment, step.node, members);
+  if (assignment.term == 0 || !has_cause) {
+    return false;
+  }
+  const Copy* survivor = select_surviving_copy(assignment, step.node, members);
+  if (step.new_replica == kNoNode) {
+    return survivor != nullptr;
+  }
+  return can_hold_new_copy(step.new_replica, members) &&
+         (survivor == nullptr || survivor->holder != step.new_replica);
+}
+
+void start_term(RingVersion version, Assignment& assignment) {
+  assignment.previous_term = assignment.term;
+  assignment.term = version;
+}
+
+auto get_replica_position(Assignment& assignment, NodeId node) {
+  return assignment.replicas.begin() +
+         (find_replica(assignment, node) - assignment.replicas.data());
+}
+
+void apply_transfer(NodeId node, RingVersion version, Assignment& assignment) {
+  const auto position = get_replica_position(assignment, node);
+  assignment.transfer_source = assignment.owner.holder;
+  std::swap(assignment.owner, *position);
+  std::iter_swap(assignment.replicas.begin(), position);
+  start_term(version, assignment);
+}
+
+void apply_repair(const PartitionStep& step, RingVersion version, const MemberTable& members,
+                  Assignment& assignment) {
+  const Copy* survivor = select_surviving_copy(assignment, step.node, members);
+  // A complete third copy is retired too: the survivor may be failing with the same host.
+  const auto retire_copy = [&](const Copy& copy, bool was_owner) {
+    if (&copy != survivor && (copy.holder == step.node || copy.is_complete)) {
+      assignment.retired_copies.push_back({copy, version, was_owner});
+    }
+  };
+  retire_copy(assignment.owner, true);
+  for (const Copy& replica : assignment.replicas) {
+    retire_copy(replica, replica.holder == assignment.transfer_source);
+  }
+
+  const Copy new_copy{step.new_replica, version, false};
+  assignment.owner = survivor != nullptr ? *survivor : new_copy;
+  assignment.replicas.clear();
+  if (survivor != nullptr && step.new_replica != kNoNode) {
+    assignment.replicas.push_back(new_copy);
+  }
+  assignment.transfer_source = kNoNode;
+  assignment.repair_version = version;
+  start_term(version, assignment);
+}
+
+}  // namespace
+
+const Copy* find_replica(const Assignment& assignment, NodeId node) {
+  for (const Copy& replica : assignment.replicas) {
+    if (replica.holder == node) {
+      return &replica;
+    }
+  }
+  return nullptr;
+}
+
+bool holds_live_copy(const Assignment& assignment, NodeId node) {
+  return assignment.owner.holder == node || find_replica(assignment, node) != nullptr;
+}
+
+std::size_t count_complete_copies(const Assignment& assignment) {
+  std::size_t count = assignment.owner.is_complete ? 1 : 0;
+  for (const Copy& replica : assignment.replicas) {
+    count += replica.is_complete ? 1 : 0;
+  }
+  return count;
+}
+
+bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
+                    const MemberTable& members) {
+  switch (step.kind) {
+    case StepKind::kAssign:
+      return assignment.term == 0 && step.node != step.new_replica &&
+             can_hold_new_copy(step.node, members) && can_hold_new_copy(step.new_replica, members);
+    case StepKind::kAddReplica:
+      return is_steady(assignment) && assignment.replicas.size() == 1 &&
+             !holds_live_copy(assignment, step.node) && can_hold_new_copy(step.node, members);
+    case StepKind::kMarkComplete: {
+      const Copy* replica = find_replica(assignment, step.node);
+      return replica != nullptr && !replica->is_complete;
+    }
+    case StepKind::kTransfer:
+      return is_steady(assignment) && find_replica(assignment, step.node) != nullptr;
+    case StepKind::kFinishTransfer:
+      return assignment.transfer_source != kNoNode;
+    case StepKind::kRemoveReplica:
+      return can_remove_replica(assignment, step.node);
+    case StepKind::kRepair:
+      return can_repair(step, assignment, members);
+    case StepKind::kDeclareLoss:
+      return assignment.term != 0 && !assignment.owner.is_complete;
+  }
+  return false;
+}
+
+const Copy* select_surviving_copy(const Assignment& assignment, NodeId failed_node,
+                                  const MemberTable& members) {
+  if (assignment.owner.holder != failed_node) {
+    return &assignment.owner;
+  }
+  const auto get_rank = [&](const Copy& copy) {
+    return std::tuple(!members.is_confirmed_dead(copy.holder), copy.is_complete,
+                      members.is_reachable(copy.holder), copy.holder == assignment.transfer_source);
+  };
+  const Copy* best = nullptr;
+  for (const Copy& replica : assignment.replicas) {
+    if (best == nullptr || get_rank(replica) > get_rank(*best)) {
+      best = &replica;
+    }
+  }
+  return best;
+}
+
+void apply_step(const PartitionStep& step, RingVersion version, const MemberTable& members,
+                Assignment& assignment) {
+  FLOWRING_CHECK(can_apply_step(step, assignment, members));
+  switch (step.kind) {
+    case StepKind::kAssign:
+      assignment.owner = {step.node, version, true};
+      assignment.replicas.push_back({step.new_replica, version, true});
+      start_term(version, assignment);
+      break;
+    case StepKind::kAddReplica:
+      assignment.replicas.push_back({step.node, version, false});
+      break;
+    case StepKind::kMarkComplete:
+      get_replica_position(assignment, step.node)->is_complete = true;
+      [[fallthrough]];
+    case StepKind::kDeclareLoss:
+      assignment.owner.is_complete = true;
+      assignment.retired_copies.clear();
+      break;
+    case StepKind::kTransfer:
+      apply_transfer(step.node, version, assignment);
+      break;
+    case StepKind::kFinishTransfer:
+      assignment.transfer_source = kNoNode;
+      break;
+    case StepKind::kRemoveReplica:
+      assignment.replicas.erase(get_replica_position(assignment, step.node));
+      break;
+    case StepKind::kRepair:
+      apply_repair(step, version, members, assignment);
+      break;
+  }
+}
+
+}  // namespace flowring

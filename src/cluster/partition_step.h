@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/partition.h"
+#include "cluster/assignment.h"
+#include "cluster/member_table.h"
+
+namespace flowring {
+
+/// The values are stored in the log.
+enum class StepKind : std::uint8_t {
+  kAssign,          ///< The first assignment: `node` owns, `new_replica` replicates.
+  kAddReplica,      ///< `node` gets a third, empty copy.
+  kMarkComplete,    ///< The replica copy of `node` is complete.
+  kTransfer,        ///< The replica `node` becomes the owner.
+  kFinishTransfer,  ///< The open transfer is closed.
+  kRemoveReplica,   ///< The replica copy of `node` is dropped.
+  /// The copy of `node` is retired, and `new_replica` gets an empty one. `new_replica` is kNoNode
+  /// if no card is left; `node` is kNoNode when such a partition gets a replica again.
+  kRepair,
+  kDeclareLoss,
+};
+
+/// One change to the assignments of a run of partitions. docs/protocol.md lists the steps.
+struct PartitionStep {
+  StepKind kind{};
+  PartitionRange range;
+  NodeId node = kNoNode;
+  NodeId new_replica = kNoNode;
+
+  bool operator==(const PartitionStep&) const = default;
+};
+
+/// Returns the replica copy that `node` holds, or nullptr.
+const Copy* find_replica(const Assignment& assignment, NodeId node);
+
+/// Returns whether `node` holds the owner's copy or a replica.
+bool holds_live_copy(const Assignment& assignment, NodeId node);
+
+/// Counts the owner's copy and the replicas.
+std::size_t count_complete_copies(const Assignment& assignment);
+
+/// Checks the preconditions that follow from the log alone. Those that depend on cards' reports
+/// are the controller's.
+bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
+                    const MemberTable& members);
+
+/// Returns the copy that owns the partition after a repair of `failed_node`, or nullptr if that
+/// node holds the only live copy.
+const Copy* select_surviving_copy(const Assignment& assignment, NodeId failed_node,
+                                  const MemberTable& members);
+
+/// Applies `step` as part of entry `version`. Requires can_apply_step().
+void apply_step(const PartitionStep& step, RingVersion version, const MemberTable& members,
+                Assignment& assignment);
+
+}  // namespace flowring

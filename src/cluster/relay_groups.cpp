@@ -1,0 +1,35 @@
+#include "cluster/relay_groups.h"
+
+#include <map>
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMaxDirectRecipientCount = 96;
+constexpr std::size_t kRelaysPerGroup = 2;
+constexpr std::size_t kMaxTargetsPerGroup = 30;
+
+}  // namespace
+
+std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& recipients) {
+  // The first group lists the recipients that get the entry directly and pass it to nobody.
+  std::vector<RelayGroup> groups(1);
+  std::map<std::string_view, std::size_t> group_indexes_by_host;
+  for (const Member* member : recipients) {
+    if (recipients.size() <= kMaxDirectRecipientCount || member->is_suspected) {
+      groups.front().relays.push_back(member->node_id);
+      continue;
+    }
+    std::size_t& index = group_indexes_by_host[member->address.host];
+    if (index == 0 || groups[index].targets.size() == kMaxTargetsPerGroup) {
+      index = groups.size();
+      groups.emplace_back();
+    }
+    RelayGroup& group = groups[index];
+    (group.relays.size() < kRelaysPerGroup ? group.relays : group.targets)
+        .push_back(member->node_id);
+  }
+  return groups;
+}
+
+}  // namespace flowring

@@ -1,0 +1,114 @@
+#include "cluster/report_codec.h"
+
+namespace flowring {
+namespace {
+
+using NamedCounts = std::map<std::string, std::uint64_t>;
+using NamedCountMessages = google::protobuf::RepeatedPtrField<proto::NamedCount>;
+
+NamedCountMessages encode_named_counts(const NamedCounts& counts) {
+  NamedCountMessages messages;
+  for (const auto& [name, count] : counts) {
+    proto::NamedCount* message = messages.Add();
+    message->set_name(name);
+    message->set_count(count);
+  }
+  return messages;
+}
+
+NamedCounts decode_named_counts(const NamedCountMessages& messages) {
+  NamedCounts counts;
+  for (const proto::NamedCount& message : messages) {
+    counts[message.name()] = message.count();
+  }
+  return counts;
+}
+
+proto::IndexedCount encode_indexed_count(std::uint32_t index, std::uint64_t count) {
+  proto::IndexedCount message;
+  message.set_index(index);
+  message.set_count(count);
+  return message;
+}
+
+}  // namespace
+
+proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
+  proto::CardStatistics message;
+  message.set_is_detailed(statistics.is_detailed);
+  message.set_owned_record_count(statistics.owned_record_count);
+  message.set_replica_record_count(statistics.replica_record_count);
+  message.set_packet_count(statistics.packet_count);
+  message.set_copied_record_count(statistics.copied_record_count);
+  message.set_compiled_policy_version(statistics.compiled_policy_version);
+  message.set_busy_seconds(statistics.busy_seconds);
+  for (const PartitionLoad& load : statistics.hottest_partitions) {
+    *message.add_hottest_partitions() =
+        encode_indexed_count(load.partition, load.packets_per_second);
+  }
+  if (!statistics.is_detailed) {
+    return message;
+  }
+  message.set_cpu_seconds(statistics.cpu_seconds);
+  message.set_resident_bytes(statistics.resident_bytes);
+  *message.mutable_counters() = encode_named_counts(statistics.counters);
+  *message.mutable_gauges() = encode_named_counts(statistics.gauges);
+  for (const auto& [verdict, count] : statistics.verdict_counts) {
+    *message.add_verdict_counts() =
+        encode_indexed_count(static_cast<std::uint32_t>(verdict), count);
+  }
+  message.mutable_rule_hit_counts()->Add(statistics.rule_hit_counts.begin(),
+                                         statistics.rule_hit_counts.end());
+  return message;
+}
+
+CardStatistics decode_statistics(const proto::CardStatistics& message) {
+  CardStatistics statistics;
+  statistics.is_detailed = message.is_detailed();
+  statistics.owned_record_count = message.owned_record_count();
+  statistics.replica_record_count = message.replica_record_count();
+  statistics.packet_count = message.packet_count();
+  statistics.copied_record_count = message.copied_record_count();
+  statistics.compiled_policy_version = message.compiled_policy_version();
+  statistics.busy_seconds = message.busy_seconds();
+  for (const proto::IndexedCount& load : message.hottest_partitions()) {
+    statistics.hottest_partitions.push_back({load.index(), load.count()});
+  }
+  statistics.cpu_seconds = message.cpu_seconds();
+  statistics.resident_bytes = message.resident_bytes();
+  statistics.counters = decode_named_counts(message.counters());
+  statistics.gauges = decode_named_counts(message.gauges());
+  for (const proto::IndexedCount& item : message.verdict_counts()) {
+    statistics.verdict_counts[static_cast<Verdict>(item.index())] = item.count();
+  }
+  statistics.rule_hit_counts.assign(message.rule_hit_counts().begin(),
+                                    message.rule_hit_counts().end());
+  return statistics;
+}
+
+proto::PartitionReport encode_partition_report(const PartitionReport& report) {
+  proto::PartitionReport message;
+  for (const PartitionReport::CompleteCopy& copy : report.complete_copies) {
+    auto* item = message.add_complete_copies();
+    item->set_partition(copy.partition);
+    item->set_holder(copy.holder);
+    item->set_created_version(copy.created_version);
+  }
+  for (const PartitionReport::ActiveTransfer& transfer : report.active_transfers) {
+    auto* item = message.add_active_transfers();
+    item->set_partition(transfer.partition);
+    item->set_term(transfer.term);
+    item->set_record_count(transfer.record_count);
+  }
+  for (const PartitionReport::Recovery& recovery : report.recoveries) {
+    auto* item = message.add_recoveries();
+    item->set_partition(recovery.partition);
+    item->set_term(recovery.term);
+    for (const Copy& source : recovery.sources) {
+      item->add_source_holders(source.holder);
+    }
+  }
+  return message;
+}
+
+}  // namespace flowring

@@ -1,0 +1,233 @@
+#include "cluster/settings.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <optional>
+#include <stdexcept>
+#include <tuple>
+#include <variant>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::uint64_t kMaxProtocolTimeoutMs = 3'600'000;
+constexpr std::uint64_t kMaxIdleTimeoutMs = (1ULL << 31U) - 1;
+constexpr std::size_t kMaxPortTimeoutCount = 64;
+
+struct SettingDefinition {
+  std::string_view name;
+  std::variant<Duration Settings::*, std::uint32_t Settings::*, std::uint32_t Timeouts::*> field;
+  std::uint64_t max_value;
+  std::string_view description;
+  std::uint64_t min_value = 1;
+};
+
+constexpr auto kDefinitions = std::to_array<SettingDefinition>({
+    {"suspicion_timeout_ms", &Settings::suspicion_timeout, kMaxProtocolTimeoutMs,
+     "A card reports a peer whose grant, acknowledgement or reply is this late"},
+    {"lease_duration_ms", &Settings::lease_duration, kMaxProtocolTimeoutMs,
+     "How long a replica's grant lets the owner answer"},
+    {"max_hold_ms", &Settings::max_hold, kMaxProtocolTimeoutMs,
+     "How long a packet waits for its verdict"},
+    {"heartbeat_interval_ms", &Settings::heartbeat_interval, kMaxProtocolTimeoutMs,
+     "Time between a member's heartbeats"},
+    {"heartbeat_timeout_ms", &Settings::heartbeat_timeout, kMaxProtocolTimeoutMs,
+     "The controller suspects a member that is silent this long"},
+    {"fragment_timeout_ms", &Settings::fragment_timeout, kMaxProtocolTimeoutMs,
+     "How long a fragment waits for the first fragment of its datagram"},
+    {"rejoin_delay_ms", &Settings::rejoin_delay, kMaxProtocolTimeoutMs,
+     "Minimum duration of a suspicion; it doubles with each repeated one"},
+    {"dead_member_retention_ms", &Settings::dead_member_retention, kMaxIdleTimeoutMs,
+     "How long a dead card stays listed and keeps its tokens"},
+    {"unconfirmed_quota_percent", &Settings::unconfirmed_quota_percent, 100,
+     "Share of the capacity for half-open and unreplied connections"},
+    {"virtual_node_count", &Settings::virtual_node_count, 1024,
+     "Tokens of a service card of mean weight"},
+    {"max_open_transfers", &Settings::max_open_transfers, 65536,
+     "Open transfers of one old owner, per 2,048 partitions that it owns"},
+    {"max_open_backfills", &Settings::max_open_backfills, 65536,
+     "Planned backfills of one owner, per 2,048 partitions that it owns"},
+    {"tcp_half_open_timeout_ms", &Timeouts::tcp_half_open_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of TCP during the handshake"},
+    {"tcp_established_timeout_ms", &Timeouts::tcp_established_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of established TCP"},
+    {"tcp_half_closed_timeout_ms", &Timeouts::tcp_half_closed_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of TCP after one FIN"},
+    {"tcp_closed_timeout_ms", &Timeouts::tcp_closed_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of closed or reset TCP"},
+    {"udp_unreplied_timeout_ms", &Timeouts::udp_unreplied_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of UDP before a reply"},
+    {"udp_replied_timeout_ms", &Timeouts::udp_replied_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of UDP after a reply"},
+    {"dns_timeout_ms", &Timeouts::dns_ms, kMaxIdleTimeoutMs, "Idle timeout of UDP to port 53"},
+    {"icmp_timeout_ms", &Timeouts::icmp_ms, kMaxIdleTimeoutMs, "Idle timeout of ICMP queries"},
+    {"other_timeout_ms", &Timeouts::other_ms, kMaxIdleTimeoutMs, "Idle timeout of other protocols"},
+    {"fragment_record_timeout_ms", &Timeouts::fragment_record_ms, kMaxIdleTimeoutMs,
+     "How long the other fragments of a datagram find the verdict of the first"},
+});
+
+constexpr std::array<std::pair<std::string_view, std::uint8_t>, 3> kPortSettingPrefixes{
+    {{"tcp_port_", IPPROTO_TCP}, {"udp_port_", IPPROTO_UDP}, {"sctp_port_", IPPROTO_SCTP}}};
+constexpr std::string_view kPortSettingSuffix = "_timeout_ms";
+
+struct FieldReader {
+  const Settings& settings;
+
+  std::uint64_t operator()(Duration Settings::*field) const {
+    return settings.*field / milliseconds(1);
+  }
+  std::uint64_t operator()(std::uint32_t Settings::*field) const { return settings.*field; }
+  std::uint64_t operator()(std::uint32_t Timeouts::*field) const {
+    return settings.timeouts.*field;
+  }
+};
+
+struct FieldWriter {
+  Settings& settings;
+  std::uint32_t value;
+
+  void operator()(Duration Settings::*field) const { settings.*field = milliseconds(value); }
+  void operator()(std::uint32_t Settings::*field) const { settings.*field = value; }
+  void operator()(std::uint32_t Timeouts::*field) const { settings.timeouts.*field = value; }
+};
+
+std::uint32_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
+                            std::uint64_t max_value) {
+  std::uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size() || value < min_value ||
+      value > max_value) {
+    throw std::invalid_argument(
+        fmt::format("{}={} must be an integer from {} to {}", name, text, min_value, max_value));
+  }
+  return value;
+}
+
+std::optional<PortTimeout> parse_port_setting_name(std::string_view name) {
+  if (!name.ends_with(kPortSettingSuffix)) {
+    return std::nullopt;
+  }
+  name.remove_suffix(kPortSettingSuffix.size());
+  for (const auto& [prefix, protocol] : kPortSettingPrefixes) {
+    if (name.starts_with(prefix)) {
+      const std::uint32_t port = parse_integer("port", name.substr(prefix.size()), 0, 65535);
+      return PortTimeout{protocol, static_cast<std::uint16_t>(port), 0};
+    }
+  }
+  return std::nullopt;
+}
+
+std::string format_port_setting_name(const PortTimeout& timeout) {
+  for (const auto& [prefix, protocol] : kPortSettingPrefixes) {
+    if (protocol == timeout.protocol) {
+      return fmt::format("{}{}{}", prefix, timeout.port, kPortSettingSuffix);
+    }
+  }
+  throw std::invalid_argument(fmt::format("protocol={} has no port timeouts", timeout.protocol));
+}
+
+void set_port_timeout(std::vector<PortTimeout>& timeouts, const PortTimeout& timeout) {
+  const auto get_key = [](const PortTimeout& value) {
+    return std::tuple(value.protocol, value.port);
+  };
+  std::erase_if(timeouts, [&](const auto& other) { return get_key(other) == get_key(timeout); });
+  if (timeout.timeout_ms != 0) {
+    const auto successor = std::find_if(timeouts.begin(), timeouts.end(), [&](const auto& other) {
+      return get_key(other) > get_key(timeout);
+    });
+    timeouts.insert(successor, timeout);
+  }
+}
+
+void check_exceeds(std::string_view name, Duration value, std::string_view bound_name,
+                   Duration bound) {
+  if (value <= bound) {
+    throw std::invalid_argument(fmt::format("{}={} must exceed {} ({})", name,
+                                            value / milliseconds(1), bound_name,
+                                            bound / milliseconds(1)));
+  }
+}
+
+void check_consistency(const Settings& settings) {
+  check_exceeds("max_hold_ms", settings.max_hold, "suspicion_timeout_ms plus lease_duration_ms",
+                settings.suspicion_timeout + settings.lease_duration);
+  check_exceeds("max_hold_ms", settings.max_hold, "fragment_timeout_ms", settings.fragment_timeout);
+  check_exceeds("heartbeat_timeout_ms", settings.heartbeat_timeout, "twice heartbeat_interval_ms",
+                2 * settings.heartbeat_interval);
+  // Rule 4: a re-sent packet must still find the record that its first attempt wrote.
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (const auto* field = std::get_if<std::uint32_t Timeouts::*>(&definition.field)) {
+      check_exceeds(definition.name, milliseconds(settings.timeouts.**field), "max_hold_ms",
+                    settings.max_hold);
+    }
+  }
+  for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
+    check_exceeds(format_port_setting_name(timeout), milliseconds(timeout.timeout_ms),
+                  "max_hold_ms", settings.max_hold);
+  }
+  if (settings.timeouts.port_overrides.size() > kMaxPortTimeoutCount) {
+    throw std::invalid_argument(fmt::format("{} per-port timeouts exceed the limit of {}",
+                                            settings.timeouts.port_overrides.size(),
+                                            kMaxPortTimeoutCount));
+  }
+}
+
+}  // namespace
+
+std::vector<SettingDescription> describe_settings(const Settings& settings) {
+  std::vector<SettingDescription> descriptions;
+  descriptions.reserve(kDefinitions.size() + settings.timeouts.port_overrides.size());
+  for (const SettingDefinition& definition : kDefinitions) {
+    descriptions.push_back({std::string(definition.name),
+                            std::visit(FieldReader{settings}, definition.field),
+                            std::string(definition.description)});
+  }
+  for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
+    descriptions.push_back({format_port_setting_name(timeout), timeout.timeout_ms,
+                            "Idle timeout of connections to this port; 0 removes it"});
+  }
+  return descriptions;
+}
+
+SettingValues get_setting_values(const Settings& settings) {
+  SettingValues values;
+  for (const SettingDescription& setting : describe_settings(settings)) {
+    values[setting.name] = std::to_string(setting.value);
+  }
+  return values;
+}
+
+void set_setting_value(Settings& settings, const std::string& name, const std::string& value_text) {
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (definition.name == name) {
+      const std::uint32_t value =
+          parse_integer(name, value_text, definition.min_value, definition.max_value);
+      std::visit(FieldWriter{settings, value}, definition.field);
+      return;
+    }
+  }
+  std::optional<PortTimeout> timeout = parse_port_setting_name(name);
+  if (!timeout) {
+    throw std::invalid_argument(
+        fmt::format("unknown setting '{}'; `flowring settings show` lists the names", name));
+  }
+  timeout->timeout_ms = parse_integer(name, value_text, 0, kMaxIdleTimeoutMs);
+  set_port_timeout(settings.timeouts.port_overrides, *timeout);
+}
+
+Settings apply_setting_values(Settings settings, const SettingValues& values) {
+  for (const auto& [name, value_text] : values) {
+    set_setting_value(settings, name, value_text);
+  }
+  check_consistency(settings);
+  return settings;
+}
+
+}  // namespace flowring

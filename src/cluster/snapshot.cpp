@@ -1,0 +1,213 @@
+// The snapshot methods of ClusterState.
+//
+// A ring of 1,000 cards has tens of thousands of runs, so they are one packed array and not one
+// message each. A run is: partition count, term, previous term, repair version, transfer source,
+// owner copy, replica count, replica copies, retired count, and for each retired copy: the copy,
+// retired version, was_owner. A copy is: node, created version, is_complete. A node is its index
+// in the member list plus one, or 0 for none.
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "cluster/cluster_state.h"
+#include "cluster/log_codec.h"
+
+namespace flowring {
+namespace {
+
+using Words = google::protobuf::RepeatedField<std::uint32_t>;
+
+class AssignmentWriter {
+ public:
+  AssignmentWriter(const MemberTable& members, Words& words) : members_(members), words_(words) {}
+
+  void write_run(PartitionRange range, const Assignment& assignment) {
+    words_.Add(range.end - range.begin);
+    words_.Add(assignment.term);
+    words_.Add(assignment.previous_term);
+    words_.Add(assignment.repair_version);
+    write_node(assignment.transfer_source);
+    write_copy(assignment.owner);
+    words_.Add(assignment.replicas.size());
+    for (const Copy& replica : assignment.replicas) {
+      write_copy(replica);
+    }
+    words_.Add(assignment.retired_copies.size());
+    for (const RetiredCopy& retired : assignment.retired_copies) {
+      write_copy(retired.copy);
+      words_.Add(retired.retired_version);
+      words_.Add(retired.was_owner ? 1 : 0);
+    }
+  }
+
+ private:
+  void write_node(NodeId node) {
+    const Member* member = members_.find_member(node);
+    FLOWRING_CHECK(member != nullptr || node == kNoNode);
+    words_.Add(member == nullptr ? 0 : member - members_.get_members().data() + 1);
+  }
+
+  void write_copy(const Copy& copy) {
+    write_node(copy.holder);
+    words_.Add(copy.created_version);
+    words_.Add(copy.is_complete ? 1 : 0);
+  }
+
+  const MemberTable& members_;
+  Words& words_;
+};
+
+class AssignmentReader {
+ public:
+  AssignmentReader(const MemberTable& members, const Words& words)
+      : members_(members.get_members()), words_(words) {}
+
+  AssignmentTable read_table(std::uint32_t partition_count) {
+    AssignmentTable table(partition_count);
+    for (PartitionId begin = 0; begin < partition_count;) {
+      const PartitionId end = begin + read_word();
+      check_log_field(begin < end && end <= partition_count, "partition range");
+      table.update_range({begin, end},
+                         [&](Assignment& assignment) { read_assignment(assignment); });
+      begin = end;
+    }
+    return table;
+  }
+
+ private:
+  std::uint32_t read_word() {
+    check_log_field(offset_ < words_.size(), "assignment length");
+    return words_[offset_++];
+  }
+
+  NodeId read_node() {
+    const std::uint32_t word = read_word();
+    check_log_field(word <= members_.size(), "member index");
+    return word == 0 ? kNoNode : members_[word - 1].node_id;
+  }
+
+  // The elements of a braced list are evaluated in order.
+  Copy read_copy() { return {read_node(), read_word(), read_word() != 0}; }
+
+  void read_assignment(Assignment& assignment) {
+    assignment.term = read_word();
+    assignment.previous_term = read_word();
+    assignment.repair_version = read_word();
+    assignment.transfer_source = read_node();
+    assignment.owner = read_copy();
+    for (std::uint32_t count = read_word(); count != 0; --count) {
+      check_log_field(count <= decltype(assignment.replicas)::static_capacity, "replica count");
+      assignment.replicas.push_back(read_copy());
+    }
+    for (std::uint32_t count = read_word(); count != 0; --count) {
+      assignment.retired_copies.push_back({read_copy(), read_word(), read_word() != 0});
+    }
+  }
+
+  const std::vector<Member>& members_;
+  const Words& words_;
+  int offset_ = 0;
+};
+
+proto::Policy encode_policy(const VersionedPolicy& policy) {
+  proto::Policy message;
+  if (policy.version != 0) {
+    message.set_version(policy.version);
+    message.set_text(*policy.text);
+  }
+  return message;
+}
+
+VersionedPolicy decode_policy(const proto::Policy& message) {
+  if (message.version() == 0) {
+    return {};
+  }
+  return {message.version(), std::make_shared<const std::string>(message.text())};
+}
+
+StateChange compare_states(const ClusterState& old_state, const ClusterState& new_state) {
+  const PartitionRange all_partitions{0, new_state.get_partition_count()};
+  if (old_state.get_version() == 0) {
+    return {{all_partitions}, true, true, true};
+  }
+  StateChange change;
+  change.has_member_change = old_state.get_members() != new_state.get_members();
+  change.has_settings_change = old_state.get_settings() != new_state.get_settings();
+  change.has_policy_change =
+      old_state.get_active_policy().version != new_state.get_active_policy().version ||
+      old_state.get_staged_policy().version != new_state.get_staged_policy().version;
+  for (const AssignmentRun& run : new_state.get_assignments().get_runs()) {
+    old_state.get_assignments().visit_range(
+        run.range, [&](PartitionRange range, const Assignment& old_assignment) {
+          if (old_assignment != run.assignment) {
+            change.partitions.push_back(range);
+          }
+        });
+  }
+  return change;
+}
+
+}  // namespace
+
+std::string ClusterState::serialize_snapshot() const {
+  proto::Snapshot snapshot;
+  snapshot.set_format_version(kLogFormatVersion);
+  snapshot.set_cluster_id(cluster_id_);
+  snapshot.set_version(version_);
+  snapshot.set_history_hash(history_hash_);
+  snapshot.set_leader(leader_);
+  snapshot.mutable_start()->set_generation(start_generation_);
+  snapshot.mutable_start()->set_partition_count(get_partition_count());
+  snapshot.set_lost_partition_count(lost_partition_count_);
+  for (const Member& member : get_members()) {
+    *snapshot.add_members() = encode_member(member);
+  }
+  *snapshot.mutable_ring() = encode_ring_change({}, tokens_, ring_input_hash_);
+  *snapshot.mutable_settings() = encode_settings(settings_);
+  *snapshot.mutable_active_policy() = encode_policy(active_policy_);
+  *snapshot.mutable_staged_policy() = encode_policy(staged_policy_);
+  AssignmentWriter writer(members_, *snapshot.mutable_assignment_words());
+  assignments_.visit_range({0, get_partition_count()},
+                           [&](PartitionRange range, const Assignment& assignment) {
+                             writer.write_run(range, assignment);
+                           });
+  return snapshot.SerializeAsString();
+}
+
+StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes) {
+  proto::Snapshot snapshot;
+  check_log_field(
+      snapshot.ParseFromArray(snapshot_bytes.data(), static_cast<int>(snapshot_bytes.size())),
+      "snapshot encoding");
+  check_format_version(snapshot.format_version());
+  check_partition_count(snapshot.start().partition_count(), get_partition_count());
+  if (snapshot.version() <= version_ || (version_ != 0 && snapshot.cluster_id() != cluster_id_)) {
+    throw LogError(fmt::format(
+        "snapshot version={} of cluster_id={:x} does not follow version={} of cluster_id={:x}",
+        snapshot.version(), snapshot.cluster_id(), version_, cluster_id_));
+  }
+
+  ClusterState state;
+  state.version_ = snapshot.version();
+  state.cluster_id_ = snapshot.cluster_id();
+  state.history_hash_ = snapshot.history_hash();
+  state.leader_ = snapshot.leader();
+  state.start_generation_ = snapshot.start().generation();
+  state.lost_partition_count_ = snapshot.lost_partition_count();
+  for (const proto::Member& message : snapshot.members()) {
+    state.members_.update_member(decode_member(message));
+  }
+  state.tokens_ = decode_ring_change(snapshot.ring(), {});
+  state.ring_input_hash_ = snapshot.ring().input_hash();
+  state.settings_ = decode_settings(snapshot.settings());
+  state.active_policy_ = decode_policy(snapshot.active_policy());
+  state.staged_policy_ = decode_policy(snapshot.staged_policy());
+  state.assignments_ = AssignmentReader(state.members_, snapshot.assignment_words())
+                           .read_table(snapshot.start().partition_count());
+
+  StateChange change = compare_states(*this, state);
+  *this = std::move(state);
+  return change;
+}
+
+}  // namespace flowring
