@@ -1,21 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 
 #include "base/clock.h"
+#include "transport/idle_strategy.h"
 #include "transport/transport.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
-
-struct IdleConfig {
-  /// If true, the thread polls without yielding its core. Otherwise it yields after every cycle.
-  bool has_dedicated_core = false;
-  /// The longest time to keep polling without input before sleeping. The actual time adapts to
-  /// the traffic, so that occasional heartbeats cause almost no polling.
-  Duration max_polling_time = std::chrono::milliseconds(2);
-};
 
 /// Drives a StateMachine from a Transport and the monotonic clock. Both must outlive it.
 /// Not thread-safe; other threads call Transport::interrupt_wait().
@@ -41,10 +33,19 @@ class DutyCycle {
   TimePoint get_time() const { return now_; }
 
  private:
+  /// Runs one cycle that starts at `now_`.
+  bool run_cycle();
+  void yield_core();
+
   Transport& transport_;
   StateMachine& state_machine_;
-  IdleConfig config_;
+  IdleStrategy idle_strategy_;
   TimePoint now_;
+  /// The result of the last StateMachine::process_timeouts().
+  TimePoint timer_deadline_ = TimePoint::max();
+  bool was_timer_due_ = false;
+  /// Whether the last cycle ended a run_or_wait_until() with work.
+  bool has_returned_work_ = false;
   Duration busy_time_{};
 };
 

@@ -58,15 +58,15 @@ class Transport final : public MessageSink {
   /// Returns monotonic counters by name, such as "udp_dropped_forged".
   std::map<std::string, std::uint64_t> get_counters() const;
 
-  /// Returns "shared_memory_links", "udp_links" and "udp_max_round_trip_us".
+  /// Returns current values by name, such as "udp_links" and "udp_max_round_trip_us".
   std::map<std::string, std::uint64_t> get_gauges() const;
 
   /// Returns the smoothed round-trip time of the UDP link to `peer`, if it has been measured.
   std::optional<Duration> get_round_trip_time(NodeId peer) const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace flowring

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace flowring {
+
+struct IdleConfig {
+  /// If true, the thread polls without yielding its core. Otherwise it yields after every cycle.
+  bool has_dedicated_core = false;
+  /// The longest time to keep polling without input before sleeping. The actual time adapts to
+  /// the traffic, so that occasional heartbeats cause almost no polling.
+  Duration max_polling_time = std::chrono::milliseconds(2);
+};
+
+/// Decides what a thread does between duty cycles. Performs no I/O.
+class IdleStrategy {
+ public:
+  enum class Action : std::uint8_t { kSpin, kYield, kSleep };
+
+  explicit IdleStrategy(const IdleConfig& config) : config_(config) {}
+
+  /// Returns the action after a cycle without work.
+  Action get_idle_action(TimePoint now) const;
+  bool should_yield_after_work(TimePoint now) const;
+
+  /// Records messages on the data channel. Control messages never start polling.
+  void record_data_input(TimePoint now);
+  void record_yield(TimePoint start_time, TimePoint end_time);
+  void record_sleep(TimePoint end_time) { run_start_time_ = end_time; }
+
+ private:
+  IdleConfig config_;
+  Duration polling_time_{};
+  TimePoint data_input_time_{};
+  TimePoint run_start_time_{};
+  /// Until then, the core is assumed to be shared with a process that never yields. A yield gives
+  /// such a process a whole time slice, whereas a thread that wakes from sleep preempts it.
+  TimePoint contention_deadline_{};
+  int slow_yield_score_ = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,58 @@
+#include "transport/link.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace flowring {
+
+std::map<std::string, std::uint64_t> TransportCounters::to_map() const {
+  return {
+      {"messages_sent", messages_sent},
+      {"messages_received", messages_received},
+      {"sends_blocked", sends_blocked},
+      {"links_reset", links_reset},
+      {"sleeps", sleeps},
+      {"shared_memory_notifications", shared_memory_notifications},
+      {"shared_memory_open_errors", shared_memory_open_errors},
+      {"shared_memory_rejected_handshakes", shared_memory_rejected_handshakes},
+      {"udp_datagrams_sent", udp_datagrams_sent},
+      {"udp_datagrams_received", udp_datagrams_received},
+      {"udp_bytes_sent", udp_bytes_sent},
+      {"udp_send_errors", udp_send_errors},
+      {"udp_retransmissions", udp_retransmissions},
+      {"udp_dropped_malformed", udp_dropped_malformed},
+      {"udp_dropped_wrong_version", udp_dropped_wrong_version},
+      {"udp_dropped_wrong_receiver", udp_dropped_wrong_receiver},
+      {"udp_dropped_forged", udp_dropped_forged},
+      {"udp_dropped_replayed", udp_dropped_replayed},
+      {"udp_dropped_closed_link", udp_dropped_closed_link},
+  };
+}
+
+void LinkContext::log_warning(Warning kind, const std::string& text) {
+  TimePoint& next_time = next_warning_times[kind];
+  if (now < next_time) {
+    return;
+  }
+  next_time = now + std::chrono::seconds(10);
+  if (config.log_warning) {
+    config.log_warning(text);
+  } else {
+    fmt::print(stderr, "flowring: warning: {}\n", text);
+  }
+}
+
+void LinkContext::log_version_mismatch(const std::string& source, std::uint16_t version) {
+  log_warning(Warning::kVersion,
+              fmt::format("{} uses wire protocol version {}, but this process uses version {}; "
+                          "run the same Flowring release on both",
+                          source, version, kWireProtocolVersion));
+}
+
+bool LinkContext::has_pending_event(NodeId peer) const {
+  return std::any_of(pending_events.begin(), pending_events.end(),
+                     [peer](const PeerEvent& event) { return event.peer == peer; });
+}
+
+}  // namespace flowring

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "transport/transport_config.h"
+#include "wire/state_machine.h"
+
+// What the shared memory links and the UDP links have in common.
+
+namespace flowring {
+
+inline constexpr std::array kChannels{Channel::kControl, Channel::kData};
+
+constexpr std::size_t to_index(Channel channel) { return static_cast<std::size_t>(channel); }
+
+/// One cycle stops reading a channel after kChannelByteBudget bytes, and all data channels after
+/// kCycleByteBudget bytes. This bounds the time until the control channels are read again.
+inline constexpr std::size_t kChannelByteBudget = std::size_t{64} * 1024;
+inline constexpr std::size_t kCycleByteBudget = std::size_t{384} * 1024;
+
+using MessageParts = std::initializer_list<ByteSpan>;
+
+inline std::size_t get_message_size(MessageParts parts) {
+  std::size_t size = 0;
+  for (const ByteSpan part : parts) {
+    size += part.size();
+  }
+  return size;
+}
+
+/// The sending side of a link.
+class Link {
+ public:
+  virtual ~Link() = default;
+  /// As MessageSink::send_message().
+  virtual bool send_message(Channel channel, MessageParts parts) = 0;
+};
+
+/// Reads the control channel of all `links`, and their data channels within the cycle's budget.
+/// Starts at `first_index` and returns the index at which the next cycle must start for fairness.
+template <typename LinkType>
+std::size_t read_links(const std::vector<LinkType*>& links, std::size_t first_index,
+                       std::vector<InboundMessage>& messages) {
+  const std::size_t link_count = links.size();
+  std::size_t index = first_index < link_count ? first_index : 0;
+  std::size_t byte_count = 0;
+  for (std::size_t step = 0; step < link_count; ++step) {
+    LinkType& link = *links[index];
+    index = index + 1 == link_count ? 0 : index + 1;
+    link.read_messages(Channel::kControl, kChannelByteBudget, messages);
+    if (byte_count < kCycleByteBudget) {
+      byte_count += link.read_messages(Channel::kData, kChannelByteBudget, messages);
+      first_index = index;
+    }
+  }
+  return first_index;
+}
+
+struct TransportCounters {
+  std::uint64_t messages_sent = 0;
+  std::uint64_t messages_received = 0;
+  std::uint64_t sends_blocked = 0;
+  std::uint64_t links_reset = 0;
+  std::uint64_t sleeps = 0;
+  std::uint64_t shared_memory_notifications = 0;
+  std::uint64_t shared_memory_open_errors = 0;
+  std::uint64_t shared_memory_rejected_handshakes = 0;
+  std::uint64_t udp_datagrams_sent = 0;
+  std::uint64_t udp_datagrams_received = 0;
+  std::uint64_t udp_bytes_sent = 0;
+  std::uint64_t udp_send_errors = 0;
+  std::uint64_t udp_retransmissions = 0;
+  std::uint64_t udp_dropped_malformed = 0;
+  std::uint64_t udp_dropped_wrong_version = 0;
+  std::uint64_t udp_dropped_wrong_receiver = 0;
+  std::uint64_t udp_dropped_forged = 0;
+  std::uint64_t udp_dropped_replayed = 0;
+  std::uint64_t udp_dropped_closed_link = 0;
+
+  std::map<std::string, std::uint64_t> to_map() const;
+};
+
+/// The state that a Transport shares with its two endpoints.
+struct LinkContext {
+  /// Each kind is logged at most once in 10 seconds.
+  enum class Warning : std::uint8_t { kVersion, kAuthentication, kAddress, kSend, kOpen };
+
+  void log_warning(Warning kind, const std::string& text);
+  void log_version_mismatch(const std::string& source, std::uint16_t version);
+  bool has_pending_event(NodeId peer) const;
+
+  TransportConfig config;
+  /// The time given to the transport's latest call.
+  TimePoint now{};
+  TransportCounters counters{};
+  /// Events that the state machine has yet to receive.
+  std::vector<PeerEvent> pending_events{};
+  std::map<Warning, TimePoint> next_warning_times{};
+};
+
+}  // namespace flowring

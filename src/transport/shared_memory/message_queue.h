@@ -1,0 +1,173 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "transport/link.h"
+
+// A single-producer, single-consumer queue of messages in shared memory.
+//
+// A message starts on a cache line with a QueueEntryHeader, whose store publishes it, so a small
+// message costs one cache-line transfer. The header also says where the next message will start.
+// The writer fills blocks and always takes the lowest free one: a queue whose reader keeps up
+// alternates between two pages, and only a backlog touches the rest of its memory.
+
+namespace flowring {
+
+inline constexpr std::uint32_t kQueueLineSize = 64;
+inline constexpr std::uint32_t kQueueBlockSize = 2 * kMaxMessageSize;
+inline constexpr std::uint32_t kQueueBlockCount = 32;
+
+struct alignas(8) QueueEntryHeader {
+  std::uint32_t sequence;
+  std::uint16_t message_size;
+  std::uint16_t next_line_index;
+};
+
+/// All zero bytes are an empty queue.
+struct QueueMemory {
+  std::atomic_ref<QueueEntryHeader> get_header(std::uint32_t offset) {
+    return std::atomic_ref(*reinterpret_cast<QueueEntryHeader*>(&bytes[offset]));
+  }
+
+  alignas(4096) std::array<std::byte, std::size_t{kQueueBlockSize} * kQueueBlockCount> bytes;
+};
+
+/// The number of blocks that the reader has finished with.
+struct alignas(2 * kQueueLineSize) QueueReleaseCount {
+  std::atomic<std::uint32_t> value;
+};
+
+constexpr std::uint32_t get_queue_entry_size(std::size_t message_size) {
+  return (sizeof(QueueEntryHeader) + message_size + kQueueLineSize - 1) & ~(kQueueLineSize - 1);
+}
+
+class QueueWriter {
+ public:
+  QueueWriter(QueueMemory& memory, QueueReleaseCount& release_count)
+      : memory_(&memory), shared_release_count_(&release_count) {}
+
+  /// Publishes one message of at most kMaxMessageSize bytes. Returns false if the queue is full.
+  bool write_message(MessageParts parts) {
+    const std::size_t size = get_message_size(parts);
+    std::uint32_t next_offset = offset_ + get_queue_entry_size(size);
+    const std::uint32_t used_size = offset_ % kQueueBlockSize + get_queue_entry_size(size);
+    if (used_size > kPreferredUsedSize) {
+      const bool is_block_full = used_size > kMaxUsedSize;
+      reclaim_blocks();
+      if (is_block_full && free_blocks_ == 0) {
+        return false;
+      }
+      if (is_block_full || acquire_count_ - release_count_ < kBacklogBlockCount) {
+        next_offset = acquire_block() * kQueueBlockSize;
+      }
+    }
+
+    // Old payload at `next_offset` must not look like the next header.
+    const auto next_header = memory_->get_header(next_offset);
+    if (next_header.load(std::memory_order_relaxed).sequence == sequence_ + 1) {
+      next_header.store({sequence_, 0, 0}, std::memory_order_relaxed);
+    }
+    std::byte* output = &memory_->bytes[offset_ + sizeof(QueueEntryHeader)];
+    for (const ByteSpan part : parts) {
+      output = std::copy(part.begin(), part.end(), output);
+    }
+    memory_->get_header(offset_).store({sequence_++, static_cast<std::uint16_t>(size),
+                                        static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
+                                       std::memory_order_release);
+    offset_ = next_offset;
+    return true;
+  }
+
+ private:
+  /// Without a backlog, a block is left at this size, so small messages stay in its first page.
+  static constexpr std::uint32_t kPreferredUsedSize = 3584;
+  /// Up to this size, a block has room for one more message of any size.
+  static constexpr std::uint32_t kMaxUsedSize =
+      kQueueBlockSize - get_queue_entry_size(kMaxMessageSize);
+  static constexpr std::uint32_t kBacklogBlockCount = 4;
+
+  void reclaim_blocks() {
+    // Pairs with the release store in QueueReader::read_messages().
+    const std::uint32_t count = shared_release_count_->value.load(std::memory_order_acquire);
+    for (; release_count_ != count; ++release_count_) {
+      free_blocks_ |= 1U << acquired_blocks_[release_count_ % kQueueBlockCount];
+    }
+  }
+
+  std::uint32_t acquire_block() {
+    const auto block_index = static_cast<std::uint8_t>(std::countr_zero(free_blocks_));
+    free_blocks_ &= free_blocks_ - 1;
+    acquired_blocks_[acquire_count_++ % kQueueBlockCount] = block_index;
+    return block_index;
+  }
+
+  QueueMemory* memory_;
+  QueueReleaseCount* shared_release_count_;
+  std::uint32_t offset_ = 0;
+  std::uint32_t sequence_ = 1;
+  std::uint32_t free_blocks_ = ~1U;  ///< One bit per block. The queue starts in block 0.
+  std::uint32_t acquire_count_ = 1;
+  std::uint32_t release_count_ = 0;
+  std::array<std::uint8_t, kQueueBlockCount> acquired_blocks_{};
+};
+
+class QueueReader {
+ public:
+  QueueReader(QueueMemory& memory, QueueReleaseCount& release_count)
+      : memory_(&memory), shared_release_count_(&release_count) {}
+
+  void prefetch_header() const { __builtin_prefetch(&memory_->bytes[offset_]); }
+
+  bool has_message() const {
+    return memory_->get_header(offset_).load(std::memory_order_relaxed).sequence == sequence_;
+  }
+
+  /// Passes messages to `handle_message` until they occupy `byte_budget` bytes of the queue, and
+  /// returns that byte count. The messages stay valid until the next call.
+  template <typename Handler>
+  std::size_t read_messages(std::size_t byte_budget, Handler handle_message) {
+    if (published_release_count_ != release_count_) {
+      published_release_count_ = release_count_;
+      shared_release_count_->value.store(release_count_, std::memory_order_release);
+    }
+    std::size_t byte_count = 0;
+    while (byte_count < byte_budget) {
+      // Pairs with the release store in QueueWriter::write_message().
+      const QueueEntryHeader header = memory_->get_header(offset_).load(std::memory_order_acquire);
+      if (header.sequence != sequence_) {
+        break;
+      }
+      const std::byte* entry = &memory_->bytes[offset_];
+      const std::uint32_t entry_size = get_queue_entry_size(header.message_size);
+      const std::uint32_t next_offset = header.next_line_index * kQueueLineSize;
+      release_count_ += next_offset % kQueueBlockSize == 0 ? 1 : 0;
+      offset_ = next_offset;
+      ++sequence_;
+      prefetch_header();
+      const std::uint32_t prefetch_size = std::min(entry_size, kMaxPrefetchSize);
+      for (std::uint32_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
+        __builtin_prefetch(entry + line);
+      }
+      handle_message(ByteSpan(entry + sizeof(QueueEntryHeader), header.message_size));
+      byte_count += entry_size;
+    }
+    return byte_count;
+  }
+
+ private:
+  static constexpr std::uint32_t kMaxPrefetchSize = 1024;
+
+  QueueMemory* memory_;
+  QueueReleaseCount* shared_release_count_;
+  std::uint32_t offset_ = 0;
+  std::uint32_t sequence_ = 1;
+  std::uint32_t release_count_ = 0;
+  std::uint32_t published_release_count_ = 0;
+};
+
+}  // namespace flowring

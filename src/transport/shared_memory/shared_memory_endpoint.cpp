@@ -1,0 +1,286 @@
+#include "transport/shared_memory/shared_memory_endpoint.h"
+
+#include <fmt/core.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <limits>
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How often the polled links are checked for an exited peer and for idleness.
+constexpr Duration kReviewInterval = 1ms;
+/// How long a link stays polled after its last message on the data channel.
+constexpr Duration kPollingTimeout = 40ms;
+constexpr int kMaxEventCount = 64;
+constexpr int kMaxAcceptCount = 8;
+
+}  // namespace
+
+SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
+    : context_(context),
+      epoll_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      wakeup_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      status_file_(create_memory_file<NodeStatus>("flowring-status")),
+      status_(map_memory_file<NodeStatus>(status_file_)),
+      liveness_lock_(*status_) {
+  watch_descriptor(wakeup_event_, EPOLLIN | EPOLLET);  // Edge-triggered, so it needs no read().
+  if (context.config.uses_shared_memory) {
+    listener_ = listen_for_local_peers(context.config.cluster_key, context.config.node_id);
+    watch_descriptor(listener_, EPOLLIN);
+  }
+}
+
+Link* SharedMemoryEndpoint::find_link(NodeId peer) const {
+  const auto entry = links_.find(peer);
+  return entry == links_.end() ? nullptr : entry->second.get();
+}
+
+Link* SharedMemoryEndpoint::open_link(NodeId peer) {
+  const TransportConfig& config = context_.config;
+  FileDescriptor socket = connect_to_local_peer(config.cluster_key, peer);
+  if (!socket.is_open()) {
+    return nullptr;
+  }
+  const FileDescriptor link_file = create_memory_file<LinkMemory>("flowring-link");
+  auto memory = map_memory_file<LinkMemory>(link_file);
+  send_hello(socket, make_hello(config.cluster_key, config.node_id, peer),
+             std::array{status_file_.get(), wakeup_event_.get(), link_file.get()});
+  watch_descriptor(socket, EPOLLIN | EPOLLRDHUP);
+  return &add_link(peer, SharedMemoryLink::kConnector, std::move(socket), std::move(memory));
+}
+
+void SharedMemoryEndpoint::remove_peer(NodeId peer) {
+  while (auto entry = links_.extract(peer)) {
+    SharedMemoryLink* link = closed_links_.emplace_back(std::move(entry.mapped())).get();
+    const int descriptor = link->get_socket().get();
+    ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+    ::shutdown(descriptor, SHUT_RDWR);
+    links_by_socket_.erase(descriptor);
+    std::erase(polled_links_, link);
+    std::erase(written_links_, link);
+  }
+}
+
+void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
+  if (context_.now >= next_review_time_) {
+    next_review_time_ = context_.now + kReviewInterval;
+    review_polled_links(messages);
+  }
+  std::array<epoll_event, kMaxEventCount> events;
+  const int event_count = ::epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0);
+  for (const epoll_event& event : std::span(events.data(), std::max(event_count, 0))) {
+    try {
+      handle_socket_event(event.data.fd, (event.events & ~EPOLLIN) != 0, messages);
+    } catch (const std::system_error& error) {
+      ++context_.counters.shared_memory_open_errors;
+      context_.log_warning(LinkContext::Warning::kOpen,
+                           fmt::format("cannot accept a shared memory link: {}", error.what()));
+    }
+  }
+}
+
+void SharedMemoryEndpoint::read_messages(std::vector<InboundMessage>& messages) {
+  for (const SharedMemoryLink* link : polled_links_) {
+    link->prefetch_input();  // Overlaps the cache misses of all links.
+  }
+  first_read_index_ = read_links(polled_links_, first_read_index_, messages);
+}
+
+void SharedMemoryEndpoint::notify_peers() {
+  if (written_links_.empty()) {
+    return;
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (SharedMemoryLink* link : written_links_) {
+    if (link->was_ever_polled()) {
+      start_polling(*link);  // A reply is likely.
+    }
+    context_.counters.shared_memory_notifications += link->notify_peer() ? 1 : 0;
+    data_send_time_ = std::max(data_send_time_, link->update_data_traffic_time(context_.now));
+  }
+  written_links_.clear();
+}
+
+TimePoint SharedMemoryEndpoint::get_deadline() const {
+  // A node that may be waiting for a reply checks at doubling intervals.
+  const Duration idle_time = context_.now - data_send_time_;
+  return idle_time > kPollingTimeout ? TimePoint::max()
+                                     : context_.now + std::max(idle_time, 2 * kReviewInterval);
+}
+
+bool SharedMemoryEndpoint::begin_sleep() {
+  status_->sleep_id.store(++last_sleep_id_, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Pairs with the one in notify_peers().
+  return std::none_of(polled_links_.begin(), polled_links_.end(),
+                      [](const SharedMemoryLink* link) { return link->has_input(); });
+}
+
+void SharedMemoryEndpoint::watch_descriptor(const FileDescriptor& descriptor,
+                                            std::uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = descriptor.get()}};
+  check_system_call(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event),
+                    "epoll_ctl");
+}
+
+void SharedMemoryEndpoint::handle_socket_event(int descriptor, bool is_closed,
+                                               std::vector<InboundMessage>& messages) {
+  if (descriptor == listener_.get()) {
+    accept_connections(messages);
+  } else if (sockets_awaiting_hello_.contains(descriptor)) {
+    accept_link(descriptor, messages);
+  } else if (const auto entry = links_by_socket_.find(descriptor);
+             entry != links_by_socket_.end()) {
+    SharedMemoryLink& link = *entry->second;
+    const bool is_notification = link.is_handshake_complete();
+    if (!read_socket(link) || is_closed) {
+      handle_link_end(link, messages);
+    } else if (is_notification &&
+               (link.was_ever_polled() || !end_closed_links(link.get_peer(), messages))) {
+      start_polling(link);
+    }
+  }
+}
+
+void SharedMemoryEndpoint::accept_connections(std::vector<InboundMessage>& messages) {
+  for (int count = 0; count < kMaxAcceptCount; ++count) {
+    const int descriptor =
+        ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor < 0 && errno == EAGAIN) {
+      return;
+    }
+    FileDescriptor socket(check_system_call(descriptor, "accept4"));
+    if (!is_peer_same_user(socket)) {
+      ++context_.counters.shared_memory_rejected_handshakes;
+      continue;
+    }
+    watch_descriptor(socket, EPOLLIN | EPOLLRDHUP);
+    sockets_awaiting_hello_.emplace(descriptor, std::move(socket));
+    accept_link(descriptor, messages);
+  }
+}
+
+void SharedMemoryEndpoint::accept_link(int descriptor, std::vector<InboundMessage>& messages) {
+  ReceivedHello received = receive_hello(sockets_awaiting_hello_.at(descriptor));
+  if (received.status == ReceivedHello::Status::kPending) {
+    return;
+  }
+  FileDescriptor socket = std::move(sockets_awaiting_hello_.extract(descriptor).mapped());
+  if (!validate_hello(received)) {
+    return;
+  }
+  const NodeId peer = received.hello.sender;
+  end_closed_links(peer, messages);
+  auto memory = map_memory_file<LinkMemory>(received.link_file);
+  auto peer_status = map_memory_file<NodeStatus>(received.status_file);
+  send_hello(socket, make_hello(context_.config.cluster_key, context_.config.node_id, peer),
+             std::array{status_file_.get(), wakeup_event_.get()});
+  SharedMemoryLink& link =
+      add_link(peer, SharedMemoryLink::kAcceptor, std::move(socket), std::move(memory));
+  link.complete_handshake(std::move(peer_status), std::move(received.wakeup_event));
+  start_polling(link);
+  end_closed_links(peer, messages);
+}
+
+/// Precedes the first read of every link, since the peer may have closed another link before it
+/// began to write to this one. Returns whether it ended the peer's links.
+bool SharedMemoryEndpoint::end_closed_links(NodeId peer, std::vector<InboundMessage>& messages) {
+  for (auto [entry, end] = links_.equal_range(peer); entry != end; ++entry) {
+    if (is_closed_by_peer(entry->second->get_socket())) {
+      handle_link_end(*entry->second, messages);
+      return true;
+    }
+  }
+  return false;
+}
+
+bool SharedMemoryEndpoint::validate_hello(const ReceivedHello& received) {
+  if (received.status != ReceivedHello::Status::kReceived) {
+    return false;
+  }
+  const LinkHello& hello = received.hello;
+  if (hello == make_hello(context_.config.cluster_key, hello.sender, context_.config.node_id)) {
+    return received.wakeup_event.is_open();  // Absent if this process is out of descriptors.
+  }
+  ++context_.counters.shared_memory_rejected_handshakes;
+  if (hello.version != kWireProtocolVersion) {
+    context_.log_version_mismatch("a process on this host", hello.version);
+  } else {
+    context_.log_warning(LinkContext::Warning::kAuthentication,
+                         "rejected a shared memory link without proof of the cluster key");
+  }
+  return false;
+}
+
+/// Consumes the acceptor's hello or notifications. Returns false if the handshake failed.
+bool SharedMemoryEndpoint::read_socket(SharedMemoryLink& link) {
+  if (link.is_handshake_complete()) {
+    std::array<char, 512> notifications;
+    ::recv(link.get_socket().get(), notifications.data(), notifications.size(), 0);
+    return true;
+  }
+  ReceivedHello received = receive_hello(link.get_socket());
+  if (!validate_hello(received) || received.hello.sender != link.get_peer()) {
+    return received.status == ReceivedHello::Status::kPending;
+  }
+  link.complete_handshake(map_memory_file<NodeStatus>(received.status_file),
+                          std::move(received.wakeup_event));
+  return true;
+}
+
+SharedMemoryLink& SharedMemoryEndpoint::add_link(NodeId peer, SharedMemoryLink::Side side,
+                                                 FileDescriptor socket,
+                                                 SharedMapping<LinkMemory> memory) {
+  const auto entry =
+      links_.emplace(peer, std::make_unique<SharedMemoryLink>(peer, side, std::move(socket),
+                                                              std::move(memory), written_links_));
+  SharedMemoryLink& link = *entry->second;
+  links_by_socket_.emplace(link.get_socket().get(), &link);
+  return link;
+}
+
+void SharedMemoryEndpoint::start_polling(SharedMemoryLink& link) {
+  if (!link.is_polled()) {
+    link.start_polling();
+    polled_links_.push_back(&link);
+  }
+}
+
+void SharedMemoryEndpoint::review_polled_links(std::vector<InboundMessage>& messages) {
+  for (std::size_t index = 0; index < polled_links_.size();) {
+    if (polled_links_[index]->has_peer_exited()) {
+      handle_link_end(*polled_links_[index], messages);  // Erases it from `polled_links_`.
+    } else {
+      ++index;
+    }
+  }
+  std::erase_if(polled_links_, [now = context_.now](SharedMemoryLink* link) {
+    return now - link->update_data_traffic_time(now) > kPollingTimeout && link->try_stop_polling();
+  });
+}
+
+void SharedMemoryEndpoint::handle_link_end(const SharedMemoryLink& link,
+                                           std::vector<InboundMessage>& messages) {
+  const NodeId peer = link.get_peer();
+  // A node listens for its whole life, so a listener that has disappeared also proves an exit.
+  const bool has_exited = link.is_handshake_complete()
+                              ? link.has_peer_exited()
+                              : !connect_to_local_peer(context_.config.cluster_key, peer).is_open();
+  if (has_exited && !context_.has_pending_event(peer)) {
+    for (auto [entry, end] = links_.equal_range(peer); entry != end; ++entry) {
+      for (const Channel channel : kChannels) {
+        entry->second->read_messages(channel, std::numeric_limits<std::size_t>::max(), messages);
+      }
+    }
+  }
+  remove_peer(peer);
+  context_.pending_events.push_back(
+      {has_exited ? PeerEvent::Kind::kExited : PeerEvent::Kind::kReset, peer,
+       NodeAddress{context_.config.address.host, "", 0}});
+}
+
+}  // namespace flowring

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "transport/link.h"
+#include "transport/shared_memory/handshake.h"
+#include "transport/shared_memory/shared_memory_link.h"
+
+namespace flowring {
+
+/// Opens, polls and closes a node's shared memory links, and owns its sleep state.
+///
+/// Only links with recent data traffic are polled; the others announce input on their sockets.
+/// Two nodes that connect at the same time get two links: each sends on one of them.
+/// Not thread-safe, except for wake_if_sleeping().
+class SharedMemoryEndpoint {
+ public:
+  /// Listens only if `context.config.uses_shared_memory`. Throws std::system_error.
+  explicit SharedMemoryEndpoint(LinkContext& context);
+
+  /// A link stays valid until remove_peer() or a PeerEvent for its peer.
+  Link* find_link(NodeId peer) const;
+  /// Returns nullptr if `peer` cannot share memory with this node. Throws std::system_error.
+  Link* open_link(NodeId peer);
+  void remove_peer(NodeId peer);
+  std::size_t get_link_count() const { return links_.size(); }
+  std::size_t get_polled_link_count() const { return polled_links_.size(); }
+
+  /// Unmaps closed links, which invalidates the messages received from them.
+  void release_closed_links() { closed_links_.clear(); }
+
+  /// Handles connections, notifications and exits. Appends the last messages of exited peers.
+  void poll_sockets(std::vector<InboundMessage>& messages);
+  void read_messages(std::vector<InboundMessage>& messages);
+  void notify_peers();
+
+  /// Returns a descriptor that is readable when poll_sockets() has work or a sleep must end.
+  int get_descriptor() const { return epoll_.get(); }
+  /// Returns when poll_sockets() should next look for exited peers.
+  TimePoint get_deadline() const;
+
+  /// Asks peers for a wake-up. Returns false if input is waiting. end_sleep() must follow.
+  bool begin_sleep();
+  void end_sleep() { status_->sleep_id.store(0, std::memory_order_relaxed); }
+  void wake_if_sleeping() { status_->wake_if_sleeping(wakeup_event_); }
+
+ private:
+  void watch_descriptor(const FileDescriptor& descriptor, std::uint32_t events);
+  void handle_socket_event(int descriptor, bool is_closed, std::vector<InboundMessage>& messages);
+  void accept_connections(std::vector<InboundMessage>& messages);
+  void accept_link(int descriptor, std::vector<InboundMessage>& messages);
+  bool end_closed_links(NodeId peer, std::vector<InboundMessage>& messages);
+  bool validate_hello(const ReceivedHello& received);
+  bool read_socket(SharedMemoryLink& link);
+  SharedMemoryLink& add_link(NodeId peer, SharedMemoryLink::Side side, FileDescriptor socket,
+                             SharedMapping<LinkMemory> memory);
+  void start_polling(SharedMemoryLink& link);
+  void review_polled_links(std::vector<InboundMessage>& messages);
+  void handle_link_end(const SharedMemoryLink& link, std::vector<InboundMessage>& messages);
+
+  LinkContext& context_;
+  std::vector<SharedMemoryLink*> polled_links_;
+  std::vector<SharedMemoryLink*> written_links_;
+  std::vector<std::unique_ptr<SharedMemoryLink>> closed_links_;
+  std::size_t first_read_index_ = 0;
+  TimePoint next_review_time_{};
+  TimePoint data_send_time_{};
+  std::uint64_t last_sleep_id_ = 0;
+
+  std::multimap<NodeId, std::unique_ptr<SharedMemoryLink>> links_;
+  std::map<int, SharedMemoryLink*> links_by_socket_;
+  std::map<int, FileDescriptor> sockets_awaiting_hello_;
+  FileDescriptor epoll_;
+  FileDescriptor listener_;
+  FileDescriptor wakeup_event_;
+  FileDescriptor status_file_;
+  SharedMapping<NodeStatus> status_;
+  /// Last, so that peers see the exit before the sockets close.
+  LivenessLock liveness_lock_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,234 @@
+#include "transport/transport.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/check.h"
+#include "transport/shared_memory/shared_memory_endpoint.h"
+#include "transport/udp/udp_endpoint.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How often a node that does not sleep looks for new links and for input on idle ones.
+constexpr Duration kSocketPollInterval = 100us;
+/// A shared memory reader does not signal that it has made room, so a blocked sender polls.
+constexpr Duration kBlockedSendRetryInterval = 500us;
+
+}  // namespace
+
+struct Transport::State {
+  explicit State(const TransportConfig& config)
+      : context{config}, udp(context), shared_memory(context) {}
+
+  Link* find_or_open_link(NodeId peer);
+  void poll_sockets();
+  void publish_events();
+  void sleep_until(TimePoint deadline);
+
+  LinkContext context;
+  /// The link on which each peer's messages are sent. It never changes while that link is open.
+  boost::unordered_flat_map<NodeId, Link*> routes;
+  std::map<NodeId, NodeAddress> addresses;
+  std::vector<InboundMessage> messages;
+  std::vector<PeerEvent> events;
+  TimePoint next_socket_poll_time{};
+  bool has_blocked_send = false;
+  std::atomic<bool> is_interrupted = false;
+  UdpEndpoint udp;
+  SharedMemoryEndpoint shared_memory;
+};
+
+Link* Transport::State::find_or_open_link(NodeId peer) {
+  if (context.has_pending_event(peer)) {
+    return nullptr;  // The state machine must learn of a reset before it uses the next link.
+  }
+  for (Link* link : {shared_memory.find_link(peer), udp.find_link(peer)}) {
+    if (link != nullptr) {
+      return link;
+    }
+  }
+  const auto entry = addresses.find(peer);
+  if (entry == addresses.end()) {
+    return nullptr;
+  }
+  const NodeAddress& address = entry->second;
+  try {
+    const bool is_local =
+        context.config.uses_shared_memory && address.host == context.config.address.host;
+    Link* link = is_local ? shared_memory.open_link(peer) : nullptr;
+    return link != nullptr || address.port == 0 ? link : udp.open_link(peer, address);
+  } catch (const std::system_error& error) {
+    ++context.counters.shared_memory_open_errors;
+    context.log_warning(LinkContext::Warning::kOpen,
+                        fmt::format("cannot open a shared memory link: {}", error.what()));
+    return nullptr;
+  }
+}
+
+void Transport::State::poll_sockets() {
+  const bool is_due = context.now >= next_socket_poll_time;
+  if (is_due) {
+    next_socket_poll_time = context.now + kSocketPollInterval;
+    shared_memory.poll_sockets(messages);
+  }
+  if (is_due || udp.is_active()) {
+    udp.poll_socket();
+  }
+  for (const PeerEvent& event : context.pending_events) {
+    if (event.kind != PeerEvent::Kind::kDiscovered) {
+      routes.erase(event.peer);
+    }
+  }
+}
+
+void Transport::State::publish_events() {
+  events.swap(context.pending_events);
+  for (PeerEvent& event : events) {
+    const auto entry = addresses.try_emplace(event.peer, event.address).first;
+    if (event.kind == PeerEvent::Kind::kDiscovered) {
+      continue;
+    }
+    event.address = entry->second;
+    if (event.kind == PeerEvent::Kind::kExited) {
+      addresses.erase(entry);
+    } else {
+      ++context.counters.links_reset;
+    }
+  }
+}
+
+void Transport::State::sleep_until(TimePoint deadline) {
+  const TimePoint now = Clock::now();
+  if (deadline <= now) {
+    return;
+  }
+  if (shared_memory.begin_sleep() && !is_interrupted.load()) {
+    const Duration duration = std::min<Duration>(deadline - now, 1h);
+    const timespec timeout{duration / 1s, duration % 1s / 1ns};
+    std::array<pollfd, 2> requests{
+        {{shared_memory.get_descriptor(), POLLIN, 0}, {udp.get_descriptor(), POLLIN, 0}}};
+    ::ppoll(requests.data(), requests.size(), &timeout, nullptr);
+    ++context.counters.sleeps;
+    next_socket_poll_time = {};
+  }
+  shared_memory.end_sleep();
+}
+
+Transport::Transport(const TransportConfig& config) {
+  if (config.node_id == kNoNode) {
+    throw std::invalid_argument("node_id=0 is reserved");
+  }
+  state_ = std::make_unique<State>(config);
+}
+
+Transport::~Transport() = default;
+
+const NodeAddress& Transport::get_address() const { return state_->context.config.address; }
+
+void Transport::add_peer(NodeId peer, const NodeAddress& address) {
+  state_->addresses[peer] = address;
+}
+
+void Transport::remove_peer(NodeId peer) {
+  state_->addresses.erase(peer);
+  state_->routes.erase(peer);
+  state_->shared_memory.remove_peer(peer);
+  state_->udp.remove_peer(peer);
+  std::erase_if(state_->context.pending_events,
+                [peer](const PeerEvent& event) { return event.peer == peer; });
+}
+
+void Transport::discover_peer(const NodeAddress& address) { state_->udp.discover_peer(address); }
+
+bool Transport::send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) {
+  FLOWRING_CHECK(get_message_size(parts) <= kMaxMessageSize);
+  State& state = *state_;
+  auto route = state.routes.find(peer);
+  if (route == state.routes.end()) [[unlikely]] {
+    Link* link = state.find_or_open_link(peer);
+    if (link == nullptr) {
+      state.has_blocked_send |= state.addresses.contains(peer);
+      return false;
+    }
+    route = state.routes.emplace(peer, link).first;
+  }
+  if (!route->second->send_message(channel, parts)) [[unlikely]] {
+    ++state.context.counters.sends_blocked;
+    state.has_blocked_send = true;
+    return false;
+  }
+  ++state.context.counters.messages_sent;
+  return true;
+}
+
+Transport::Input Transport::receive_input(TimePoint now) {
+  State& state = *state_;
+  state.context.now = now;
+  state.messages.clear();
+  state.events.clear();
+  state.shared_memory.release_closed_links();
+  state.udp.release_closed_links();
+
+  // Events get a cycle of their own: after the last messages of a closed link, and before the
+  // first messages of its successor.
+  if (state.context.pending_events.empty()) {
+    state.poll_sockets();
+  }
+  if (state.context.pending_events.empty()) {
+    state.shared_memory.read_messages(state.messages);
+    state.udp.read_messages(state.messages);
+  } else if (state.messages.empty()) {
+    state.publish_events();
+  }
+  state.context.counters.messages_received += state.messages.size();
+  return {state.messages, state.events};
+}
+
+void Transport::transmit_output(TimePoint now) {
+  state_->context.now = now;
+  state_->shared_memory.notify_peers();
+  state_->udp.transmit_frames();
+}
+
+void Transport::wait_until(TimePoint deadline) {
+  State& state = *state_;
+  if (std::exchange(state.has_blocked_send, false)) {
+    deadline = std::min(deadline, state.context.now + kBlockedSendRetryInterval);
+  }
+  if (state.context.pending_events.empty()) {
+    state.sleep_until(
+        std::min({deadline, state.udp.get_deadline(), state.shared_memory.get_deadline()}));
+  }
+}
+
+void Transport::interrupt_wait() {
+  state_->is_interrupted.store(true);
+  state_->shared_memory.wake_if_sleeping();
+}
+
+bool Transport::consume_interrupt() {
+  return state_->is_interrupted.load() && state_->is_interrupted.exchange(false);
+}
+
+std::map<std::string, std::uint64_t> Transport::get_counters() const {
+  return state_->context.counters.to_map();
+}
+
+std::map<std::string, std::uint64_t> Transport::get_gauges() const {
+  return {{"shared_memory_links", state_->shared_memory.get_link_count()},
+          {"shared_memory_polled_links", state_->shared_memory.get_polled_link_count()},
+          {"udp_links", state_->udp.get_link_count()},
+          {"udp_max_round_trip_us", state_->udp.get_max_round_trip_time() / 1us}};
+}
+
+std::optional<Duration> Transport::get_round_trip_time(NodeId peer) const {
+  return state_->udp.get_round_trip_time(peer);
+}
+
+}  // namespace flowring

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <openssl/modes.h>
+#include <openssl/types.h>
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "transport/cluster_key.h"
+#include "wire/message.h"
+
+// A frame is one UDP datagram: a FrameHeader, a body, and the AES-GMAC tag of both.
+
+namespace flowring {
+
+inline constexpr std::uint32_t kFrameMagic = 0x47524C46;  // "FLRG"
+inline constexpr std::size_t kFrameTagSize = 16;
+
+/// Numbers the links of one node in the order of their creation, from 1.
+using LinkEpoch = std::uint32_t;
+inline constexpr LinkEpoch kNoEpoch = 0;
+
+/// Only kStream has a body and a `sender_epoch`.
+enum class FrameType : std::uint16_t {
+  kStream = 1,
+  kReset,     ///< The sender has no link that matches `receiver_epoch`.
+  kExit,      ///< The sender's transport was destroyed.
+  kDiscover,  ///< `receiver` is kNoNode, and `receiver_epoch` identifies the query.
+  kAnnounce,  ///< Answers the query `receiver_epoch`.
+};
+
+struct FrameHeader {
+  // `magic` and `version` keep their offsets in every version.
+  std::uint32_t magic = kFrameMagic;
+  std::uint16_t version = kWireProtocolVersion;
+  FrameType type = FrameType::kStream;
+  NodeId sender = kNoNode;
+  NodeId receiver = kNoNode;
+  LinkEpoch sender_epoch = kNoEpoch;
+  /// kNoEpoch until the sender has received a frame on this link.
+  LinkEpoch receiver_epoch = kNoEpoch;
+  /// The nonce. It never repeats for one (`sender`, `receiver`, `sender_epoch`).
+  std::uint64_t frame_number = 0;
+};
+static_assert(sizeof(FrameHeader) == 40);
+
+inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kFrameTagSize;
+
+struct ParsedFrame {
+  enum class Status : std::uint8_t { kValid, kMalformed, kWrongVersion };
+
+  Status status = Status::kMalformed;
+  FrameHeader header;
+  ByteSpan body;
+};
+
+/// Checks the structure of `datagram`, but not its tag. `datagram` needs no alignment.
+ParsedFrame parse_frame(ByteSpan datagram);
+
+/// Signs or verifies the frames of one (`sender`, `receiver`, `sender_epoch`). Not thread-safe.
+class FrameAuthenticator {
+ public:
+  FrameAuthenticator(const ClusterKey& cluster_key, const FrameHeader& header);
+
+  /// Writes `header` to the start of `datagram` and the tag to its end.
+  void sign_frame(const FrameHeader& header, std::span<std::byte> datagram);
+  /// `header` is the result of parse_frame() for `datagram`.
+  bool verify_frame(const FrameHeader& header, ByteSpan datagram);
+
+ private:
+  void hash_frame(std::uint64_t frame_number, ByteSpan datagram);
+
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_;
+  std::unique_ptr<GCM128_CONTEXT, void (*)(GCM128_CONTEXT*)> gcm_;
+};
+
+/// Accepts each frame number at most once.
+class ReplayWindow {
+ public:
+  static constexpr std::uint64_t kSize = 4096;
+
+  /// Returns false if `frame_number` was seen, or is at least kSize below the highest one seen.
+  bool accept_frame(std::uint64_t frame_number);
+
+ private:
+  std::uint64_t highest_frame_number_ = 0;
+  std::bitset<kSize> is_seen_;  ///< Indexed by frame number modulo kSize.
+};
+
+}  // namespace flowring

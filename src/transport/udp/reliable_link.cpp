@@ -1,0 +1,226 @@
+#include "transport/udp/reliable_link.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How long an acknowledgement waits for a segment that can carry it.
+constexpr Duration kAcknowledgementDelay = 400us;
+constexpr Duration kMinTimeoutMargin = 200us;
+constexpr Duration kInitialRoundTripTime = 2ms;
+constexpr Duration kMaxProbeInterval = 500ms;
+
+constexpr std::size_t kMinCongestionWindow = std::size_t{32} * 1024;
+constexpr std::size_t kInitialCongestionWindow = std::size_t{128} * 1024;
+/// The growth of the congestion window for each window of acknowledged bytes.
+constexpr std::size_t kCongestionWindowIncrement = std::size_t{16} * 1024;
+
+std::uint32_t to_timestamp_us(TimePoint time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+}
+
+}  // namespace
+
+ReliableLink::ReliableLink(std::size_t max_body_size)
+    : max_segment_size_(max_body_size - sizeof(SegmentHeader)),
+      congestion_window_(kInitialCongestionWindow) {
+  advertised_offset_limits_.fill(kInitialStreamPosition + kStreamWindowSize);
+}
+
+bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimePoint now) {
+  SegmentHeader header;
+  if (body.size() < sizeof(header)) {
+    return false;
+  }
+  std::memcpy(&header, body.data(), sizeof(header));
+  const ByteSpan payload = body.subspan(sizeof(header));
+  const bool has_selective = (header.flags & SegmentHeader::kHasSelectiveAcknowledgements) != 0;
+  if (header.channel_index >= kChannels.size() ||
+      header.received_frame_number > sent_frame_number_ ||
+      (has_selective && payload.size() != sizeof(SelectiveAcknowledgements))) {
+    return false;
+  }
+
+  if (frame_number > received_frame_number_) {
+    received_frame_number_ = frame_number;
+    timestamp_offset_us_ = header.timestamp_us - to_timestamp_us(now);
+  }
+  if ((header.flags & SegmentHeader::kRequestsAcknowledgement) != 0) {
+    acknowledgement_deadline_ = now;
+  }
+  if (has_selective) {
+    SelectiveAcknowledgements selective;
+    std::memcpy(&selective, payload.data(), sizeof(selective));
+    handle_acknowledgements(header, &selective, now);
+    return true;
+  }
+  handle_acknowledgements(header, nullptr, now);
+  if (!payload.empty()) {
+    handle_segment(header, payload, now);
+  }
+  return !receive_streams_[header.channel_index].is_corrupt();
+}
+
+void ReliableLink::handle_segment(const SegmentHeader& header, ByteSpan payload, TimePoint now) {
+  receive_streams_[header.channel_index].insert_segment(header.sequence, payload);
+  acknowledgement_deadline_ =
+      std::min(acknowledgement_deadline_, has_gap() ? now : now + kAcknowledgementDelay);
+}
+
+void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
+                                           const SelectiveAcknowledgements* selective,
+                                           TimePoint now) {
+  std::size_t acknowledged_size = 0;
+  for (std::size_t index = 0; index < kChannels.size(); ++index) {
+    acknowledged_size += send_streams_[index].apply_acknowledgement(
+        header.acknowledgements[index], selective == nullptr ? nullptr : &(*selective)[index]);
+  }
+  if (acknowledged_size > 0) {
+    const auto sample_us =
+        static_cast<std::int32_t>(to_timestamp_us(now) - header.echoed_timestamp_us);
+    update_round_trip_time(std::max(sample_us, 1) * 1us);
+    congestion_window_ = std::min<std::size_t>(
+        congestion_window_ + kCongestionWindowIncrement * acknowledged_size / congestion_window_,
+        kStreamWindowSize);
+  }
+  const bool is_complete = selective != nullptr || (header.flags & SegmentHeader::kHasGap) == 0;
+  if (is_complete && header.received_frame_number > acknowledged_frame_number_) {
+    acknowledged_frame_number_ = header.received_frame_number;
+    loss_deadline_ = now;
+    probe_deadline_ = TimePoint::max();  // prepare_frame() restarts the timer.
+  }
+}
+
+void ReliableLink::update_round_trip_time(Duration sample) {
+  // One pause of either process must not inflate the timeouts for long.
+  sample = std::min(sample, 4 * round_trip_time_.value_or(kInitialRoundTripTime) + 1ms);
+  if (!round_trip_time_) {
+    round_trip_time_ = sample;
+    round_trip_variation_ = sample / 2;
+    return;
+  }
+  const Duration error = sample - *round_trip_time_;
+  round_trip_variation_ += (std::chrono::abs(error) - round_trip_variation_) / 4;
+  *round_trip_time_ += error / 8;
+}
+
+ByteSpan ReliableLink::read_message(Channel channel) {
+  ReceiveStream& stream = receive_streams_[to_index(channel)];
+  const ByteSpan message = stream.read_message();
+  const std::uint32_t unadvertised_size =
+      stream.get_acknowledgement().offset_limit - advertised_offset_limits_[to_index(channel)];
+  if (unadvertised_size >= kStreamWindowSize / 4) {
+    acknowledgement_deadline_ = TimePoint::min();
+  }
+  return message;
+}
+
+void ReliableLink::detect_losses(TimePoint now) {
+  const Duration loss_delay = round_trip_time_.value_or(kInitialRoundTripTime) * 5 / 4;
+  loss_deadline_ = TimePoint::max();
+  for (SendStream& stream : send_streams_) {
+    const auto report = stream.detect_losses(acknowledged_frame_number_, now - loss_delay);
+    if (report.overtaken_send_time) {
+      loss_deadline_ = std::min(loss_deadline_, *report.overtaken_send_time + loss_delay);
+    }
+    if (report.lost_frame_number > recovery_frame_number_) {
+      recovery_frame_number_ = sent_frame_number_;
+      congestion_window_ =
+          std::max({congestion_window_ * 7 / 10, kMinCongestionWindow, 2 * max_segment_size_});
+    }
+  }
+}
+
+Duration ReliableLink::get_probe_timeout(TimePoint now) const {
+  const Duration timeout = round_trip_time_.value_or(kInitialRoundTripTime) +
+                           std::max(4 * round_trip_variation_, kMinTimeoutMargin) +
+                           kAcknowledgementDelay;
+  // Exponential back-off by 9/8: the link resumes within an eighth of an outage's duration.
+  return std::min(std::max(timeout, (now - silence_start_time_) / 8), kMaxProbeInterval);
+}
+
+std::size_t ReliableLink::get_in_flight_size() const {
+  return send_streams_[0].get_in_flight_size() + send_streams_[1].get_in_flight_size();
+}
+
+std::optional<Channel> ReliableLink::find_sendable_channel() const {
+  // The congestion window applies to each channel separately, so data never blocks control.
+  for (const Channel channel : kChannels) {
+    const SendStream& stream = send_streams_[to_index(channel)];
+    if (stream.get_in_flight_size() < congestion_window_ && stream.has_sendable_segment()) {
+      return channel;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ReliableLink::prepare_frame(TimePoint now) {
+  if (now >= loss_deadline_) {
+    detect_losses(now);
+  }
+  if (send_streams_[0].is_empty() && send_streams_[1].is_empty()) {
+    probe_deadline_ = TimePoint::max();
+  } else if (probe_deadline_ == TimePoint::max()) {
+    silence_start_time_ = now;
+    probe_deadline_ = now + get_probe_timeout(now);
+  }
+  return now >= get_deadline() || find_sendable_channel().has_value();
+}
+
+SegmentHeader ReliableLink::make_header(TimePoint now) {
+  SegmentHeader header{.received_frame_number = received_frame_number_,
+                       .timestamp_us = to_timestamp_us(now),
+                       .echoed_timestamp_us = to_timestamp_us(now) + timestamp_offset_us_,
+                       .flags = has_gap() ? SegmentHeader::kHasGap : std::uint8_t{0}};
+  for (std::size_t index = 0; index < kChannels.size(); ++index) {
+    header.acknowledgements[index] = receive_streams_[index].get_acknowledgement();
+    advertised_offset_limits_[index] = header.acknowledgements[index].offset_limit;
+  }
+  if (now >= probe_deadline_) {
+    header.flags |= SegmentHeader::kRequestsAcknowledgement;
+    probe_deadline_ = now + get_probe_timeout(now);
+  }
+  return header;
+}
+
+ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint now) {
+  SegmentHeader header = make_header(now);
+  OutboundFrame frame{.frame_number = ++sent_frame_number_, .body_size = sizeof(header)};
+  const auto append_payload = [&](ByteSpan payload) {
+    std::memcpy(body + frame.body_size, payload.data(), payload.size());
+    frame.body_size += payload.size();
+  };
+
+  const std::optional<Channel> channel = find_sendable_channel();
+  if (channel) {
+    header.channel_index = to_index(*channel);
+    const SendStream::Transmission transmission = send_streams_[header.channel_index].take_segment(
+        max_segment_size_, frame.frame_number, now);
+    header.sequence = transmission.sequence;
+    frame.is_retransmission = transmission.is_retransmission;
+    if (frame.is_retransmission || get_in_flight_size() >= congestion_window_ / 2) {
+      header.flags |= SegmentHeader::kRequestsAcknowledgement;
+    }
+    append_payload(transmission.payload);
+  } else if (has_gap()) {
+    header.flags |= SegmentHeader::kHasSelectiveAcknowledgements;
+    for (const ReceiveStream& stream : receive_streams_) {
+      append_payload(to_bytes(stream.get_selective_acknowledgement()));
+    }
+  }
+  if (!channel || !has_gap()) {  // The frame reports every received segment.
+    acknowledgement_deadline_ = TimePoint::max();
+  }
+  std::memcpy(body, &header, sizeof(header));
+  return frame;
+}
+
+TimePoint ReliableLink::get_deadline() const {
+  return std::min({acknowledgement_deadline_, loss_deadline_, probe_deadline_});
+}
+
+}  // namespace flowring

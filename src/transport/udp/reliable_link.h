@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "transport/udp/stream.h"
+
+namespace flowring {
+
+/// The start of the body of a FrameType::kStream frame. A segment or, with
+/// kHasSelectiveAcknowledgements, one SelectiveAcknowledgement per channel follows.
+struct SegmentHeader {
+  static constexpr std::uint8_t kRequestsAcknowledgement = 1;  ///< Without the usual delay.
+  static constexpr std::uint8_t kHasGap = 2;  ///< `acknowledgements` omits received segments.
+  static constexpr std::uint8_t kHasSelectiveAcknowledgements = 4;
+
+  std::array<SegmentAcknowledgement, kChannels.size()> acknowledgements{};
+  /// The highest frame number that the sender has received.
+  std::uint64_t received_frame_number = 0;
+  std::uint32_t timestamp_us = 0;
+  /// The `timestamp_us` of frame `received_frame_number`, plus the time since it arrived.
+  std::uint32_t echoed_timestamp_us = 0;
+  std::uint32_t sequence = 0;
+  std::uint8_t channel_index = 0;
+  std::uint8_t flags = 0;
+  std::uint16_t reserved = 0;
+};
+static_assert(sizeof(SegmentHeader) == 40);
+
+/// One side of a reliable, ordered, flow-controlled link over unreliable frames. Performs no I/O.
+///
+/// Every transmission has a new frame number. A segment is lost if a later frame has arrived and
+/// 1.25 round trips have passed. When acknowledgements stop, the link sends small probes, whose
+/// answer reveals the losses, so a slow or paused receiver causes no retransmission.
+class ReliableLink {
+ public:
+  struct OutboundFrame {
+    std::uint64_t frame_number = 0;  ///< Starts at 1 and never repeats.
+    std::size_t body_size = 0;
+    bool is_retransmission = false;
+  };
+
+  explicit ReliableLink(std::size_t max_body_size);
+
+  /// Returns false, and queues nothing, if the channel is full.
+  bool send_message(Channel channel, MessageParts parts) {
+    return send_streams_[to_index(channel)].append_message(parts);
+  }
+
+  /// Returns false if `body` is malformed. Invalidates the messages read so far.
+  bool handle_frame(std::uint64_t frame_number, ByteSpan body, TimePoint now);
+
+  bool has_message(Channel channel) const {
+    return receive_streams_[to_index(channel)].has_message();
+  }
+  /// Requires has_message().
+  ByteSpan read_message(Channel channel);
+
+  /// Runs the timers that are due and returns whether write_frame() has a frame to write.
+  bool prepare_frame(TimePoint now);
+  /// Writes at most `max_body_size` bytes. Requires that prepare_frame() has just returned true.
+  OutboundFrame write_frame(std::byte* body, TimePoint now);
+
+  /// Returns the time of the next timer. Valid after prepare_frame() has returned false.
+  TimePoint get_deadline() const;
+
+  std::optional<Duration> get_round_trip_time() const { return round_trip_time_; }
+
+ private:
+  using SelectiveAcknowledgements = std::array<SelectiveAcknowledgement, kChannels.size()>;
+
+  void handle_acknowledgements(const SegmentHeader& header,
+                               const SelectiveAcknowledgements* selective, TimePoint now);
+  void handle_segment(const SegmentHeader& header, ByteSpan payload, TimePoint now);
+  void update_round_trip_time(Duration sample);
+  void detect_losses(TimePoint now);
+  Duration get_probe_timeout(TimePoint now) const;
+  std::size_t get_in_flight_size() const;
+  std::optional<Channel> find_sendable_channel() const;
+  bool has_gap() const { return receive_streams_[0].has_gap() || receive_streams_[1].has_gap(); }
+  SegmentHeader make_header(TimePoint now);
+
+  std::size_t max_segment_size_;
+  std::array<SendStream, kChannels.size()> send_streams_;
+  std::array<ReceiveStream, kChannels.size()> receive_streams_;
+
+  // Sending.
+  std::uint64_t sent_frame_number_ = 0;
+  /// The peer has reported exactly which segments had arrived when it received this frame.
+  std::uint64_t acknowledged_frame_number_ = 0;
+  /// Losses up to this frame have already reduced the congestion window.
+  std::uint64_t recovery_frame_number_ = 0;
+  std::size_t congestion_window_;
+  std::optional<Duration> round_trip_time_;
+  Duration round_trip_variation_{};
+  TimePoint loss_deadline_ = TimePoint::max();
+  TimePoint probe_deadline_ = TimePoint::max();
+  TimePoint silence_start_time_{};
+
+  // Receiving.
+  std::uint64_t received_frame_number_ = 0;
+  /// That frame's `timestamp_us` minus its arrival time on the local clock.
+  std::uint32_t timestamp_offset_us_ = 0;
+  std::array<std::uint32_t, kChannels.size()> advertised_offset_limits_{};
+  TimePoint acknowledgement_deadline_ = TimePoint::max();
+};
+
+}  // namespace flowring

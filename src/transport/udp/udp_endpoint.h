@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "transport/link.h"
+#include "transport/udp/frame.h"
+#include "transport/udp/udp_socket.h"
+
+namespace flowring {
+
+/// Opens, authenticates and closes a node's UDP links, and answers discovery. Not thread-safe.
+///
+/// A link needs no handshake. Each side names it by an epoch of its own, which selects the key of
+/// its frames. A node remembers the last epoch of every peer whose link it has closed, and accepts
+/// only higher ones, so a closed link cannot be replayed.
+class UdpEndpoint {
+ public:
+  /// Throws as UdpSocket does.
+  explicit UdpEndpoint(LinkContext& context);
+  /// Tells the peers, unreliably, that this node has exited.
+  ~UdpEndpoint();
+
+  /// A link stays valid until remove_peer() or a kReset or kExited event for its peer.
+  Link* find_link(NodeId peer) const;
+  /// Returns nullptr, with a warning, if `address` is invalid.
+  Link* open_link(NodeId peer, const NodeAddress& address);
+  void remove_peer(NodeId peer);
+  void discover_peer(const NodeAddress& address);
+
+  /// Frees closed links, which invalidates the messages received from them.
+  void release_closed_links();
+  /// Moves datagrams from the socket to the links, which invalidates the messages read so far.
+  void poll_socket();
+  void read_messages(std::vector<InboundMessage>& messages);
+  void transmit_frames();
+
+  int get_descriptor() const { return socket_.get_descriptor(); }
+  /// Returns whether a link has had traffic recently, so that every cycle should poll the socket.
+  bool is_active() const { return context_.now < active_deadline_; }
+  /// Returns when read_messages() or transmit_frames() next has work.
+  TimePoint get_deadline() const;
+
+  std::size_t get_link_count() const { return links_.size(); }
+  std::optional<Duration> get_round_trip_time(NodeId peer) const;
+  Duration get_max_round_trip_time() const;
+
+ private:
+  struct UdpLink;
+
+  UdpLink* find_udp_link(NodeId peer) const;
+  std::optional<SocketAddress> parse_peer_address(const NodeAddress& address);
+  UdpLink& add_link(NodeId peer, const SocketAddress& address);
+  void close_link(UdpLink& link);
+  void handle_link_end(UdpLink& link, PeerEvent::Kind kind);
+  void schedule_link(UdpLink& link);
+  void transmit_link_frames(UdpLink& link);
+  void send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch receiver_epoch,
+                           const SocketAddress& address);
+
+  void handle_datagram(const ReceivedDatagram& datagram);
+  bool verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
+                       const ReceivedDatagram& datagram);
+  UdpLink* accept_epoch(const FrameHeader& header, const SocketAddress& source);
+  void handle_stream_frame(UdpLink& link, const ParsedFrame& frame);
+  void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
+
+  LinkContext& context_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<UdpLink>> links_;
+  std::vector<UdpLink*> readable_links_;
+  /// The links that have output or a running timer.
+  std::vector<UdpLink*> scheduled_links_;
+  std::vector<std::unique_ptr<UdpLink>> closed_links_;
+  TimePoint transmit_deadline_ = TimePoint::max();
+  TimePoint active_deadline_{};
+
+  boost::unordered_flat_map<NodeId, LinkEpoch> closed_peer_epochs_;
+  std::map<LinkEpoch, NodeAddress> discovery_queries_;
+  LinkEpoch last_epoch_ = kNoEpoch;
+  LinkEpoch last_query_id_ = 0;
+  std::uint64_t unlinked_frame_number_ = 0;
+  UdpSocket socket_;
+};
+
+}  // namespace flowring
