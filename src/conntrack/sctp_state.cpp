@@ -20,10 +20,10 @@ TransitionResult apply_sctp_packet(RecordValue& value, PacketEvent event) {
       break;
     case PacketKind::kSctpData:
     case PacketKind::kSctpReflected:
+      // These never set the tag: one stray packet would make a new owner reject the real ones.
       if (is_mismatch) {
         return TransitionResult::kInvalid;
       }
-      tag = event.sequence;
       break;
     default:
       break;

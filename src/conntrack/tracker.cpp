@@ -106,8 +106,7 @@ class PacketDecider {
         find_fragment_verdict(existing);
         break;
       case PacketKind::kFragmentVerdict:
-        create_record(existing, RecordState::kFragment, static_cast<std::uint8_t>(event_.sequence));
-        decision_.verdict = kFoundVerdict;
+        store_fragment_verdict(existing);
         break;
       case PacketKind::kRelated:
         apply_policy(TrackingState::kRelated, Reason::kRelated);
@@ -192,7 +191,7 @@ class PacketDecider {
       decide_valid_packet(is_reply);
     } else if (result == TransitionResult::kInvalid) {
       apply_policy(TrackingState::kInvalid, Reason::kInvalid);
-    } else {
+    } else if (!is_aborted(decision_.value)) {
       decision_.change = RecordChange::kDelete;
     }
     return result != TransitionResult::kReopen;
@@ -244,6 +243,16 @@ class PacketDecider {
     } else {
       apply_policy(TrackingState::kInvalid, Reason::kUnknown);
     }
+  }
+
+  void store_fragment_verdict(const RecordValue* existing) {
+    // Later fragments return this byte as their reply, so it must not be one of the reply codes.
+    if (event_.sequence >= static_cast<std::uint32_t>(make_verdict(Action::kSkip, Reason{}))) {
+      decision_.verdict = make_verdict(Action::kDrop, Reason::kInvalid);
+      return;
+    }
+    create_record(existing, RecordState::kFragment, static_cast<std::uint8_t>(event_.sequence));
+    decision_.verdict = kFoundVerdict;
   }
 
   void find_fragment_verdict(const RecordValue* existing) {

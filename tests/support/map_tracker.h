@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/check.h"
+#include "conntrack/tracker.h"
+#include "packet/flow_hasher.h"
+#include "policy/policy.h"
+
+namespace flowring {
+
+/// Returns a policy whose chain has `rules` and drops by default.
+inline std::string make_chain_text(std::string_view rules) {
+  return "table inet firewall {\nchain forward {\ntype filter hook forward priority 0; policy "
+         "drop;\n" +
+         std::string(rules) + "\n}\n}\n";
+}
+
+/// decide_packet() over a std::map, in simulated time.
+class MapTracker {
+ public:
+  explicit MapTracker(std::string_view policy_text) { load_policy(policy_text); }
+
+  void load_policy(std::string_view policy_text) {
+    policy_ = compile_policy(policy_text);
+    ++policy_generation_;
+  }
+
+  TrackerRules get_rules() const { return {policy_.get(), &timeouts, policy_generation_}; }
+
+  template <typename Address>
+  Decision apply_descriptor(const Descriptor<Address>& descriptor) {
+    const Request<Address> request = hasher.make_request(descriptor);
+    FlowKey<Address> key = request.key;
+    key.flags &= FlowKey<Address>::kFragmentFlag;
+    const std::string key_bytes(reinterpret_cast<const char*>(&key), sizeof key);
+    const auto iterator = records.find(key_bytes);
+    const RecordValue* existing = iterator == records.end() ? nullptr : &iterator->second;
+
+    const Decision decision = decide_packet(request, existing, get_rules(), now_ms);
+    if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {
+      FLOWRING_CHECK((decision.change == RecordChange::kCreate) == (existing == nullptr));
+      replicated_change_count += decision.change == RecordChange::kLocal ? 0 : 1;
+      records[key_bytes] = decision.value;
+    }
+    if (decision.change == RecordChange::kDelete) {
+      records.erase(key_bytes);
+    }
+    return decision;
+  }
+
+  /// Discards what a promoted replica would not have.
+  void clear_local_state() {
+    for (auto& [key, value] : records) {
+      value = {{}, now_ms, get_replicated_state(value.state), value.shared_flags, 0, 0};
+    }
+  }
+
+  FlowHasher hasher{HashKey{}};
+  std::map<std::string, RecordValue> records;
+  Timeouts timeouts;
+  std::uint32_t now_ms = UINT32_MAX - 5000;  ///< Wraps around during most tests.
+  int replicated_change_count = 0;
+
+ private:
+  std::shared_ptr<const Policy> policy_;
+  std::uint8_t policy_generation_ = 0;
+};
+
+}  // namespace flowring

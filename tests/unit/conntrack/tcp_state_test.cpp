@@ -1,0 +1,188 @@
+#include <random>
+
+#include "unit/conntrack/tracker_fixture.h"
+
+namespace flowring {
+namespace {
+
+using enum PacketKind;
+
+class TcpStateTest : public TrackerFixture<Ipv4Address> {
+ protected:
+  void close_connection() {
+    EXPECT_EQ(send_from_client(kTcpFin), "accept established");
+    EXPECT_EQ(send_from_server(), "accept established");
+    EXPECT_EQ(send_from_server(kTcpFin), "accept established");
+    EXPECT_EQ(send_from_client(), "accept established");
+  }
+
+  Ipv4Descriptor make_random_packet() {
+    constexpr std::array kKinds = {kData, kData, kData, kTcpSyn, kTcpSynAck, kTcpFin, kTcpRst};
+    const bool is_from_client = random_() % 2 == 0;
+    const PacketKind kind = kKinds.at(random_() % kKinds.size());
+    return make_packet(is_from_client, kind, static_cast<std::uint32_t>(random_() % 3));
+  }
+
+  std::mt19937 random_{1};
+};
+
+TEST_F(TcpStateTest, only_a_permitted_syn_creates_a_record) {
+  for (const PacketKind kind : {kData, kTcpSynAck, kTcpFin, kTcpRst, kTcpRstAck}) {
+    EXPECT_EQ(send_from_client(kind), "drop unknown");
+  }
+  EXPECT_EQ(send_from_server(kTcpSyn), "drop policy");
+  EXPECT_TRUE(tracker_.records.empty());
+}
+
+TEST_F(TcpStateTest, whole_connection_replicates_six_changes) {
+  complete_handshake();
+  for (std::uint32_t offset = 0; offset < 100; ++offset) {
+    send_from_client(kData, kServerSequence + offset);
+    send_from_server(kData, kClientSequence + offset);
+  }
+  close_connection();
+  EXPECT_EQ(get_record().state, RecordState::kTimeWait);
+  EXPECT_EQ(tracker_.replicated_change_count, 6);
+  advance_time(10);
+  EXPECT_EQ(send_from_server(), "drop unknown");
+  EXPECT_TRUE(tracker_.records.empty());
+}
+
+TEST_F(TcpStateTest, simultaneous_open_establishes) {
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept new");
+  EXPECT_EQ(send_from_server(kTcpSyn), "accept established");
+  EXPECT_EQ(send_from_client(kTcpSynAck), "accept established");
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(get_record().state, RecordState::kEstablished);
+}
+
+TEST_F(TcpStateTest, reused_tuple_outlives_time_wait) {
+  complete_handshake();
+  close_connection();
+  complete_handshake();
+  advance_time(600);
+  EXPECT_EQ(send_from_server(), "accept established");
+}
+
+TEST_F(TcpStateTest, reused_tuple_gets_a_fresh_policy_check) {
+  complete_handshake();
+  close_connection();
+  EXPECT_EQ(send_from_server(kTcpSyn), "drop policy");
+}
+
+TEST_F(TcpStateTest, reuse_after_a_server_reset_survives_an_owner_change) {
+  complete_handshake();
+  send_from_server(kTcpRst, kServerSequence);
+  advance_time(9);
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  advance_time(9);
+  tracker_.clear_local_state();
+  send_from_server(kTcpSynAck);
+  send_from_client();
+  advance_time(600);
+  EXPECT_EQ(send_from_server(), "accept established");
+}
+
+TEST_F(TcpStateTest, implausible_reset_does_not_end_the_connection) {
+  complete_handshake();
+  send_from_client(kData, kServerSequence + 5000);
+  send_from_server();
+  EXPECT_EQ(send_from_server(kTcpRst, kServerSequence), "drop invalid");
+  EXPECT_EQ(send_from_server(kTcpRst, kServerSequence + 1'000'000), "accept established");
+  advance_time(60);
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(send_from_server(kTcpRst, kServerSequence + 5000), "accept established");
+  EXPECT_EQ(get_record().state, RecordState::kClosed);
+}
+
+TEST_F(TcpStateTest, inexact_reset_is_undone_only_by_data_from_its_sender) {
+  complete_handshake();
+  send_from_client(kTcpRstAck, kClientSequence + 100);
+  send_from_server();
+  EXPECT_EQ(get_record().state, RecordState::kClosed);
+  send_from_client();
+  EXPECT_EQ(get_record().state, RecordState::kEstablished);
+}
+
+TEST_F(TcpStateTest, new_owner_rejects_nothing_and_learns_the_sequence_again) {
+  complete_handshake();
+  tracker_.clear_local_state();
+  constexpr std::uint32_t kLaterSequence = kServerSequence + 3'000'000'000U;
+  EXPECT_EQ(send_from_client(kData, kLaterSequence), "accept established");
+  EXPECT_EQ(send_from_server(kTcpRst, kLaterSequence - 1), "drop invalid");
+  tracker_.clear_local_state();
+  EXPECT_EQ(send_from_server(kTcpRst, kLaterSequence - 1), "accept established");
+}
+
+TEST_F(TcpStateTest, retransmitted_fin_keeps_the_half_closed_timeout) {
+  complete_handshake();
+  send_from_client(kTcpFin);
+  send_from_client(kTcpFin);
+  send_from_server();
+  advance_time(239);
+  EXPECT_EQ(send_from_server(), "accept established");
+  advance_time(240);
+  EXPECT_EQ(send_from_server(), "drop unknown");
+}
+
+TEST_F(TcpStateTest, rejected_connection_acts_as_absent) {
+  send_from_client(kTcpSyn);
+  EXPECT_EQ(send_from_server(kTcpRstAck, 0), "accept established");
+  EXPECT_EQ(send_from_server(kTcpRstAck, 0), "drop unknown");
+  EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
+  EXPECT_EQ(send_from_server(mark_resent(kTcpRstAck), 0), "accept established");
+  complete_handshake();
+}
+
+TEST_F(TcpStateTest, resent_packet_repeats_its_verdict_and_timeout) {
+  for (int iteration = 0; iteration < 100000; ++iteration) {
+    Ipv4Descriptor packet = make_random_packet();
+    const std::string first_verdict = send_packet(packet);
+    if (!first_verdict.starts_with("accept")) {
+      continue;
+    }
+    const FlowKey<Ipv4Address> key = tracker_.hasher.make_request(packet).key;
+    const std::uint32_t first_timeout_ms = get_timeout_ms(key, get_record(), tracker_.timeouts);
+    const bool is_new_owner = random_() % 4 == 0;
+    if (is_new_owner) {
+      tracker_.clear_local_state();
+    }
+    packet.kind = mark_resent(packet.kind);
+    ASSERT_EQ(send_packet(packet), first_verdict) << "iteration=" << iteration;
+    ASSERT_TRUE(is_new_owner ||
+                get_timeout_ms(key, get_record(), tracker_.timeouts) == first_timeout_ms)
+        << "iteration=" << iteration;
+  }
+}
+
+TEST_F(TcpStateTest, steady_update_equals_decide_packet) {
+  int steady_count = 0;
+  for (int iteration = 0; iteration < 100000; ++iteration) {
+    const Ipv4Descriptor packet = make_random_packet();
+    RecordValue expected = tracker_.records.empty() ? RecordValue{} : get_record();
+    ++tracker_.now_ms;
+    const std::string verdict = send_packet(packet);
+    if (packet.kind == kData && (expected.local_flags & RecordValue::kSteadyFlag) != 0) {
+      update_steady_record(expected, tracker_.hasher.make_request(packet).is_reversed(),
+                           packet.sequence, tracker_.now_ms);
+      ASSERT_EQ(verdict, "accept established");
+      ASSERT_EQ(std::memcmp(&expected, &get_record(), sizeof expected), 0);
+      ++steady_count;
+    }
+  }
+  EXPECT_GT(steady_count, 500);
+}
+
+TEST_F(TcpStateTest, dirty_flag_survives_every_change) {
+  for (int iteration = 0; iteration < 10000; ++iteration) {
+    const bool had_record = !tracker_.records.empty();
+    send_packet(make_random_packet());
+    if (!tracker_.records.empty()) {
+      ASSERT_EQ((get_record().local_flags & RecordValue::kDirtyFlag) != 0, had_record);
+      get_record().local_flags |= RecordValue::kDirtyFlag;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace flowring

@@ -1,0 +1,165 @@
+#include "unit/conntrack/tracker_fixture.h"
+
+namespace flowring {
+namespace {
+
+using enum PacketKind;
+
+class TrackerTest : public TrackerFixture<Ipv6Address> {
+ protected:
+  TrackerTest() { flow_.protocol = ip_protocol::kUdp; }
+
+  std::uint32_t get_record_timeout_s() {
+    return get_timeout_ms(tracker_.hasher.make_request(flow_).key, get_record(),
+                          tracker_.timeouts) /
+           1000;
+  }
+  bool is_steady() { return (get_record().local_flags & RecordValue::kSteadyFlag) != 0; }
+};
+
+TEST_F(TrackerTest, two_queries_on_one_tuple_share_a_record) {
+  EXPECT_EQ(send_from_client(), "accept new");
+  EXPECT_EQ(send_from_client(), "accept new");
+  EXPECT_EQ(get_record_timeout_s(), 30);
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(get_record_timeout_s(), 120);
+  EXPECT_EQ(tracker_.replicated_change_count, 2);
+}
+
+TEST_F(TrackerTest, activity_restarts_the_idle_timer) {
+  send_from_client();
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    EXPECT_EQ(send_from_server(), "accept established");
+    advance_time(119);
+  }
+  advance_time(1);
+  EXPECT_EQ(send_from_server(), "drop policy");
+  EXPECT_TRUE(tracker_.records.empty());
+}
+
+TEST_F(TrackerTest, port_timeouts_follow_the_original_destination) {
+  load_stateful_policy("accept");
+  flow_.destination_port = 53;
+  send_from_client();
+  send_from_server();
+  EXPECT_EQ(get_record_timeout_s(), 10);
+  tracker_.timeouts.port_overrides = {{17, 40000, 3000}, {6, 53, 4000}, {17, 53, 5000}};
+  EXPECT_EQ(get_record_timeout_s(), 5);
+  EXPECT_EQ(get_min_steady_timeout_ms(tracker_.timeouts, 17), 3000);
+  EXPECT_EQ(get_min_steady_timeout_ms(tracker_.timeouts, 6), 4000);
+}
+
+TEST_F(TrackerTest, zones_separate_equal_tuples) {
+  send_from_client();
+  flow_.zone = 1;
+  EXPECT_EQ(send_from_server(), "drop policy");
+}
+
+TEST_F(TrackerTest, policy_change_ends_only_the_denied_flow) {
+  for (const std::uint16_t port : {1, 2}) {
+    flow_.source_port = port;
+    send_from_client();
+    send_from_server();
+  }
+  load_stateful_policy("udp sport 1 drop\nudp dport 443 accept");
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(send_from_client(), "accept established");
+  flow_.source_port = 1;
+  EXPECT_EQ(send_from_server(), "drop policy");
+  EXPECT_EQ(send_from_client(), "drop policy");
+  EXPECT_EQ(tracker_.records.size(), 1);
+}
+
+TEST_F(TrackerTest, policy_without_a_state_rule_decides_each_direction) {
+  send_from_client();
+  send_from_server();
+  EXPECT_TRUE(is_steady());
+  tracker_.load_policy(make_chain_text("th dport 443 accept"));
+  EXPECT_EQ(send_from_client(), "accept established");
+  EXPECT_FALSE(is_steady());
+  EXPECT_EQ(send_from_server(), "drop policy");
+  flow_.protocol = ip_protocol::kTcp;
+  EXPECT_EQ(send_from_client(), "accept unknown");
+}
+
+TEST_F(TrackerTest, rule_before_the_established_rule_prevents_the_steady_path) {
+  send_from_client();
+  send_from_server();
+  tracker_.load_policy(make_chain_text("udp sport 443 drop\naccept"));
+  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  EXPECT_TRUE(revalidate_policy(entry, tracker_.get_rules()));
+  EXPECT_EQ(entry.value.local_flags & RecordValue::kSteadyFlag, 0);
+  EXPECT_EQ(send_from_client(), "accept established");
+  EXPECT_FALSE(is_steady());
+  tracker_.load_policy(make_chain_text("udp sport 444 drop\naccept"));
+  send_from_client();
+  EXPECT_TRUE(is_steady());
+}
+
+TEST_F(TrackerTest, icmp_error_neither_creates_nor_refreshes_a_record) {
+  send_from_client();
+  advance_time(29);
+  EXPECT_EQ(send_from_client(kRelatedLookup), "accept established");
+  advance_time(1);
+  EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
+  flow_.protocol = ip_protocol::kIcmpv6;
+  EXPECT_EQ(send_from_server(kRelated), "accept related");
+  EXPECT_EQ(send_from_server(kUnrelated), "drop unknown");
+  EXPECT_TRUE(tracker_.records.empty());
+}
+
+TEST_F(TrackerTest, opposite_echo_request_with_the_same_key_needs_the_policy) {
+  flow_.protocol = ip_protocol::kIcmpv6;
+  flow_.source_port = flow_.destination_port = make_icmp_port(128, 0);
+  load_stateful_policy("ip6 saddr 2001::9 icmpv6 type echo-request accept");
+  EXPECT_EQ(send_from_server(kIcmpReply), "drop unknown");
+  EXPECT_EQ(send_from_client(kIcmpRequest), "accept new");
+  EXPECT_EQ(send_from_server(kIcmpReply), "accept established");
+  EXPECT_EQ(send_from_server(kIcmpRequest), "drop policy");
+  EXPECT_EQ(send_from_client(kIcmpReply), "drop unknown");
+  load_stateful_policy("accept");
+  EXPECT_EQ(send_from_server(kIcmpRequest), "accept new");
+  EXPECT_EQ(send_from_client(kIcmpReply), "accept established");
+}
+
+TEST_F(TrackerTest, sctp_checks_the_tags_that_the_owner_knows) {
+  flow_.protocol = ip_protocol::kSctp;
+  EXPECT_EQ(send_from_client(kSctpData, 22), "drop unknown");
+  EXPECT_EQ(send_from_client(kSctpInit, 11), "accept new");
+  EXPECT_EQ(send_from_server(kSctpInitAck, 22), "accept established");
+  EXPECT_EQ(send_from_client(kSctpData, 11), "drop invalid");
+  EXPECT_EQ(send_from_client(kSctpReflected, 11), "accept established");
+  tracker_.clear_local_state();
+  EXPECT_EQ(send_from_client(kSctpData, 22), "accept established");
+  EXPECT_EQ(get_record_timeout_s(), 600);
+}
+
+TEST_F(TrackerTest, later_fragment_waits_for_a_live_fragment_record) {
+  const auto is_waiting = [&] {
+    return tracker_.apply_descriptor(make_packet(true, kLaterFragment)).change ==
+           RecordChange::kAwaitFragment;
+  };
+  EXPECT_TRUE(is_waiting());
+  send_from_client(kFragmentVerdict,
+                   static_cast<std::uint32_t>(make_verdict(Action::kAccept, Reason::kNew)));
+  EXPECT_EQ(send_from_client(kLaterFragment), "accept new");
+  send_from_client(kFragmentVerdict,
+                   static_cast<std::uint32_t>(make_verdict(Action::kDrop, Reason::kPolicy)));
+  tracker_.clear_local_state();
+  EXPECT_EQ(send_from_client(kLaterFragment), "drop policy");
+  advance_time(2);
+  EXPECT_TRUE(is_waiting());
+}
+
+TEST_F(TrackerTest, malformed_descriptors_are_invalid_and_create_nothing) {
+  for (const PacketKind kind :
+       {kTcpSyn, kIcmpRequest, kSctpInit, kTruncated, PacketKind{31}, PacketKind{63}}) {
+    EXPECT_EQ(send_from_client(kind), "drop invalid");
+  }
+  EXPECT_EQ(send_from_client(kFragmentVerdict, 0xF1), "drop invalid");
+  EXPECT_TRUE(tracker_.records.empty());
+}
+
+}  // namespace
+}  // namespace flowring

@@ -1,0 +1,152 @@
+#include "packet/flow_hasher.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+#include <vector>
+
+namespace flowring {
+namespace {
+
+template <typename Address>
+class FlowHasherTest : public testing::Test {
+ protected:
+  /// The endpoints differ in few bytes or none, so every position decides the order in some case.
+  Descriptor<Address> make_random_descriptor() {
+    std::array<std::uint64_t, sizeof(Descriptor<Address>) / 8> words{};
+    std::generate(words.begin(), words.end(), std::ref(random_));
+    auto descriptor = std::bit_cast<Descriptor<Address>>(words);
+    descriptor.destination_address = descriptor.source_address;
+    for (auto count = random_() % 4; count > 0; --count) {
+      descriptor.destination_address[random_() % sizeof(Address)] =
+          static_cast<std::uint8_t>(random_());
+    }
+    if (random_() % 4 == 0) {
+      descriptor.destination_port = descriptor.source_port;
+    }
+    return descriptor;
+  }
+
+  std::vector<FlowHash> compute_hashes(const std::vector<Descriptor<Address>>& descriptors,
+                                       const FlowHasher& hasher) {
+    std::vector<FlowHash> hashes;
+    hashes.reserve(descriptors.size());
+    for (const auto& descriptor : descriptors) {
+      hashes.push_back(hasher.make_request(descriptor).hash);
+    }
+    return hashes;
+  }
+
+  std::mt19937_64 random_{1};
+  FlowHasher hasher_{HashKey{1, 2, 3}};
+};
+
+using AddressTypes = testing::Types<Ipv4Address, Ipv6Address>;
+TYPED_TEST_SUITE(FlowHasherTest, AddressTypes);
+
+/// A chi-squared test, at 6 standard deviations, of each byte: two select the partition, two the
+/// slot.
+bool is_uniform(const std::vector<FlowHash>& hashes) {
+  const double expected_count = static_cast<double>(hashes.size()) / 256;
+  for (unsigned shift = 0; shift < 32; shift += 8) {
+    std::array<int, 256> counts{};
+    for (const FlowHash hash : hashes) {
+      ++counts[hash >> shift & 0xFFU];
+    }
+    double chi_squared = 0;
+    for (const int count : counts) {
+      chi_squared += std::pow(count - expected_count, 2) / expected_count;
+    }
+    if (chi_squared > 255 + 6 * std::sqrt(2 * 255)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Computed with `openssl enc -aes-128-ecb` (derived keys) and `-aes-128-cbc` (hashes).
+TEST(FlowHashValueTest, matches_openssl_cbc_mac) {
+  const FlowHasher hasher(HashKey{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
+  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv4Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0xB9BD106BU);
+  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv6Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0xBC48E4FAU);
+}
+
+TYPED_TEST(FlowHasherTest, both_directions_have_one_key_and_hash) {
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const auto forward = this->make_random_descriptor();
+    auto backward = forward;
+    std::swap(backward.source_address, backward.destination_address);
+    std::swap(backward.source_port, backward.destination_port);
+    backward.kind = static_cast<PacketKind>(static_cast<unsigned>(forward.kind) ^ 1U);
+    const auto request = this->hasher_.make_request(forward);
+    const auto reply = this->hasher_.make_request(backward);
+
+    ASSERT_TRUE(is_same_flow(request.key, reply.key));
+    ASSERT_EQ(request.hash, reply.hash);
+    ASSERT_EQ(request.hash, this->hasher_.compute_hash(reply.key));
+    const bool is_loop = forward.source_address == backward.source_address &&
+                         forward.source_port == backward.source_port;
+    ASSERT_EQ(request.is_reversed() == reply.is_reversed(), is_loop);
+    ASSERT_EQ(request.is_reversed() ? request.key.high_address : request.key.low_address,
+              forward.source_address);
+    ASSERT_EQ(request.is_reversed() ? request.key.high_port : request.key.low_port,
+              forward.source_port);
+    ASSERT_EQ(request.key.flags & 0x7F, static_cast<int>(forward.kind) & 0x7F);
+    ASSERT_EQ(request.sequence, forward.sequence);
+  }
+}
+
+TYPED_TEST(FlowHasherTest, batches_of_every_length_equal_single_requests) {
+  for (std::size_t count = 0; count < 200; ++count) {
+    std::vector<Descriptor<TypeParam>> descriptors(count);
+    std::generate(descriptors.begin(), descriptors.end(),
+                  [&] { return this->make_random_descriptor(); });
+    std::vector<Request<TypeParam>> requests(count);
+    this->hasher_.template make_requests<TypeParam>(descriptors, requests.data());
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto expected = this->hasher_.make_request(descriptors[index]);
+      ASSERT_EQ(std::memcmp(&requests[index], &expected, sizeof expected), 0) << "index=" << index;
+    }
+  }
+}
+
+TYPED_TEST(FlowHasherTest, hash_depends_on_exactly_the_bits_of_the_key) {
+  const FlowKey<TypeParam> zero_key{};
+  for (std::size_t bit = 0; bit < sizeof zero_key * 8; ++bit) {
+    std::array<std::uint8_t, sizeof zero_key> bytes{};
+    bytes[bit / 8] = 1U << (bit % 8);
+    const auto key = std::bit_cast<FlowKey<TypeParam>>(bytes);
+    EXPECT_EQ(this->hasher_.compute_hash(key) == this->hasher_.compute_hash(zero_key),
+              is_same_flow(key, zero_key))
+        << "bit=" << bit;
+  }
+}
+
+TYPED_TEST(FlowHasherTest, counter_in_any_field_spreads_evenly) {
+  for (std::size_t offset = 0; offset <= offsetof(Descriptor<TypeParam>, zone); offset += 2) {
+    std::vector<Descriptor<TypeParam>> descriptors(16384);
+    for (std::size_t counter = 0; counter < descriptors.size(); ++counter) {
+      std::memcpy(reinterpret_cast<char*>(&descriptors[counter]) + offset, &counter, 2);
+    }
+    EXPECT_TRUE(is_uniform(this->compute_hashes(descriptors, this->hasher_)))
+        << "offset=" << offset;
+  }
+}
+
+TYPED_TEST(FlowHasherTest, tuples_that_collide_under_another_key_spread_evenly) {
+  const FlowHasher other_hasher(HashKey{1, 2, 2});
+  std::vector<Descriptor<TypeParam>> descriptors;
+  Descriptor<TypeParam> descriptor{};
+  for (std::uint32_t counter = 0; descriptors.size() < 4096; ++counter) {
+    std::memcpy(descriptor.source_address.data(), &counter, sizeof counter);
+    if ((other_hasher.make_request(descriptor).hash & 0xF000000FU) == 0) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  EXPECT_FALSE(is_uniform(this->compute_hashes(descriptors, other_hasher)));
+  EXPECT_TRUE(is_uniform(this->compute_hashes(descriptors, this->hasher_)));
+}
+
+}  // namespace
+}  // namespace flowring

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "support/map_tracker.h"
+#include "support/packet_builder.h"
+#include "traffic/replay/fragment_matcher.h"
+
+namespace flowring::test_packets {
+namespace {
+
+MapTracker make_tracker() {
+  return MapTracker(make_chain_text(
+      "ct state established,related accept\nct state invalid drop\nth dport 443 accept"));
+}
+
+Verdict decide_steps(MapTracker& tracker, Ipv4PacketSteps steps) {
+  std::optional<Verdict> verdict;
+  while (!verdict) {
+    verdict = steps.apply_verdict(tracker.apply_descriptor(steps.get_descriptor()).verdict);
+  }
+  return *verdict;
+}
+
+class PacketSchedulerTest : public testing::Test {
+ protected:
+  void append_packet(const IpFields& fields, const Bytes& payload) {
+    packets_.push_back(
+        std::get<Ipv4PacketSteps>(parse_bytes(make_ip_packet<Ipv4Address>(fields, payload))));
+  }
+
+  /// Replays through three ingress queues that advance in random order.
+  std::vector<Verdict> replay_packets() {
+    MapTracker tracker = make_tracker();
+    std::vector<Verdict> verdicts(packets_.size(), kNotIpVerdict);
+    std::array<std::deque<PacketScheduler::SlotIndex>, 3> ingress_queues;
+    std::size_t read_count = 0;
+    for (std::size_t decided_count = 0; decided_count < packets_.size();) {
+      for (int count = 0; count < 2 && read_count < packets_.size() && matcher_.can_add_packet();
+           ++count, ++read_count) {
+        matcher_.add_packet(packets_[read_count], read_count);
+      }
+      if (read_count == packets_.size() && matcher_.can_add_packet()) {
+        matcher_.release_orphans(read_count);
+      }
+      for (; scheduler_.has_ready_packet(); scheduler_.pop_ready_packet()) {
+        const auto slot_index = scheduler_.peek_ready_packet();
+        ingress_queues.at(scheduler_.get_slot(slot_index).get_ingress_index() % 3)
+            .push_back(slot_index);
+      }
+      max_active_count_ = std::max(max_active_count_, scheduler_.get_active_count());
+      if (auto& queue = ingress_queues.at(random_() % 3); !queue.empty()) {
+        const auto& slot = scheduler_.get_slot(queue.front());
+        verdicts[slot.packet_index] = decide_steps(tracker, std::get<Ipv4PacketSteps>(slot.packet));
+        scheduler_.complete_packet(queue.front());
+        queue.pop_front();
+      }
+      while (decided_count < read_count && verdicts[decided_count] != kNotIpVerdict) {
+        ++decided_count;
+      }
+      matcher_.advance_window(read_count, decided_count);
+    }
+    return verdicts;
+  }
+
+  std::vector<Ipv4PacketSteps> packets_;
+  PacketScheduler scheduler_;
+  FragmentMatcher matcher_{scheduler_};
+  std::size_t max_active_count_ = 0;
+  std::mt19937 random_{1};
+};
+
+TEST_F(PacketSchedulerTest, parallel_replay_equals_sequential_replay) {
+  constexpr std::array<std::uint8_t, 6> kFlags = {0x02, 0x12, 0x10, 0x10, 0x11, 0x04};
+  for (int count = 0; count < 20000; ++count) {
+    const auto port = static_cast<std::uint16_t>(1000 + count / 20 + random_() % 50);
+    const std::uint8_t flags = kFlags.at(random_() % kFlags.size());
+    if (random_() % 8 == 0) {
+      append_packet({1, 9, 1}, join_bytes({Bytes(8, 3), make_ip_packet<Ipv4Address>(
+                                                            {6}, make_tcp_segment(port, 443, 0))}));
+    } else if (random_() % 2 == 0) {
+      append_packet({6, 1, 2}, make_tcp_segment(port, 443, flags));
+    } else {
+      append_packet({6, 2, 1}, make_tcp_segment(443, port, flags));
+    }
+  }
+  MapTracker tracker = make_tracker();
+  std::vector<Verdict> expected_verdicts;
+  for (const Ipv4PacketSteps& steps : packets_) {
+    expected_verdicts.push_back(decide_steps(tracker, steps));
+  }
+  EXPECT_EQ(replay_packets(), expected_verdicts);
+  EXPECT_GT(max_active_count_, 100);
+}
+
+TEST_F(PacketSchedulerTest, fragments_get_one_verdict_in_any_order_with_reused_identifiers) {
+  std::vector<Action> expected_actions;
+  std::array<std::uint16_t, 3> offsets = {0, 8, 16};
+  for (std::uint16_t port = 1000; port < 9000; ++port) {
+    const bool is_permitted = random_() % 2 == 0;
+    const auto fragment_id = static_cast<std::uint16_t>(random_() % 8);
+    std::shuffle(offsets.begin(), offsets.end(), random_);
+    for (const std::uint16_t offset : offsets) {
+      append_packet({17, 1, 2, fragment_id, offset, offset != 16},
+                    make_udp_header(port, is_permitted ? 443 : 23, 24));
+      expected_actions.push_back(is_permitted ? Action::kAccept : Action::kDrop);
+    }
+    if (port % 100 == 0) {
+      append_packet({.fragment_id = port, .fragment_offset = 8}, Bytes(8));
+      expected_actions.push_back(Action::kDrop);
+    }
+  }
+  const std::vector<Verdict> verdicts = replay_packets();
+  for (std::size_t index = 0; index < verdicts.size(); ++index) {
+    ASSERT_EQ(get_action(verdicts[index]), expected_actions[index]) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace flowring::test_packets
