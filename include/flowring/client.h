@@ -19,6 +19,8 @@ struct ClientOptions {
   std::chrono::milliseconds connect_timeout{5000};
   /// Once this many packets await a verdict, submit() takes no more.
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
+  /// The calling thread has a core to itself, so wait() polls without yielding before it sleeps.
+  bool has_dedicated_core = false;
 };
 
 /// A captured frame. The client reads `bytes` only during submit().
@@ -29,6 +31,8 @@ struct RawFrame {
   /// The LINKTYPE_ number of the pcap format: 1 is Ethernet, 101 is raw IP.
   std::uint16_t link_type = 1;
   std::uint16_t zone = 0;
+  /// The firewall is a router, so a packet whose hop limit is 0 or 1 is invalid.
+  bool is_routed = false;
 };
 
 /// Submits packets to a cluster and receives their verdicts. It starts no thread and is not
@@ -48,7 +52,7 @@ class Client {
   Client& operator=(Client&&) noexcept;
 
   /// Returns the current number of interface cards, at least 1. An `ingress_index` selects one,
-  /// modulo this number, so every value is valid.
+  /// modulo 1,024 and then modulo this number, so every value is valid.
   std::size_t get_ingress_count() const;
 
   /// Copies a prefix of `descriptors` and returns its length; descriptor i gets the id
@@ -74,6 +78,9 @@ class Client {
 
   /// Returns the number of submitted packets whose result has not been returned yet.
   std::size_t get_pending_count() const;
+
+  /// Returns how many packets were sent again because an interface card failed.
+  std::uint64_t get_resent_count() const;
 
  private:
   class Implementation;

@@ -1,1 +1,3 @@
+find_package(tomlplusplus REQUIRED GLOBAL)
 flowring_add_module(client flowring_packet flowring_transport)
+target_link_libraries(flowring_client PRIVATE tomlplusplus::tomlplusplus)

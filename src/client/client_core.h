@@ -1,15 +1,21 @@
 #pragma once
 
+#include <array>
 #include <span>
+#include <variant>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/fifo.h"
+#include "client/batch_pool.h"
+#include "client/card_directory.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
+#include "packet/packet_parser.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
-
-struct ParsedPacket;
 
 struct ClientCoreConfig {
   /// Addresses of interface cards. One that answers is enough.
@@ -18,14 +24,23 @@ struct ClientCoreConfig {
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.
-class ClientCore final : public StateMachine {
+class ClientCore final : public StateMachine, private CardDirectory::Listener {
  public:
+  /// An `ingress_index` is first reduced modulo this number.
+  static constexpr std::size_t kMaxIngressCount = 1024;
+
   ClientCore(const ClientCoreConfig& config, MessageSink& sink);
 
-  /// Returns whether an interface card has answered. Until then submit() takes nothing.
-  bool is_connected() const;
-  std::size_t get_ingress_count() const;
-  std::size_t get_pending_count() const;
+  /// Returns whether an interface card has ever answered. Until then submit() takes nothing.
+  bool is_connected() const { return directory_.has_view(); }
+  /// Returns whether every available interface card has answered.
+  bool is_fully_connected() const { return !directory_.has_missing_card(); }
+  std::size_t get_ingress_count() const { return directory_.get_ingress_count(); }
+  std::size_t get_pending_count() const { return pending_count_; }
+  std::size_t get_result_count() const { return results_.get_size(); }
+  /// Returns how many descriptors were sent again because an interface card failed.
+  std::uint64_t get_resent_count() const { return resent_count_; }
+  std::uint64_t get_malformed_count() const { return malformed_count_; }
 
   /// Submitted packets are sent by the next process_timeouts().
   template <typename Address>
@@ -39,6 +54,76 @@ class ClientCore final : public StateMachine {
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
   void handle_peer_event(const PeerEvent& event, TimePoint now) override;
   TimePoint process_timeouts(TimePoint now) override;
+
+ private:
+  static constexpr std::uint32_t kNoBatch = UINT32_MAX;
+
+  /// An ordered stream of batches. It moves to another card only when none of its packets can be
+  /// overtaken: when the previous card has answered them, or they are queued again.
+  struct Ingress {
+    Fifo<std::uint32_t> queued_batches;
+    /// By address family: the queued batch that takes further packets.
+    std::array<std::uint32_t, 2> open_batches{kNoBatch, kNoBatch};
+    /// The session that was last sent a batch; nullptr if the next batch may go to any.
+    const CardSession* session = nullptr;
+    std::size_t sent_batch_count = 0;
+    bool is_active = false;
+  };
+
+  struct MultiStepPacket {
+    std::variant<Ipv4PacketSteps, Ipv6PacketSteps> steps;
+    std::uint64_t packet_id;
+    std::size_t ingress_index;
+  };
+
+  // client_core.cpp: submission and verdicts.
+  bool has_room() const;
+  template <typename Address>
+  void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
+                    std::uint64_t packet_id);
+  template <typename Address>
+  std::size_t append_descriptors(std::size_t ingress_index,
+                                 std::span<const Descriptor<Address>> descriptors,
+                                 std::uint64_t first_packet_id, bool is_step);
+  std::uint32_t open_batch(std::size_t ingress_index, bool is_ipv6);
+  void enqueue_batch(std::uint32_t batch_index);
+  bool send_batches(std::size_t ingress_index, TimePoint now);
+  bool handle_message(const InboundMessage& message, TimePoint now);
+  void apply_verdicts(CardSession& session, std::span<const ClientVerdict> verdicts);
+  void advance_steps();
+
+  // client_core_failover.cpp: failed, late and leaving interface cards.
+  void handle_session_loss(const CardSession& session) override;
+  void requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence);
+  void requeue_batch(std::uint32_t batch_index);
+  void restore_queue_order();
+  void process_tick(TimePoint now);
+  void expire_queued_batches(Ingress& ingress);
+  void release_ingresses();
+  void finish_packet(const PacketBatch& batch, std::uint64_t bit, Verdict verdict);
+
+  std::size_t max_pending_count_;
+  std::size_t pending_count_ = 0;
+  BatchPool pool_;
+  CardDirectory directory_;
+  std::vector<Ingress> ingresses_;
+  /// The ingresses with queued batches.
+  std::vector<std::size_t> active_indexes_;
+  Fifo<PacketResult> results_;
+
+  boost::unordered_flat_map<std::uint64_t, MultiStepPacket> multi_step_packets_;
+  std::uint64_t next_step_key_ = 0;
+  /// Verdicts of steps, by key of `multi_step_packets_`, until advance_steps().
+  std::vector<PacketResult> step_results_;
+
+  SilenceTimer silence_timer_;
+  TimePoint last_tick_time_ = TimePoint::max();
+  /// The polling clock. It omits long gaps between polls, so that no packet expires unsent because
+  /// the application was busy.
+  Duration polling_time_{};
+
+  std::uint64_t resent_count_ = 0;
+  std::uint64_t malformed_count_ = 0;
 };
 
 }  // namespace flowring

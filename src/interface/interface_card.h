@@ -1,7 +1,10 @@
 #pragma once
 
 #include "cluster/member_agent.h"
+#include "interface/client_sessions.h"
+#include "interface/packet_router.h"
 #include "packet/flow_hasher.h"
+#include "wire/silence_timer.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -9,21 +12,41 @@ namespace flowring {
 struct InterfaceCardConfig {
   MemberConfig member;
   HashKey hash_key{};
-  /// The limit for the memory that holds packets without a verdict. It is allocated on demand.
+  /// Limits the packets without a verdict, at 64 bytes each. The memory is allocated on demand.
   std::size_t max_buffer_bytes = std::size_t{256} << 20U;
 };
 
-class InterfaceCard final : public StateMachine {
+/// Takes packets from clients, steers each to its partition's owner and returns the verdict.
+/// `sink` must outlive it. Not thread-safe. Malformed messages are counted and dropped.
+class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
  public:
   InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink);
 
-  const ClusterState& get_state() const;
+  const MemberAgent& get_agent() const { return agent_; }
+  const ClusterState& get_state() const { return agent_.get_state(); }
   /// Returns the number of received packets that have no verdict yet.
-  std::size_t get_pending_count() const;
+  std::size_t get_pending_count() const { return router_.get_pending_count(); }
+  void fill_statistics(CardStatistics& statistics) override;
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
   void handle_peer_event(const PeerEvent& event, TimePoint now) override;
   TimePoint process_timeouts(TimePoint now) override;
+
+ private:
+  void handle_state_change(const StateChange& change, TimePoint now) override;
+  void handle_held_message(const InboundMessage& message, TimePoint now) override;
+
+  void handle_message(const InboundMessage& message, TimePoint now);
+  /// These return false if the message is malformed.
+  bool handle_client_message(const InboundMessage& message, TimePoint now);
+  template <typename Address>
+  bool handle_packets(NodeId client, const ClientHeader& header, ByteReader reader, TimePoint now);
+
+  MemberAgent agent_;
+  ClientSessions sessions_;
+  PacketRouter router_;
+  SilenceTimer silence_timer_;
+  std::uint64_t malformed_message_count_ = 0;
 };
 
 }  // namespace flowring

@@ -1,0 +1,176 @@
+#include "client/card_directory.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace flowring {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+
+/// Lower is better.
+auto get_rank(const CardSession& session) {
+  return std::pair(session.is_overdue(), session.get_status());
+}
+
+}  // namespace
+
+CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, MessageSink& sink,
+                             Listener& listener)
+    : seed_addresses_(std::move(seed_addresses)), sink_(sink), listener_(listener) {}
+
+TimePoint CardDirectory::send_session_requests(TimePoint now) {
+  if (std::exchange(needs_hello_, false)) {
+    for (const auto& [node_id, session] : sessions_) {
+      needs_hello_ |= !session->send_hello();
+    }
+  }
+  if (!needs_discovery_) {
+    return needs_hello_ ? now + kRetryInterval : TimePoint::max();
+  }
+  if (now >= next_discovery_time_) {
+    next_discovery_time_ = now + kRetryInterval;
+    for (const NodeAddress& address : seed_addresses_) {
+      sink_.discover_peer(address);
+    }
+    // The seed cards may have left the cluster long ago.
+    for (const ClusterView::Card& card : view_.cards) {
+      sink_.discover_peer(card.address);
+    }
+  }
+  return next_discovery_time_;
+}
+
+void CardDirectory::handle_view(CardSession& session, const SessionHeader& header,
+                                const ClusterView& view, TimePoint now) {
+  if (!session.apply_header(header, now)) {
+    return;
+  }
+  // With no usable card, the cluster may have been created again, with lower ring versions.
+  if (header.header.ring_version > view_version_ || needs_discovery_) {
+    view_version_ = header.header.ring_version;
+    replace_view(view);
+  }
+  update_routes();
+}
+
+void CardDirectory::replace_view(const ClusterView& view) {
+  view_ = view;
+  auto unlisted_sessions = std::exchange(sessions_, {});
+  for (const ClusterView::Card& card : view.cards) {
+    if (const auto found = unlisted_sessions.find(card.node_id); found != unlisted_sessions.end()) {
+      sessions_[card.node_id] = std::move(found->second);
+      unlisted_sessions.erase(found);
+    } else {
+      sink_.add_peer(card.node_id, card.address);
+    }
+    add_session(card.node_id).set_status(card.status);
+  }
+  for (const auto& [node_id, session] : unlisted_sessions) {
+    listener_.handle_session_loss(*session);
+    sink_.remove_peer(node_id);
+  }
+}
+
+CardSession& CardDirectory::add_session(NodeId node_id) {
+  std::unique_ptr<CardSession>& session = sessions_[node_id];
+  if (session == nullptr) {
+    session = std::make_unique<CardSession>(node_id, sink_, view_);
+    restart_session(*session);
+  }
+  return *session;
+}
+
+void CardDirectory::restart_session(CardSession& session) {
+  if (session.is_open()) {
+    listener_.handle_session_loss(session);
+  }
+  session.restart(++last_session_id_);
+  needs_hello_ = true;
+}
+
+void CardDirectory::handle_peer_event(const PeerEvent& event) {
+  if (event.kind == PeerEvent::Kind::kDiscovered) {
+    add_session(event.peer);
+    return;
+  }
+  CardSession* session = find_session(event.peer);
+  if (session == nullptr || session->has_exited()) {
+    return;
+  }
+  restart_session(*session);
+  if (event.kind == PeerEvent::Kind::kExited) {
+    session->mark_exited();
+    sink_.remove_peer(event.peer);
+  }
+  update_routes();
+}
+
+void CardDirectory::process_tick(Duration elapsed) {
+  bool has_change = false;
+  for (const auto& [node_id, session] : sessions_) {
+    session->process_tick(elapsed);
+    has_change |= session->is_overdue();
+  }
+  for (const auto& [node_id, session] : sessions_) {
+    if (should_abandon(*session)) {
+      restart_session(*session);
+      has_change = true;
+    }
+  }
+  // An overdue card becomes usable again by answering, which the next tick notices here.
+  if (std::exchange(had_route_change_, has_change) || has_change) {
+    update_routes();
+  }
+}
+
+/// A session without an alternative is kept, because its link delivers again after an outage.
+bool CardDirectory::should_abandon(const CardSession& session) const {
+  const bool is_suspected = session.get_status() == ClusterView::CardStatus::kSuspected;
+  if (!session.is_overdue() && !(is_suspected && session.has_batches())) {
+    return false;
+  }
+  return !session.has_batches() || session.get_silent_time() >= view_.max_hold ||
+         get_rank(*find_best_sessions().front()) < get_rank(session);
+}
+
+/// Returns the open sessions of the best rank, ordered by node id.
+std::vector<CardSession*> CardDirectory::find_best_sessions() const {
+  std::vector<CardSession*> best_sessions;
+  for (const auto& [node_id, session] : sessions_) {
+    if (!session->is_open()) {
+      continue;
+    }
+    if (best_sessions.empty() || get_rank(*session) < get_rank(*best_sessions.front())) {
+      best_sessions = {session.get()};
+    } else if (get_rank(*session) == get_rank(*best_sessions.front())) {
+      best_sessions.push_back(session.get());
+    }
+  }
+  std::sort(best_sessions.begin(), best_sessions.end(), [](const auto* left, const auto* right) {
+    return left->get_node_id() < right->get_node_id();
+  });
+  return best_sessions;
+}
+
+void CardDirectory::update_routes() {
+  const std::vector<CardSession*> substitutes = find_best_sessions();
+  const auto get_substitute = [&] {
+    return substitutes.empty() ? nullptr : substitutes[routes_.size() % substitutes.size()];
+  };
+  routes_.clear();
+  has_missing_card_ = substitutes.empty();
+  for (const ClusterView::Card& card : view_.cards) {
+    if (card.status == ClusterView::CardStatus::kAvailable) {
+      CardSession* session = find_session(card.node_id);
+      has_missing_card_ |= !session->is_open() && !session->has_exited();
+      routes_.push_back(session->is_usable() ? session : get_substitute());
+    }
+  }
+  if (routes_.empty()) {
+    routes_.push_back(get_substitute());
+  }
+  needs_discovery_ = substitutes.empty() || substitutes.front()->is_overdue();
+}
+
+}  // namespace flowring

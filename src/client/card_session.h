@@ -1,0 +1,73 @@
+#pragma once
+
+#include "client/batch_pool.h"
+#include "wire/client_messages.h"
+#include "wire/peer_clock.h"
+#include "wire/silence_timer.h"
+
+namespace flowring {
+
+/// A client's side of its session with one interface card.
+class CardSession {
+ public:
+  /// `sink` and `view` must outlive the session. It needs restart() before any other use.
+  CardSession(NodeId node_id, MessageSink& sink, const ClusterView& view)
+      : node_id_(node_id), sink_(sink), view_(view) {}
+
+  NodeId get_node_id() const { return node_id_; }
+  ClusterView::CardStatus get_status() const { return status_; }
+  void set_status(ClusterView::CardStatus status) { status_ = status; }
+
+  bool is_open() const { return state_.phase == Phase::kOpen; }
+  bool has_exited() const { return state_.phase == Phase::kExited; }
+  /// The card owes verdicts and has made no progress for a suspicion timeout.
+  bool is_overdue() const { return SilenceTimer::is_overdue(state_.silent_tick_count); }
+  bool is_usable() const { return is_open() && !is_overdue(); }
+  bool has_batches() const { return state_.batch_count != 0; }
+  Duration get_silent_time() const { return state_.silent_time; }
+
+  /// Starts over as `session_id`, so that all replies to earlier batches are ignored.
+  void restart(std::uint32_t session_id) { state_ = {.session_id = session_id}; }
+  void mark_exited() { state_ = {.phase = Phase::kExited}; }
+
+  /// Sends kClientHello if it is due. Returns false if the sink refused it.
+  bool send_hello();
+
+  /// Returns false, and leaves `batch` unchanged, if the sink refused it.
+  bool send_batch(PacketBatch& batch, TimePoint now);
+
+  /// Notes that a sent batch got its last verdict, or was rejected.
+  void end_batch() { --state_.batch_count; }
+
+  /// Applies the header of a message from the card. Returns false if it is of an earlier session.
+  bool apply_header(const SessionHeader& header, TimePoint now);
+
+  /// Handles a SilenceTimer tick, which comes `elapsed` after the previous one.
+  void process_tick(Duration elapsed);
+
+ private:
+  enum class Phase : std::uint8_t { kNeedsHello, kAwaitsView, kOpen, kExited };
+
+  struct State {
+    Phase phase = Phase::kNeedsHello;
+    bool is_blocked = false;
+    std::uint32_t session_id = 0;
+    std::uint32_t next_batch_sequence = 0;
+    std::uint32_t acknowledged_sequence = 0;
+    std::uint32_t batch_count = 0;
+    std::uint32_t silent_tick_count = 0;
+    Duration silent_time{};
+    /// Grows with each rejection, so that a slow link still makes progress.
+    Duration deadline_extension{};
+  };
+
+  NodeId node_id_;
+  MessageSink& sink_;
+  const ClusterView& view_;
+  /// A discovered card is the last resort until a view lists it.
+  ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
+  State state_;
+  PeerClock clock_;
+};
+
+}  // namespace flowring

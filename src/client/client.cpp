@@ -1,0 +1,130 @@
+#include "flowring/client.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include <fmt/core.h>
+
+#include "client/client_config.h"
+#include "client/client_core.h"
+#include "packet/packet_parser.h"
+#include "transport/duty_cycle.h"
+
+namespace flowring {
+namespace {
+
+/// How long the constructor waits for the other interface cards once one has answered.
+constexpr Duration kRemainingCardsTimeout = std::chrono::milliseconds(100);
+
+/// Keeps a deadline from overflowing.
+constexpr std::chrono::hours kMaxTimeout(24 * 365 * 100);
+
+template <typename Timeout>
+TimePoint compute_deadline(Timeout timeout) {
+  return Clock::now() + std::clamp<Timeout>(timeout, Timeout::zero(), kMaxTimeout);
+}
+
+TransportConfig make_transport_config(const std::filesystem::path& cluster_directory,
+                                      const ClientConfig& config) {
+  return {.node_id = generate_node_id(),
+          .address = {.host = config.host, .ip_address = config.ip_address},
+          .cluster_key = load_cluster_key(cluster_directory / "cluster.key"),
+          .uses_shared_memory = config.uses_shared_memory,
+          .mtu = config.mtu};
+}
+
+}  // namespace
+
+class Client::Implementation {
+ public:
+  Implementation(const std::filesystem::path& cluster_directory, const ClientConfig& config,
+                 const ClientOptions& options)
+      : transport(make_transport_config(cluster_directory, config)),
+        core({config.interface_cards, options.max_pending_packet_count}, transport),
+        duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
+
+  /// Runs at least one duty cycle, then more until `is_done()` or `deadline`.
+  template <typename Predicate>
+  bool wait_until(TimePoint deadline, const Predicate& is_done) {
+    duty_cycle.run_once();
+    while (!is_done() && duty_cycle.get_time() < deadline) {
+      duty_cycle.run_or_wait_until(deadline);
+    }
+    return is_done();
+  }
+
+  Transport transport;
+  ClientCore core;
+  DutyCycle duty_cycle;
+};
+
+Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options) {
+  if (options.max_pending_packet_count == 0) {
+    throw std::invalid_argument("max_pending_packet_count=0 must be positive");
+  }
+  const ClientConfig config = load_client_config(cluster_directory);
+  implementation_ = std::make_unique<Implementation>(cluster_directory, config, options);
+  const ClientCore& core = implementation_->core;
+  if (!implementation_->wait_until(compute_deadline(options.connect_timeout),
+                                   [&] { return core.is_connected(); })) {
+    const NodeAddress& address = config.interface_cards.front();
+    throw std::runtime_error(fmt::format(
+        "no interface card answered within {} ms (tried {}, starting with {} port {}): the "
+        "cluster is not running or not reachable, or {} is not its key",
+        options.connect_timeout.count(), config.interface_cards.size(), address.ip_address,
+        address.port, (cluster_directory / "cluster.key").string()));
+  }
+  implementation_->wait_until(compute_deadline(kRemainingCardsTimeout),
+                              [&] { return core.is_fully_connected(); });
+}
+
+Client::~Client() = default;
+Client::Client(Client&&) noexcept = default;
+Client& Client::operator=(Client&&) noexcept = default;
+
+std::size_t Client::get_ingress_count() const { return implementation_->core.get_ingress_count(); }
+
+std::size_t Client::get_pending_count() const { return implementation_->core.get_pending_count(); }
+
+std::uint64_t Client::get_resent_count() const { return implementation_->core.get_resent_count(); }
+
+std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
+                           std::uint64_t first_packet_id) {
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id);
+}
+
+std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
+                           std::uint64_t first_packet_id) {
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id);
+}
+
+bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id) {
+  return submit(ingress_index,
+                parse_packet({.link_type = frame.link_type,
+                              .bytes = frame.bytes,
+                              .original_length = frame.original_length,
+                              .zone = frame.zone,
+                              .is_routed = frame.is_routed}),
+                packet_id);
+}
+
+bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
+                    std::uint64_t packet_id) {
+  return implementation_->core.submit(ingress_index, packet, packet_id);
+}
+
+void Client::flush() { implementation_->duty_cycle.run_once(); }
+
+std::size_t Client::poll(std::span<PacketResult> results) {
+  flush();
+  return implementation_->core.take_results(results);
+}
+
+std::size_t Client::wait(std::span<PacketResult> results, std::chrono::nanoseconds timeout) {
+  ClientCore& core = implementation_->core;
+  implementation_->wait_until(compute_deadline(timeout),
+                              [&] { return core.get_result_count() != 0; });
+  return core.take_results(results);
+}
+
+}  // namespace flowring

@@ -1,0 +1,244 @@
+#include "client/client_core.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace flowring {
+
+ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
+    : max_pending_count_(config.max_pending_packet_count),
+      directory_(config.seed_addresses, sink, *this) {}
+
+/// Each multi-step packet has a free batch reserved for its next step.
+bool ClientCore::has_room() const {
+  return pending_count_ < max_pending_count_ &&
+         pool_.get_free_count() > multi_step_packets_.size() + 1 && is_connected();
+}
+
+/// Appends as many of `descriptors` as fit in one batch, and returns their count.
+template <typename Address>
+inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
+                                                  std::span<const Descriptor<Address>> descriptors,
+                                                  std::uint64_t first_packet_id, bool is_step) {
+  constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
+  ingress_index %= kMaxIngressCount;
+  if (ingress_index >= ingresses_.size()) [[unlikely]] {
+    ingresses_.resize(ingress_index + 1);
+  }
+  std::uint32_t& batch_index = ingresses_[ingress_index].open_batches[kIsIpv6 ? 1 : 0];
+  if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity) {
+    batch_index = open_batch(ingress_index, kIsIpv6);
+  }
+
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  const std::uint32_t offset = batch.count;
+  const auto count = std::min<std::size_t>(descriptors.size(), PacketBatch::kCapacity - offset);
+  const std::uint32_t first_request_id = batch_index * PacketBatch::kCapacity + offset;
+  Descriptor<Address>* stored_descriptors = batch.get_descriptors<Address>() + offset;
+  std::uint64_t* packet_ids = &batch.storage[offset];
+  for (std::size_t index = 0; index < count; ++index) {
+    stored_descriptors[index] = descriptors[index];
+    stored_descriptors[index].request_id = first_request_id + static_cast<std::uint32_t>(index);
+    packet_ids[index] = first_packet_id + index;
+  }
+  batch.count = static_cast<std::uint16_t>(offset + count);
+  batch.pending_mask = make_prefix_mask(batch.count);
+  batch.step_mask |= static_cast<std::uint64_t>(is_step) << offset;
+  return count;
+}
+
+template <typename Address>
+std::size_t ClientCore::submit(std::size_t ingress_index,
+                               std::span<const Descriptor<Address>> descriptors,
+                               std::uint64_t first_packet_id) {
+  const std::size_t count = std::min(descriptors.size(), max_pending_count_ - pending_count_);
+  std::size_t offset = 0;
+  while (offset < count && has_room()) {
+    offset += append_descriptors(ingress_index, descriptors.subspan(offset, count - offset),
+                                 first_packet_id + offset, false);
+  }
+  pending_count_ += offset;
+  return offset;
+}
+
+template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv4Descriptor>,
+                                        std::uint64_t);
+template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv6Descriptor>,
+                                        std::uint64_t);
+
+template <typename Address>
+void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
+                              std::uint64_t packet_id) {
+  if (steps.has_follow_up()) [[unlikely]] {
+    multi_step_packets_.emplace(next_step_key_, MultiStepPacket{steps, packet_id, ingress_index});
+    packet_id = next_step_key_++;
+  }
+  append_descriptors(ingress_index, std::span(&steps.get_descriptor(), 1), packet_id,
+                     steps.has_follow_up());
+}
+
+bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
+                        std::uint64_t packet_id) {
+  if (!has_room()) {
+    return false;
+  }
+  ++pending_count_;
+  if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
+    submit_steps(ingress_index, *ipv4_steps, packet_id);
+  } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(&packet)) {
+    submit_steps(ingress_index, *ipv6_steps, packet_id);
+  } else {
+    results_.push_back({packet_id, std::get<Verdict>(packet)});
+  }
+  return true;
+}
+
+std::uint32_t ClientCore::open_batch(std::size_t ingress_index, bool is_ipv6) {
+  const std::uint32_t batch_index = pool_.allocate_batch();
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  batch.submission_time = ++polling_time_;
+  batch.ingress_index = static_cast<std::uint16_t>(ingress_index);
+  batch.is_ipv6 = is_ipv6;
+  enqueue_batch(batch_index);
+  return batch_index;
+}
+
+void ClientCore::enqueue_batch(std::uint32_t batch_index) {
+  const std::size_t ingress_index = pool_.get_batch(batch_index).ingress_index;
+  Ingress& ingress = ingresses_[ingress_index];
+  ingress.queued_batches.push_back(batch_index);
+  if (!std::exchange(ingress.is_active, true)) {
+    active_indexes_.push_back(ingress_index);
+  }
+}
+
+TimePoint ClientCore::process_timeouts(TimePoint now) {
+  if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
+    process_tick(now);
+  }
+  const TimePoint next_time = directory_.open_sessions(now);
+  std::erase_if(active_indexes_, [&](std::size_t index) { return send_batches(index, now); });
+  if (pending_count_ == results_.get_size()) {
+    last_tick_time_ = TimePoint::max();  // Idle time is no packet's age.
+    return next_time;
+  }
+  return std::min(next_time, silence_timer_.get_next_tick_time());
+}
+
+/// Returns false if batches remain queued.
+bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
+  Ingress& ingress = ingresses_[ingress_index];
+  CardSession* session = directory_.get_route(ingress_index);
+  const bool can_send =
+      session != nullptr &&
+      (session == ingress.session || ingress.session == nullptr || ingress.sent_batch_count == 0);
+  while (!ingress.queued_batches.is_empty()) {
+    const std::uint32_t batch_index = ingress.queued_batches.get_values().front();
+    PacketBatch& batch = pool_.get_batch(batch_index);
+    if (!can_send || !session->send_batch(batch, now)) {
+      return false;
+    }
+    std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
+    ingress.queued_batches.pop_front(1);
+    ingress.session = session;
+    ++ingress.sent_batch_count;
+  }
+  ingress.is_active = false;
+  return true;
+}
+
+void ClientCore::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  for (const InboundMessage& message : messages) {
+    if (!handle_message(message, now)) {
+      ++malformed_count_;
+    }
+  }
+  advance_steps();
+}
+
+/// Returns false if `message` is malformed.
+bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
+  ByteReader reader(message.bytes);
+  const auto* header = reader.read_value<SessionHeader>();
+  CardSession* session = directory_.find_session(message.sender);
+  if (header == nullptr || session == nullptr) {
+    return header != nullptr;
+  }
+  if (header->header.type == MessageType::kClusterView) [[unlikely]] {
+    const auto view = decode_cluster_view(reader.get_remaining_bytes());
+    if (view.has_value()) {
+      directory_.handle_view(*session, *header, *view, now);
+    }
+    return view.has_value();
+  }
+  const auto verdicts = reader.read_array<ClientVerdict>(header->count);
+  if (header->header.type != MessageType::kClientVerdicts || reader.is_truncated()) {
+    return false;
+  }
+  if (session->is_open() && session->apply_header(*header, now)) {
+    apply_verdicts(*session, verdicts);
+    if ((header->header.flags & SessionHeader::kRejectedFlag) != 0) {
+      requeue_rejected_batches(*session, header->next_batch_sequence);
+    }
+  }
+  return true;
+}
+
+void ClientCore::apply_verdicts(CardSession& session, std::span<const ClientVerdict> verdicts) {
+  const std::span<PacketBatch> batches = pool_.get_batches();
+  for (const ClientVerdict value : verdicts) {
+    const std::uint32_t batch_index = get_request_id(value) / PacketBatch::kCapacity;
+    const std::uint64_t bit = std::uint64_t{1} << get_request_id(value) % PacketBatch::kCapacity;
+    if (batch_index >= batches.size() || batches[batch_index].session != &session ||
+        (batches[batch_index].pending_mask & bit) == 0) [[unlikely]] {
+      ++malformed_count_;
+      continue;
+    }
+    PacketBatch& batch = batches[batch_index];
+    if ((batch.step_mask & bit) != 0 || batch.is_resent) [[unlikely]] {
+      finish_packet(batch, bit, get_verdict(value));
+    } else {
+      results_.push_back({batch.storage[batch.get_storage_index(bit)], get_verdict(value)});
+    }
+    batch.pending_mask &= ~bit;
+    if (batch.pending_mask == 0) {
+      --ingresses_[batch.ingress_index].sent_batch_count;
+      session.end_batch();
+      pool_.release_batch(batch_index);
+    }
+  }
+}
+
+void ClientCore::advance_steps() {
+  for (const PacketResult& result : step_results_) {
+    MultiStepPacket& packet = multi_step_packets_.at(result.packet_id);
+    const auto advance_packet = [&](auto& steps) {
+      const std::optional<Verdict> verdict = steps.apply_verdict(result.verdict);
+      if (!verdict.has_value()) {
+        append_descriptors(packet.ingress_index,
+                           std::span(&std::as_const(steps).get_descriptor(), 1), result.packet_id,
+                           true);
+      }
+      return verdict;
+    };
+    if (const auto verdict = std::visit(advance_packet, packet.steps)) {
+      results_.push_back({packet.packet_id, *verdict});
+      multi_step_packets_.erase(result.packet_id);
+    }
+  }
+  step_results_.clear();
+}
+
+void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint /*now*/) {
+  directory_.handle_peer_event(event);
+}
+
+std::size_t ClientCore::take_results(std::span<PacketResult> results) {
+  const std::size_t count = std::min(results.size(), results_.get_size());
+  std::copy_n(results_.get_values().begin(), count, results.begin());
+  results_.pop_front(count);
+  pending_count_ -= count;
+  return count;
+}
+
+}  // namespace flowring

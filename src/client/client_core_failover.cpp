@@ -1,0 +1,138 @@
+// The part of ClientCore that handles failed, late and leaving interface cards.
+
+#include <algorithm>
+#include <bitset>
+
+#include "client/client_core.h"
+#include "packet/flow_key.h"
+
+namespace flowring {
+namespace {
+
+/// Later fragments may be decided in any order, and can wait for a packet that is still queued.
+template <typename Address>
+bool has_ordered_packet(const PacketBatch& batch) {
+  for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
+    const PacketKind kind =
+        batch.get_descriptors<Address>()[batch.get_storage_index(mask & -mask)].kind;
+    if (static_cast<PacketKind>(static_cast<std::uint8_t>(kind) & FlowKey<Address>::kKindMask) !=
+        PacketKind::kLaterFragment) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void ClientCore::handle_session_loss(const CardSession& session) {
+  for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
+    if (pool_.get_batch(batch_index).session == &session) {
+      pool_.prepare_resend(batch_index);
+      resent_count_ += pool_.get_batch(batch_index).count;
+      requeue_batch(batch_index);
+    }
+  }
+  restore_queue_order();
+  for (Ingress& ingress : ingresses_) {
+    if (ingress.session == &session) {
+      ingress.session = nullptr;
+    }
+  }
+}
+
+void ClientCore::requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence) {
+  for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
+    const PacketBatch& batch = pool_.get_batch(batch_index);
+    if (batch.session == &session &&
+        static_cast<std::int32_t>(batch.batch_sequence - first_sequence) >= 0) {
+      session.end_batch();
+      requeue_batch(batch_index);
+    }
+  }
+  restore_queue_order();
+}
+
+void ClientCore::requeue_batch(std::uint32_t batch_index) {
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  batch.session = nullptr;
+  --ingresses_[batch.ingress_index].sent_batch_count;
+  enqueue_batch(batch_index);
+}
+
+void ClientCore::restore_queue_order() {
+  for (const std::size_t ingress_index : active_indexes_) {
+    const auto batch_indexes = ingresses_[ingress_index].queued_batches.get_values();
+    std::sort(batch_indexes.begin(), batch_indexes.end(), [&](auto left, auto right) {
+      return pool_.get_batch(left).submission_time < pool_.get_batch(right).submission_time;
+    });
+  }
+}
+
+void ClientCore::process_tick(TimePoint now) {
+  const Duration elapsed =
+      std::min(now - std::min(now, last_tick_time_), directory_.get_view().suspicion_timeout);
+  last_tick_time_ = now;
+  polling_time_ += elapsed;
+  directory_.process_tick(elapsed);
+  for (const std::size_t ingress_index : active_indexes_) {
+    expire_queued_batches(ingresses_[ingress_index]);
+  }
+  release_ingresses();
+  advance_steps();
+}
+
+void ClientCore::expire_queued_batches(Ingress& ingress) {
+  // All packets of a batch expire together, so it takes none that is a tick younger.
+  ingress.open_batches.fill(kNoBatch);
+  while (!ingress.queued_batches.is_empty()) {
+    const std::uint32_t batch_index = ingress.queued_batches.get_values().front();
+    const PacketBatch& batch = pool_.get_batch(batch_index);
+    if (polling_time_ - batch.submission_time < directory_.get_view().max_hold) {
+      return;
+    }
+    for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
+      finish_packet(batch, mask & -mask, make_verdict(Action::kRefused, Reason::kUnavailable));
+    }
+    pool_.release_batch(batch_index);
+    ingress.queued_batches.pop_front(1);
+  }
+}
+
+/// Lets each ingress move to its new card if its previous one holds only later fragments.
+void ClientCore::release_ingresses() {
+  std::bitset<kMaxIngressCount> is_releasable;
+  for (const std::size_t index : active_indexes_) {
+    const CardSession* session = ingresses_[index].session;
+    is_releasable[index] = session != nullptr && session != directory_.get_route(index);
+  }
+  if (is_releasable.none()) {
+    return;
+  }
+  for (const PacketBatch& batch : pool_.get_batches()) {
+    if (batch.session != nullptr && is_releasable[batch.ingress_index]) {
+      is_releasable[batch.ingress_index] = batch.is_ipv6 ? !has_ordered_packet<Ipv6Address>(batch)
+                                                         : !has_ordered_packet<Ipv4Address>(batch);
+    }
+  }
+  for (const std::size_t index : active_indexes_) {
+    if (is_releasable[index]) {
+      ingresses_[index].session = nullptr;
+    }
+  }
+}
+
+void ClientCore::finish_packet(const PacketBatch& batch, std::uint64_t bit, Verdict verdict) {
+  // Rule 14: the failed interface card may have delivered the earlier attempt.
+  if (batch.is_resent && get_action(verdict) == Action::kRefused) {
+    verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+  }
+  const PacketResult result{batch.storage[batch.get_storage_index(bit)], verdict};
+  if ((batch.step_mask & bit) != 0) {
+    step_results_.push_back(result);
+  } else {
+    results_.push_back(result);
+  }
+}
+
+}  // namespace flowring

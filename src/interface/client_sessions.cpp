@@ -1,0 +1,194 @@
+#include "interface/client_sessions.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "wire/peer_clock.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kKeepAliveTickCount = 2;
+constexpr std::size_t kMaxVerdictsPerMessage =
+    (kMaxMessageSize - sizeof(SessionHeader)) / sizeof(ClientVerdict);
+/// The number of request ids. A client that exceeds it is not reading its verdicts.
+constexpr std::size_t kMaxSessionPendingCount = std::size_t{1} << 24U;
+
+}  // namespace
+
+void ClientSessions::publish_view(const ClusterView& view, RingVersion ring_version) {
+  std::vector<std::byte> encoded_view = encode_cluster_view(view);
+  view_version_ = ring_version;
+  if (encoded_view == encoded_view_) {
+    return;
+  }
+  encoded_view_ = std::move(encoded_view);
+  for (const auto& [client, session_index] : indexes_by_client_) {
+    sessions_[session_index].needs_view = true;
+    mark_busy(session_index);
+  }
+}
+
+void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimePoint now) {
+  close_session(client);
+  if (free_indexes_.empty()) {
+    if (sessions_.size() == PendingPacket::kMaxSessionCount) {
+      ++refused_session_count_;
+      return;
+    }
+    free_indexes_.push_back(static_cast<std::uint32_t>(sessions_.size()));
+    sessions_.emplace_back();
+  }
+  const std::uint32_t session_index = free_indexes_.back();
+  free_indexes_.pop_back();
+  indexes_by_client_[client] = session_index;
+  Session& session = sessions_[session_index];
+  session.client = client;
+  session.session_id = session_id;
+  session.last_input_time = now;
+  session.needs_view = !encoded_view_.empty();
+  mark_busy(session_index);
+}
+
+void ClientSessions::close_session(NodeId client) {
+  const auto found = indexes_by_client_.find(client);
+  if (found == indexes_by_client_.end()) {
+    return;
+  }
+  Session& session = sessions_[found->second];
+  session.client = kNoNode;
+  has_abandoned_packets_ |= session.pending_count > session.verdicts.get_size();
+  mark_busy(found->second);
+  indexes_by_client_.erase(found);
+}
+
+void ClientSessions::disconnect_client(NodeId client) {
+  close_session(client);
+  sink_.remove_peer(client);
+}
+
+std::optional<std::uint32_t> ClientSessions::admit_batch(NodeId client, const ClientHeader& header,
+                                                         TimePoint now) {
+  const auto found = indexes_by_client_.find(client);
+  if (found == indexes_by_client_.end() ||
+      header.session_id != sessions_[found->second].session_id ||
+      header.batch_sequence != sessions_[found->second].next_batch_sequence) {
+    ++ignored_batch_count_;
+    return std::nullopt;
+  }
+  const std::uint32_t session_index = found->second;
+  Session& session = sessions_[session_index];
+  session.last_input_time = now;
+  mark_busy(session_index);
+  if (to_clock_ns(now) > header.deadline_ns) {
+    ++late_batch_count_;
+    session.needs_rejection = true;
+    return std::nullopt;
+  }
+  if (session.pending_count + header.count > kMaxSessionPendingCount) {
+    ++ignored_batch_count_;
+    disconnect_client(client);
+    return std::nullopt;
+  }
+  ++session.next_batch_sequence;
+  session.pending_count += header.count;
+  return session_index;
+}
+
+void ClientSessions::mark_busy(std::uint32_t session_index) {
+  if (!std::exchange(sessions_[session_index].is_busy, true)) {
+    busy_indexes_.push_back(session_index);
+  }
+}
+
+void ClientSessions::process_tick() {
+  for (const std::uint32_t session_index : busy_indexes_) {
+    ++sessions_[session_index].silent_tick_count;
+  }
+}
+
+bool ClientSessions::send_output(TimePoint now) {
+  bool is_complete = true;
+  std::erase_if(busy_indexes_, [&](std::uint32_t session_index) {
+    Session& session = sessions_[session_index];
+    if (session.client != kNoNode) {
+      const bool is_sent = send_session_output(session, now);
+      is_complete &= is_sent;
+      session.is_busy = !is_sent || session.pending_count != 0;
+    } else if (session.pending_count == session.verdicts.get_size()) {
+      session = {};
+      free_indexes_.push_back(session_index);
+    }
+    return !session.is_busy;
+  });
+  return is_complete;
+}
+
+bool ClientSessions::send_session_output(Session& session, TimePoint now) {
+  if (session.needs_view) [[unlikely]] {
+    const MessageHeader header{.type = MessageType::kClusterView, .ring_version = view_version_};
+    if (!send_message(session, header, 0, encoded_view_, now)) {
+      return false;
+    }
+    session.needs_view = false;
+  }
+  while (!session.verdicts.is_empty() || session.needs_rejection ||
+         session.silent_tick_count >= kKeepAliveTickCount) {
+    const std::size_t count = std::min(session.verdicts.get_size(), kMaxVerdictsPerMessage);
+    MessageHeader header{.type = MessageType::kClientVerdicts};
+    header.flags = session.needs_rejection ? SessionHeader::kRejectedFlag : 0;
+    const ByteSpan payload = std::as_bytes(session.verdicts.get_values().first(count));
+    if (!send_message(session, header, count, payload, now)) {
+      return false;
+    }
+    session.verdicts.pop_front(count);
+    session.pending_count -= count;
+    session.needs_rejection = false;
+  }
+  return true;
+}
+
+bool ClientSessions::send_message(Session& session, MessageHeader message_header, std::size_t count,
+                                  ByteSpan payload, TimePoint now) {
+  const SessionHeader header{.header = message_header,
+                             .session_id = session.session_id,
+                             .next_batch_sequence = session.next_batch_sequence,
+                             .clock_ns = to_clock_ns(now),
+                             .count = static_cast<std::uint32_t>(count)};
+  if (!sink_.send_message(session.client, Channel::kData, {to_bytes(header), payload})) {
+    return false;
+  }
+  session.silent_tick_count = 0;
+  return true;
+}
+
+void ClientSessions::close_idle_sessions(TimePoint now) {
+  if (now < next_idle_check_time_) {
+    return;
+  }
+  next_idle_check_time_ = now + kIdleTimeout / 10;
+  for (const Session& session : sessions_) {
+    if (session.client != kNoNode && now - session.last_input_time >= kIdleTimeout) {
+      disconnect_client(session.client);
+    }
+  }
+}
+
+void ClientSessions::fill_statistics(CardStatistics& statistics) const {
+  statistics.packet_count =
+      std::accumulate(verdict_counts_.begin(), verdict_counts_.end(), std::uint64_t{0});
+  if (!statistics.is_detailed) {
+    return;
+  }
+  for (std::size_t value = 0; value < verdict_counts_.size(); ++value) {
+    if (verdict_counts_[value] != 0) {
+      statistics.verdict_counts[static_cast<Verdict>(value)] = verdict_counts_[value];
+    }
+  }
+  statistics.counters["late_client_batches"] = late_batch_count_;
+  statistics.counters["ignored_client_batches"] = ignored_batch_count_;
+  statistics.counters["refused_client_sessions"] = refused_session_count_;
+  statistics.gauges["client_sessions"] = indexes_by_client_.size();
+}
+
+}  // namespace flowring

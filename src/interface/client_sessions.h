@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/fifo.h"
+#include "cluster/reports.h"
+#include "interface/pending_packet.h"
+#include "wire/client_messages.h"
+
+namespace flowring {
+
+/// The interface card's side of the client protocol. Not thread-safe.
+class ClientSessions {
+ public:
+  /// A client that sends nothing for this long loses its session and its link.
+  static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
+
+  explicit ClientSessions(MessageSink& sink) : sink_(sink) {}
+
+  /// Sends `view` to every client, unless it is unchanged.
+  void publish_view(const ClusterView& view, RingVersion ring_version);
+
+  /// Replaces the session of `client`. Beyond kMaxSessionCount, the client gets no answer.
+  void open_session(NodeId client, std::uint32_t session_id, TimePoint now);
+  void close_session(NodeId client);
+
+  /// Returns whether a session with pending packets was closed since the previous call.
+  bool consume_abandonment() { return std::exchange(has_abandoned_packets_, false); }
+  bool is_abandoned(PendingPacket packet) const {
+    return sessions_[packet.get_session_index()].client == kNoNode;
+  }
+
+  /// Returns the session index if the batch is the session's next one and is not late. The caller
+  /// must then call add_verdict() once for each of its packets.
+  std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
+                                           TimePoint now);
+
+  void add_verdict(PendingPacket packet, Verdict verdict) {
+    sessions_[packet.get_session_index()].verdicts.push_back(
+        make_client_verdict(packet.get_request_id(), verdict));
+    verdict_counts_[static_cast<std::uint8_t>(verdict)] += packet.is_counted() ? 1 : 0;
+  }
+
+  /// Returns whether a session has pending packets or unsent output.
+  bool is_busy() const { return !busy_indexes_.empty(); }
+
+  /// Handles a SilenceTimer tick: schedules keep-alives.
+  void process_tick();
+
+  /// Sends views, verdicts and keep-alives. Returns false if the sink refused a message.
+  bool send_output(TimePoint now);
+
+  void close_idle_sessions(TimePoint now);
+  void fill_statistics(CardStatistics& statistics) const;
+
+ private:
+  struct Session {
+    Fifo<ClientVerdict> verdicts;
+    /// kNoNode once closed. The index is reused when no packet refers to it.
+    NodeId client = kNoNode;
+    std::uint32_t session_id = 0;
+    std::uint32_t next_batch_sequence = 0;
+    /// Admitted packets whose verdict has not been sent.
+    std::size_t pending_count = 0;
+    TimePoint last_input_time;
+    std::uint32_t silent_tick_count = 0;
+    bool needs_view = false;
+    bool needs_rejection = false;
+    bool is_busy = false;
+  };
+
+  void mark_busy(std::uint32_t session_index);
+  void disconnect_client(NodeId client);
+  bool send_session_output(Session& session, TimePoint now);
+  bool send_message(Session& session, MessageHeader message_header, std::size_t count,
+                    ByteSpan payload, TimePoint now);
+
+  MessageSink& sink_;
+  std::vector<Session> sessions_;
+  std::vector<std::uint32_t> busy_indexes_;
+  std::vector<std::uint32_t> free_indexes_;
+  boost::unordered_flat_map<NodeId, std::uint32_t> indexes_by_client_;
+  std::vector<std::byte> encoded_view_;
+  RingVersion view_version_ = 0;
+  bool has_abandoned_packets_ = false;
+  TimePoint next_idle_check_time_ = TimePoint::min();
+  std::uint64_t late_batch_count_ = 0;
+  std::uint64_t ignored_batch_count_ = 0;
+  std::uint64_t refused_session_count_ = 0;
+  std::array<std::uint64_t, 256> verdict_counts_{};
+};
+
+}  // namespace flowring

@@ -1,0 +1,148 @@
+#include "interface/interface_card.h"
+
+#include <algorithm>
+#include <map>
+
+namespace flowring {
+namespace {
+
+/// No message announces that a client's full channel has room again.
+constexpr Duration kBlockedOutputRetryInterval = std::chrono::milliseconds(1);
+
+ClusterView::CardStatus get_card_status(const Member& member) {
+  if (member.is_suspected) {
+    return ClusterView::CardStatus::kSuspected;
+  }
+  return member.is_available() ? ClusterView::CardStatus::kAvailable
+                               : ClusterView::CardStatus::kDraining;
+}
+
+ClusterView make_cluster_view(const ClusterState& state) {
+  std::map<CardId, const Member*> members;
+  for (const Member& member : state.get_members()) {
+    if (member.role == MemberRole::kInterfaceCard && member.state != MemberState::kDead) {
+      members[member.card_id] = &member;
+    }
+  }
+  ClusterView view{state.get_settings().suspicion_timeout, state.get_settings().max_hold, {}};
+  for (const auto& [card_id, member] : members) {
+    view.cards.push_back({member->node_id, member->address, get_card_status(*member)});
+  }
+  return view;
+}
+
+}  // namespace
+
+InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink)
+    : agent_(config.member, sink, *this),
+      sessions_(sink),
+      router_(config.hash_key, config.max_buffer_bytes, sink, sessions_) {}
+
+void InterfaceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  for (const InboundMessage& message : messages) {
+    if (agent_.admit_message(message, now)) [[likely]] {
+      handle_message(message, now);
+    } else {
+      router_.record_activity(message.sender);
+    }
+  }
+}
+
+void InterfaceCard::handle_held_message(const InboundMessage& message, TimePoint now) {
+  handle_message(message, now);
+}
+
+void InterfaceCard::handle_message(const InboundMessage& message, TimePoint now) {
+  const MessageType type = reinterpret_cast<const MessageHeader*>(message.bytes.data())->type;
+  const bool is_reply = type == MessageType::kReplies || type == MessageType::kDeferredReplies;
+  if (!(is_reply ? router_.handle_replies(message, now) : handle_client_message(message, now))) {
+    ++malformed_message_count_;
+  }
+}
+
+bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoint now) {
+  ByteReader reader(message.bytes);
+  const auto* header = reader.read_value<ClientHeader>();
+  if (header == nullptr) {
+    return false;
+  }
+  switch (header->header.type) {
+    case MessageType::kClientHello:
+      sessions_.open_session(message.sender, header->session_id, now);
+      return true;
+    case MessageType::kClientPackets:
+      return (header->header.flags & ClientHeader::kIpv6Flag) != 0
+                 ? handle_packets<Ipv6Address>(message.sender, *header, reader, now)
+                 : handle_packets<Ipv4Address>(message.sender, *header, reader, now);
+    default:
+      return false;
+  }
+}
+
+template <typename Address>
+bool InterfaceCard::handle_packets(NodeId client, const ClientHeader& header, ByteReader reader,
+                                   TimePoint now) {
+  const auto descriptors = reader.read_array<Descriptor<Address>>(header.count);
+  if (reader.is_truncated()) {
+    return false;
+  }
+  if (const auto session_index = sessions_.admit_batch(client, header, now)) {
+    router_.route_packets(descriptors, *session_index, now);
+  }
+  return true;
+}
+
+void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  agent_.handle_peer_event(event, now);
+  if (event.kind != PeerEvent::Kind::kDiscovered) {
+    sessions_.close_session(event.peer);
+  }
+  if (event.kind == PeerEvent::Kind::kReset) {
+    router_.reset_link(event.peer);
+  }
+}
+
+TimePoint InterfaceCard::process_timeouts(TimePoint now) {
+  if (silence_timer_.consume_tick(now, get_state().get_settings().suspicion_timeout)) {
+    sessions_.process_tick();
+    sessions_.close_idle_sessions(now);
+    for (const NodeId service_card : router_.process_tick(now)) {
+      agent_.report_overdue(service_card, now);
+    }
+  }
+  // The agent can deliver entries and held messages, so it runs before the output is sent.
+  TimePoint next_time = agent_.process_timeouts(now);
+  if (!sessions_.is_busy()) {
+    return next_time;
+  }
+  router_.expire_packets(now);
+  router_.send_requests(now);
+  if (!sessions_.send_output(now)) {
+    next_time = std::min(next_time, now + kBlockedOutputRetryInterval);
+  }
+  return sessions_.is_busy() ? std::min(next_time, silence_timer_.get_next_tick_time()) : next_time;
+}
+
+void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*now*/) {
+  const ClusterState& state = get_state();
+  router_.set_max_hold(state.get_settings().max_hold);
+  router_.apply_assignments(
+      state.get_version(), state.get_partition_count(), change.partitions,
+      [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
+  if (change.has_member_change) {
+    router_.remove_links([&](NodeId node_id) { return state.find_member(node_id) == nullptr; });
+  }
+  if (change.has_member_change || change.has_settings_change) {
+    sessions_.publish_view(make_cluster_view(state), state.get_version());
+  }
+}
+
+void InterfaceCard::fill_statistics(CardStatistics& statistics) {
+  sessions_.fill_statistics(statistics);
+  if (statistics.is_detailed) {
+    router_.fill_statistics(statistics);
+    statistics.counters["malformed_data_messages"] = malformed_message_count_;
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,276 @@
+#include "interface/packet_router.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "packet/packet_kind.h"
+
+namespace flowring {
+namespace {
+
+/// The number of descriptors that are hashed at once.
+constexpr std::size_t kChunkSize = 64;
+
+/// A service card may retain as many slots as are free, so that it never takes them all. Packets
+/// that can only open a connection are refused at this fraction of that limit.
+constexpr std::size_t kOpeningShareDivisor = 4;
+
+/// Limits the scans for expired packets, each of which reads every pending packet's handle.
+constexpr int kExpiryScansPerMaxHold = 32;
+
+/// Bit k is is_counted_packet() of kind k.
+constexpr std::uint64_t kCountedKindMask = [] {
+  std::uint64_t mask = 0;
+  for (unsigned kind = 0; kind <= FlowKey<Ipv4Address>::kKindMask; ++kind) {
+    mask |= static_cast<std::uint64_t>(is_counted_packet(static_cast<PacketKind>(kind))) << kind;
+  }
+  return mask;
+}();
+
+/// Rule 14: only a packet that had no effect is `refused`.
+Verdict make_failure_verdict(bool may_be_applied, Reason reason) {
+  return make_verdict(may_be_applied ? Action::kTimeout : Action::kRefused, reason);
+}
+
+}  // namespace
+
+PacketRouter::PacketRouter(const HashKey& hash_key, std::size_t max_buffer_bytes, MessageSink& sink,
+                           ClientSessions& sessions)
+    : hasher_(hash_key),
+      sessions_(sessions),
+      context_{sink, RequestPool(max_buffer_bytes /
+                                 (sizeof(RequestPool::Slot) + sizeof(PendingPacket)))} {}
+
+void PacketRouter::set_max_hold(Duration max_hold) {
+  if (std::exchange(context_.max_hold, max_hold) != max_hold) {
+    next_expiry_time_ = TimePoint::min();
+  }
+}
+
+inline void PacketRouter::enqueue_packet(LinkIndex link_index, PendingPacket packet) {
+  links_[link_index].enqueue_packet(packet);
+  unsent_flags_[link_index] = 1;
+}
+
+inline void PacketRouter::finish_packet(PendingPacket packet, Verdict verdict) {
+  sessions_.add_verdict(packet, verdict);
+  context_.pool.release_request(packet);
+}
+
+template <typename Address>
+void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptors,
+                                 std::uint32_t session_index, TimePoint now) {
+  last_arrival_time_ = std::max(last_arrival_time_, now);
+  has_unsent_packets_ = true;
+  for (std::size_t offset = 0; offset < descriptors.size(); offset += kChunkSize) {
+    route_chunk(descriptors.subspan(offset, std::min(kChunkSize, descriptors.size() - offset)),
+                session_index);
+  }
+}
+
+template void PacketRouter::route_packets(std::span<const Ipv4Descriptor>, std::uint32_t,
+                                          TimePoint);
+template void PacketRouter::route_packets(std::span<const Ipv6Descriptor>, std::uint32_t,
+                                          TimePoint);
+
+template <typename Address>
+void PacketRouter::route_chunk(std::span<const Descriptor<Address>> descriptors,
+                               std::uint32_t session_index) {
+  alignas(64) std::array<Request<Address>, kChunkSize> requests;
+  hasher_.make_requests(descriptors, requests.data());
+
+  // A loop of its own overlaps the cache misses in the steering table.
+  const auto partition_count = static_cast<std::uint32_t>(steering_table_.size());
+  std::array<LinkIndex, kChunkSize> link_indexes;
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    link_indexes[index] = steering_table_[get_partition(requests[index].hash, partition_count)];
+  }
+
+  // Below this pending count, has_room() holds for the whole chunk.
+  const std::size_t safe_pending_count =
+      (std::max(context_.pool.get_free_count(), kChunkSize) - kChunkSize) / kOpeningShareDivisor;
+  TimePoint arrival_time = last_arrival_time_;
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    const Request<Address>& request = requests[index];
+    const LinkIndex link_index = link_indexes[index];
+    arrival_time += Duration(1);
+    const auto make_packet = [&](std::uint32_t slot_index) {
+      const auto kind = static_cast<unsigned>(request.get_kind());
+      return PendingPacket(arrival_time, {.request_id = descriptors[index].request_id,
+                                          .session_index = session_index,
+                                          .slot_index = slot_index,
+                                          .is_ipv6 = std::is_same_v<Address, Ipv6Address>,
+                                          .is_counted = (kCountedKindMask >> kind & 1U) != 0});
+    };
+    if (link_index != kNoLink && links_[link_index].get_pending_count() < safe_pending_count &&
+        links_[link_index].get_congestion() == ServiceLink::Congestion::kNone) [[likely]] {
+      enqueue_packet(link_index, make_packet(context_.pool.store_request(request)));
+    } else if (has_room(get_partition(request.hash, partition_count), request.get_kind())) {
+      steer_packet(make_packet(context_.pool.store_request(request)));
+    } else {
+      sessions_.add_verdict(make_packet(0),
+                            make_failure_verdict(request.is_resent(), Reason::kOverload));
+    }
+  }
+  last_arrival_time_ = arrival_time;
+}
+
+bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
+  const bool is_opening = kind == PacketKind::kTcpSyn;
+  const std::size_t limit =
+      context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
+  if (steering_table_[partition] == kNoLink) {
+    return held_count_ < limit && holds_.contains(partition);
+  }
+  const ServiceLink& link = links_[steering_table_[partition]];
+  const auto refusing_level =
+      is_opening ? ServiceLink::Congestion::kRefuseOpening : ServiceLink::Congestion::kRefuseAll;
+  return link.get_pending_count() < limit && link.get_congestion() < refusing_level;
+}
+
+void PacketRouter::steer_packet(PendingPacket packet) {
+  const PartitionId partition = get_packet_partition(packet);
+  if (steering_table_[partition] == kNoLink) {
+    holds_.at(partition).packets.push_back(packet);
+    ++held_count_;
+  } else {
+    enqueue_packet(steering_table_[partition], packet);
+    has_unsent_packets_ = true;
+  }
+}
+
+void PacketRouter::reroute_packets() {
+  if (withdrawn_packets_.empty()) [[likely]] {
+    return;
+  }
+  std::stable_sort(withdrawn_packets_.begin(), withdrawn_packets_.end());
+  for (const PendingPacket packet : withdrawn_packets_) {
+    steer_packet(packet);
+  }
+  withdrawn_packets_.clear();
+}
+
+void PacketRouter::send_requests(TimePoint now) {
+  if (!std::exchange(has_unsent_packets_, false)) {
+    return;
+  }
+  const std::string_view flags(reinterpret_cast<const char*>(unsent_flags_.data()),
+                               unsent_flags_.size());
+  for (std::size_t index = flags.find(1); index != std::string_view::npos;
+       index = flags.find(1, index + 1)) {
+    if (links_[index].send_requests(context_, now)) {
+      unsent_flags_[index] = 0;
+    } else {
+      has_unsent_packets_ = true;
+    }
+  }
+}
+
+bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) {
+  ByteReader reader(message.bytes);
+  const auto* header = reader.read_value<RepliesHeader>();
+  const auto found = link_indexes_.find(message.sender);
+  if (header == nullptr || found == link_indexes_.end()) {
+    return false;
+  }
+  ServiceLink& link = links_[found->second];
+  link.record_activity();
+  link.record_clock(header->clock_ns, now);
+
+  const Verdict first_exceptional_reply = holds_.empty() ? kDeferredReply : Verdict{0};
+  const auto handle_reply = [&](const PendingPacket& packet, Verdict verdict) {
+    if (verdict < first_exceptional_reply) [[likely]] {
+      finish_packet(packet, verdict);
+    } else {
+      handle_exceptional_reply(packet, verdict);
+    }
+  };
+  bool is_expected = true;
+  if (header->header.type == MessageType::kReplies) {
+    const auto verdicts = reader.read_array<Verdict>(header->count);
+    is_expected = !reader.is_truncated() && link.apply_replies(*header, verdicts, handle_reply);
+  } else {
+    for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
+      if (const auto packet = link.take_deferred_packet(reply)) {
+        handle_reply(*packet, reply.verdict);
+      }
+    }
+  }
+  reroute_packets();
+  return is_expected && !reader.is_truncated();
+}
+
+void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdict) {
+  if (verdict < kDeferredReply) {
+    end_outstanding_attempt(packet);
+    finish_packet(packet, verdict);
+    return;
+  }
+  ++redirected_count_;
+  // By rule 1 this card has applied the version of the redirect. If the partition is still steered
+  // to the same link, the ownership has not changed: the batch missed its deadline.
+  const LinkIndex link_index = steering_table_[get_packet_partition(packet)];
+  if (link_index != kNoLink) {
+    links_[link_index].suspend_sending();
+  }
+  withdraw_packet(packet, verdict != kRedirectReply);
+  end_outstanding_attempt(packet);
+}
+
+void PacketRouter::record_activity(NodeId peer) {
+  if (const auto found = link_indexes_.find(peer); found != link_indexes_.end()) {
+    links_[found->second].record_activity();
+  }
+}
+
+void PacketRouter::expire_packets(TimePoint now) {
+  if (!sessions_.consume_abandonment() && now < next_expiry_time_) [[likely]] {
+    return;
+  }
+  next_expiry_time_ = now + context_.max_hold;
+  for (auto& [partition, hold] : holds_) {
+    held_count_ -= std::erase_if(
+        hold.packets, [&](PendingPacket packet) { return expire_packet(packet, false, now); });
+  }
+  for (ServiceLink& link : links_) {
+    if (link.get_pending_count() != 0) {
+      link.take_packets(
+          [&](PendingPacket packet, bool is_sent) { return expire_packet(packet, is_sent, now); });
+    }
+  }
+  next_expiry_time_ = std::max(next_expiry_time_, now + context_.max_hold / kExpiryScansPerMaxHold);
+  reroute_packets();
+}
+
+bool PacketRouter::expire_packet(PendingPacket packet, bool is_sent, TimePoint now) {
+  const TimePoint expiry_time = packet.get_arrival_time() + context_.max_hold;
+  if (now < expiry_time && !sessions_.is_abandoned(packet)) {
+    next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
+    return false;
+  }
+  if (is_sent) {
+    end_outstanding_attempt(packet);
+  }
+  const bool may_be_applied = is_sent || context_.pool.is_resent(packet);
+  finish_packet(packet, make_failure_verdict(may_be_applied, Reason::kUnavailable));
+  return true;
+}
+
+std::vector<NodeId> PacketRouter::process_tick(TimePoint now) {
+  std::vector<NodeId> overdue_cards;
+  for (ServiceLink& link : links_) {
+    if (link.process_tick(context_, now)) {
+      overdue_cards.push_back(link.get_node_id());
+    }
+  }
+  return overdue_cards;
+}
+
+void PacketRouter::fill_statistics(CardStatistics& statistics) const {
+  statistics.counters["redirected_packets"] = redirected_count_;
+  statistics.counters["resent_packets"] = resent_count_;
+  statistics.gauges["pending_packets"] = get_pending_count();
+  statistics.gauges["held_partitions"] = holds_.size();
+}
+
+}  // namespace flowring

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/assignment.h"
+#include "interface/client_sessions.h"
+#include "interface/service_link.h"
+#include "packet/flow_hasher.h"
+
+namespace flowring {
+
+/// Steers packets to the owners of their partitions, and keeps each one until it has passed a
+/// verdict for it to ClientSessions (rules 11 to 14). Not thread-safe.
+///
+/// All sent packets of a partition are on one link. Its other packets are queued on the same link,
+/// or are in the partition's Hold.
+class PacketRouter {
+ public:
+  using AssignmentLookup = std::function<const Assignment&(PartitionId)>;
+
+  PacketRouter(const HashKey& hash_key, std::size_t max_buffer_bytes, MessageSink& sink,
+               ClientSessions& sessions);
+
+  std::size_t get_pending_count() const { return context_.pool.get_used_count(); }
+  void set_max_hold(Duration max_hold);
+
+  /// Applies rule 13 to the partitions in `ranges`, which may overlap. They must include every
+  /// partition that changed since the previous call, whatever the number of log entries.
+  void apply_assignments(RingVersion ring_version, std::uint32_t partition_count,
+                         std::span<const PartitionRange> ranges,
+                         const AssignmentLookup& get_assignment);
+
+  /// Frees the links of former members, which no assignment may name.
+  void remove_links(const std::function<bool(NodeId)>& is_former_member);
+
+  /// Sends the packets of `service_card` again after the transport lost messages.
+  void reset_link(NodeId service_card);
+
+  /// Queues or refuses each packet of a client's batch.
+  template <typename Address>
+  void route_packets(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index,
+                     TimePoint now);
+
+  /// Handles kReplies or kDeferredReplies. Returns false if `message` is malformed or unexpected.
+  bool handle_replies(const InboundMessage& message, TimePoint now);
+
+  /// Notes that `peer`, if it is a service card, is not silent.
+  void record_activity(NodeId peer);
+
+  /// Ends the packets that reached `max_hold` or whose session is closed.
+  void expire_packets(TimePoint now);
+
+  /// Handles a SilenceTimer tick. Returns the overdue service cards.
+  std::vector<NodeId> process_tick(TimePoint now);
+
+  void send_requests(TimePoint now);
+  void fill_statistics(CardStatistics& statistics) const;
+
+ private:
+  using LinkIndex = std::uint16_t;
+  /// In the steering table: the partition has a Hold, or no owner yet.
+  static constexpr LinkIndex kNoLink = 0xFFFF;
+
+  /// A transferred partition whose old owner has yet to reply to `outstanding_count` packets.
+  struct Hold {
+    LinkIndex awaited_index = kNoLink;
+    LinkIndex owner_index = kNoLink;
+    std::size_t outstanding_count = 0;
+    std::vector<PendingPacket> packets;
+  };
+
+  /// What a change of assignment means for a partition's sent packets.
+  enum class Handoff : std::uint8_t { kNone, kAwaitReplies, kResend };
+
+  // packet_router.cpp: the path of a packet.
+  template <typename Address>
+  void route_chunk(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index);
+  bool has_room(PartitionId partition, PacketKind kind) const;
+  void enqueue_packet(LinkIndex link_index, PendingPacket packet);
+  void finish_packet(PendingPacket packet, Verdict verdict);
+  void handle_exceptional_reply(PendingPacket packet, Verdict verdict);
+  void steer_packet(PendingPacket packet);
+  void reroute_packets();
+  bool expire_packet(PendingPacket packet, bool is_sent, TimePoint now);
+  PartitionId get_packet_partition(PendingPacket packet) const {
+    return get_partition(context_.pool.get_hash(packet),
+                         static_cast<std::uint32_t>(steering_table_.size()));
+  }
+
+  // packet_router_handoff.cpp: changes of ownership.
+  LinkIndex open_link(NodeId service_card);
+  LinkIndex reassign_partition(PartitionId partition, const Assignment& assignment);
+  bool hand_off_packet(LinkIndex link_index, PendingPacket packet, bool is_sent);
+  void withdraw_packet(PendingPacket packet, bool may_be_applied);
+  void end_outstanding_attempt(PendingPacket packet);
+  void release_hold(PartitionId partition);
+
+  FlowHasher hasher_;
+  ClientSessions& sessions_;
+  ServiceLink::Context context_;
+  std::vector<LinkIndex> steering_table_{kNoLink};
+  std::vector<ServiceLink> links_;
+  boost::unordered_flat_map<NodeId, LinkIndex> link_indexes_;
+  /// By link index: 1 if the link has unsent packets.
+  std::vector<std::uint8_t> unsent_flags_;
+  bool has_unsent_packets_ = false;
+  /// Advances by at least 1 ns per packet.
+  TimePoint last_arrival_time_ = TimePoint::min();
+  TimePoint next_expiry_time_ = TimePoint::min();
+
+  boost::unordered_flat_map<PartitionId, Hold> holds_;
+  std::size_t held_count_ = 0;
+  /// By partition; kNone outside apply_assignments().
+  std::vector<Handoff> handoffs_;
+  /// Taken from a link or a hold, until reroute_packets() ends the current operation.
+  std::vector<PendingPacket> withdrawn_packets_;
+
+  std::uint64_t redirected_count_ = 0;
+  std::uint64_t resent_count_ = 0;
+};
+
+}  // namespace flowring
