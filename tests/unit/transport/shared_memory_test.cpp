@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "transport/shared_memory/handshake.h"
+#include "transport/shared_memory/shared_memory_link.h"
+#include "unit/transport/test_node.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class MessageQueueTest : public testing::Test {
+ protected:
+  std::vector<ByteSpan> read_messages() {
+    std::vector<ByteSpan> messages;
+    reader.read_messages(sizeof(QueueMemory), [&](ByteSpan bytes) { messages.push_back(bytes); });
+    return messages;
+  }
+
+  std::unique_ptr<QueueMemory> memory = std::make_unique<QueueMemory>();
+  std::unique_ptr<QueueReleaseCount> release_count = std::make_unique<QueueReleaseCount>();
+  QueueWriter writer{*memory, *release_count};
+  QueueReader reader{*memory, *release_count};
+};
+
+TEST_F(MessageQueueTest, old_payload_is_never_read_as_a_header) {
+  std::mt19937 random(1);
+  for (std::uint32_t sequence = 1; sequence < 5000; ++sequence) {
+    std::vector<std::uint32_t> future_sequences(random() % 500);
+    for (std::uint32_t& value : future_sequences) {
+      value = sequence + random() % 16;
+    }
+    ASSERT_TRUE(writer.write_message({std::as_bytes(std::span(future_sequences))}));
+    ASSERT_EQ(read_messages().size(), 1U);
+  }
+}
+
+TEST_F(MessageQueueTest, messages_stay_valid_until_the_next_read) {
+  std::size_t count = 0;
+  while (writer.write_message({to_byte_span(make_test_message(count))})) {
+    ++count;
+  }
+  const std::vector<ByteSpan> messages = read_messages();
+  ASSERT_EQ(messages.size(), count);
+  EXPECT_FALSE(writer.write_message({to_byte_span(make_test_message(count))}));
+  for (std::size_t index = 0; index < count; ++index) {
+    ASSERT_TRUE(to_text(messages[index]) == make_test_message(index)) << index;
+  }
+  EXPECT_TRUE(read_messages().empty());
+  EXPECT_TRUE(writer.write_message({to_byte_span(make_test_message(count))}));
+}
+
+TEST_F(MessageQueueTest, reader_that_keeps_up_touches_two_pages) {
+  for (int count = 0; count < 10000; ++count) {
+    ASSERT_TRUE(writer.write_message({to_byte_span(std::string(120, 'x'))}));
+    read_messages();
+  }
+  EXPECT_LE(std::count(memory->bytes.begin(), memory->bytes.end(), std::byte{'x'}), 2 * 4096);
+}
+
+TEST_F(MessageQueueTest, concurrent_reader_sees_every_message_in_order) {
+  constexpr std::size_t kMessageCount = 50000;
+  const std::jthread writer_thread([&] {
+    for (std::size_t index = 0; index < kMessageCount; ++index) {
+      while (!writer.write_message({to_byte_span(make_test_message(index))})) {
+        std::this_thread::yield();
+      }
+    }
+  });
+  std::size_t mismatch_count = 0;
+  for (std::size_t index = 0; index < kMessageCount;) {
+    for (const ByteSpan message : read_messages()) {
+      mismatch_count += to_text(message) == make_test_message(index++) ? 0 : 1;
+    }
+  }
+  EXPECT_EQ(mismatch_count, 0U);
+}
+
+/// `node` has a link from a child process, which sends one message and then only receives.
+class PeerProcessTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const TransportConfig config = make_test_config(true);
+    child_pid = ::fork();  // Before this process has threads.
+    ASSERT_GE(child_pid, 0);
+    if (child_pid == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      TestNode child(child_config);
+      child.transport.add_peer(config.node_id, config.address);
+      run_until({&child}, [&] { return child.send_text(config.node_id, "started"); });
+      child.duty_cycle.run_until_stopped(false);
+    }
+    node = std::make_unique<TestNode>(config);
+    ASSERT_TRUE(run_until({node.get()}, [&] { return !node->data_messages.empty(); }));
+  }
+
+  void TearDown() override {
+    if (child_pid > 0) {
+      ::kill(child_pid, SIGKILL);
+      ::waitpid(child_pid, nullptr, 0);
+    }
+  }
+
+  void kill_child_and_expect_exit() {
+    ::kill(child_pid, SIGKILL);
+    const TimePoint deadline = Clock::now() + kTestTimeout;
+    while (node->events.empty() && Clock::now() < deadline) {
+      node->duty_cycle.run_or_wait_until(deadline);
+    }
+    EXPECT_LT(Clock::now(), deadline);
+    ASSERT_EQ(node->events.size(), 1U);
+    EXPECT_EQ(node->events[0].kind, PeerEvent::Kind::kExited);
+    EXPECT_EQ(node->events[0].peer, child_config.node_id);
+    EXPECT_EQ(node->get_gauge("shared_memory_links"), 0U);
+  }
+
+  TransportConfig child_config = make_test_config(true);
+  pid_t child_pid = -1;
+  std::unique_ptr<TestNode> node;
+};
+
+TEST_F(PeerProcessTest, exit_is_reported_on_a_polled_link) { kill_child_and_expect_exit(); }
+
+TEST_F(PeerProcessTest, exit_is_reported_on_an_idle_link) {
+  ASSERT_TRUE(
+      run_until({node.get()}, [&] { return node->get_gauge("shared_memory_polled_links") == 0; }));
+  kill_child_and_expect_exit();
+}
+
+TEST_F(PeerProcessTest, paused_peer_blocks_no_call_and_is_not_an_exit) {
+  ::kill(child_pid, SIGSTOP);
+  ::waitpid(child_pid, nullptr, WUNTRACED);
+  node->transport.remove_peer(child_config.node_id);
+  node->transport.add_peer(child_config.node_id, child_config.address);
+  ASSERT_TRUE(run_until({node.get()}, [&] {
+    return !node->send_text(child_config.node_id, std::string(1000, 'x'));
+  }));
+  EXPECT_EQ(node->get_counter("sends_blocked"), 1U);
+  node->duty_cycle.run_or_wait_until(Clock::now() + 50ms);
+  EXPECT_TRUE(node->events.empty());
+  kill_child_and_expect_exit();  // The child never accepted this link.
+}
+
+TEST(SharedMemoryTest, idle_links_are_not_polled_and_still_deliver) {
+  TestNode receiver(make_test_config(true));
+  std::vector<std::unique_ptr<TestNode>> senders;
+  // The exit of the thread that created a transport is not an exit of its node.
+  std::thread([&] {
+    for (int count = 0; count < 30; ++count) {
+      senders.push_back(std::make_unique<TestNode>(make_test_config(true)));
+      senders.back()->add_peer(receiver);
+    }
+  }).join();
+  for (std::size_t round = 1; round <= 3; ++round) {
+    for (const auto& sender : senders) {
+      ASSERT_TRUE(sender->send_text(receiver.id, "request"));
+      sender->duty_cycle.run_once();
+    }
+    ASSERT_TRUE(run_until({&receiver}, [&] {
+      return receiver.data_messages.size() == round * senders.size() &&
+             receiver.get_gauge("shared_memory_polled_links") == 0;
+    }));
+  }
+  EXPECT_EQ(receiver.get_gauge("shared_memory_links"), senders.size());
+  EXPECT_TRUE(receiver.events.empty());
+}
+
+TEST(SharedMemoryTest, last_messages_precede_the_exit) {
+  TestNode receiver(make_test_config(true));
+  {
+    TestNode sender(make_test_config(true));
+    sender.add_peer(receiver);
+    ASSERT_TRUE(sender.send_text(receiver.id, "last"));
+  }
+  ASSERT_TRUE(run_until({&receiver}, [&] { return !receiver.events.empty(); }));
+  EXPECT_EQ(receiver.events[0].kind, PeerEvent::Kind::kExited);
+  EXPECT_EQ(receiver.data_message_count_at_event, 1U);
+}
+
+TEST(SharedMemoryTest, hello_needs_the_cluster_key_and_the_same_version) {
+  TestNode node(make_test_config(true));
+  LinkHello next_version_hello = make_hello(kTestKey, 1, node.id);
+  ++next_version_hello.version;
+  for (const LinkHello& hello :
+       {make_hello(generate_cluster_key(), 1, node.id), next_version_hello}) {
+    const FileDescriptor socket = connect_to_local_peer(kTestKey, node.id);
+    const FileDescriptor status_file = create_memory_file<NodeStatus>("test");
+    const FileDescriptor link_file = create_memory_file<LinkMemory>("test");
+    send_hello(socket, hello, std::array{status_file.get(), status_file.get(), link_file.get()});
+    ASSERT_TRUE(run_until({&node}, [&] { return is_closed_by_peer(socket); }));
+  }
+  EXPECT_EQ(node.get_counter("shared_memory_rejected_handshakes"), 2U);
+  EXPECT_THAT(node.warnings, ElementsAre(HasSubstr("cluster key"), HasSubstr("protocol version")));
+  EXPECT_TRUE(node.events.empty());
+}
+
+}  // namespace
+}  // namespace flowring
