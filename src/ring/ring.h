@@ -17,7 +17,7 @@ struct RingCard {
   CardId id = kNoCard;
   /// The failure domain.
   std::string host;
-  /// Positive and finite. Only the ratios between cards matter.
+  /// From 1e-6 to 1e12. Only the ratios between cards matter.
   double weight = 1.0;
 
   bool operator==(const RingCard&) const = default;

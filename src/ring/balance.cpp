@@ -1,0 +1,56 @@
+#include "ring/balance.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "ring/card_set.h"
+
+namespace flowring {
+
+Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement,
+                            std::span<const double> partition_costs) {
+  const ring_internal::CardSet cards(up_cards);
+  const auto add_cost = [&](std::vector<double>& loads, CardId id, double cost) {
+    if (id != kNoCard) {
+      loads.at(cards.find_index(id)) += cost;
+    }
+  };
+  std::vector<double> owned_loads(cards.size());
+  std::vector<double> replica_loads(cards.size());
+  double total_cost = 0;
+  for (PartitionId partition = 0; partition < placement.partitions.size(); ++partition) {
+    const double cost = partition_costs.empty() ? 1 : partition_costs[partition];
+    add_cost(owned_loads, placement.partitions[partition].owner, cost);
+    add_cost(replica_loads, placement.partitions[partition].replica, cost);
+    total_cost += cost;
+  }
+  Imbalance imbalance;
+  for (ring_internal::CardIndex card = 0; card < cards.size(); ++card) {
+    const double fair_load = cards[card].owned_share * total_cost;
+    imbalance.owned = std::max(imbalance.owned, owned_loads[card] / fair_load - 1);
+    imbalance.held =
+        std::max(imbalance.held, (owned_loads[card] + replica_loads[card]) / (2 * fair_load) - 1);
+  }
+  return imbalance;
+}
+
+Movement measure_movement(const Placement& before, const Placement& after) {
+  FLOWRING_CHECK(before.partitions.size() == after.partitions.size());
+  const double partition_fraction = 1.0 / static_cast<double>(before.partitions.size());
+  Movement movement;
+  for (PartitionId partition = 0; partition < before.partitions.size(); ++partition) {
+    const PartitionPlacement& previous = before.partitions[partition];
+    const PartitionPlacement& current = after.partitions[partition];
+    if (current.owner != previous.owner) {
+      movement.owner_fraction += partition_fraction;
+    }
+    for (const CardId holder : {current.owner, current.replica}) {
+      if (holder != kNoCard && holder != previous.owner && holder != previous.replica) {
+        movement.copied_fraction += partition_fraction;
+      }
+    }
+  }
+  return movement;
+}
+
+}  // namespace flowring

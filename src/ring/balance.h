@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+
+#include "ring/placement.h"
+
+namespace flowring {
+
+/// How far the fullest card is above the mean, per unit of weight: 0.05 is 5%.
+struct Imbalance {
+  double owned = 0;
+  /// Owned plus replicated.
+  double held = 0;
+};
+
+/// Measures `placement`, whose holders must all be among `up_cards`. `partition_costs` is empty or
+/// has one value per partition, with a positive sum.
+Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement,
+                            std::span<const double> partition_costs = {});
+
+/// Both are fractions of the partition count.
+struct Movement {
+  /// Partitions whose owner changes.
+  double owner_fraction = 0;
+  /// Copies created on a card that had no copy of the partition.
+  double copied_fraction = 0;
+};
+
+/// Compares two placements of the same partition count.
+Movement measure_movement(const Placement& before, const Placement& after);
+
+}  // namespace flowring

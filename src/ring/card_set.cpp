@@ -1,0 +1,105 @@
+#include "ring/card_set.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <stdexcept>
+#include <string_view>
+
+#include <fmt/core.h>
+
+namespace flowring::ring_internal {
+namespace {
+
+/// With host separation, a host of share s > 1/2 leaves half of all copies to the other hosts,
+/// whose cards then hold 0.5 / (1 - s) times their share. Separation is kept up to this ratio.
+constexpr double kMaxSeparationOverload = 1.1001;
+
+/// Keeps the ratio between two weights within the range of the planner's arithmetic.
+constexpr double kMinWeight = 1e-6;
+constexpr double kMaxWeight = 1e12;
+
+void validate_card(const RingCard& card) {
+  if (card.id == kNoCard) {
+    throw std::invalid_argument(fmt::format("card id={} is reserved", card.id));
+  }
+  if (std::isnan(card.weight) || card.weight < kMinWeight || card.weight > kMaxWeight) {
+    throw std::invalid_argument(fmt::format("weight={} of card id={} must be between {:g} and {:g}",
+                                            card.weight, card.id, kMinWeight, kMaxWeight));
+  }
+}
+
+}  // namespace
+
+CardSet::CardSet(std::span<const RingCard> cards) {
+  std::map<CardId, const RingCard*> cards_by_id;
+  for (const RingCard& card : cards) {
+    validate_card(card);
+    if (!cards_by_id.emplace(card.id, &card).second) {
+      throw std::invalid_argument(fmt::format("card id={} is not unique", card.id));
+    }
+  }
+  double total_weight = 0;
+  for (const auto& [id, card] : cards_by_id) {
+    total_weight += card->weight;
+  }
+  std::map<std::string_view, std::uint32_t> host_indexes;
+  cards_.reserve(cards.size());
+  for (const auto& [id, card] : cards_by_id) {
+    cards_.push_back(
+        {.id = id,
+         .host_index = host_indexes.try_emplace(card->host, host_indexes.size()).first->second,
+         .owned_share = card->weight / total_weight});
+  }
+  compute_held_shares();
+}
+
+void CardSet::compute_held_shares() {
+  std::vector<double> host_shares(cards_.size());
+  for (const CardShare& card : cards_) {
+    host_shares[card.host_index] += card.owned_share;
+  }
+  double max_excluded_share = 0;
+  for (CardShare& card : cards_) {
+    const double host_share = host_shares[card.host_index];
+    card.is_on_dominant_host = (1 - host_share) * kMaxSeparationOverload < 0.5;
+    card.excluded_share = card.is_on_dominant_host ? card.owned_share : host_share;
+    max_excluded_share = std::max(max_excluded_share, card.excluded_share);
+  }
+  // A card or a separated host holds at most one copy of each partition. If its share exceeds one
+  // half, it holds one whole ring and the remaining cards divide the other.
+  for (CardShare& card : cards_) {
+    if (max_excluded_share <= 0.5) {
+      card.held_share = 2 * card.owned_share;
+    } else if (card.excluded_share > 0.5) {
+      card.held_share = card.owned_share / max_excluded_share;
+    } else {
+      card.held_share = card.owned_share / std::max(1 - max_excluded_share, card.owned_share);
+    }
+  }
+}
+
+CardIndex CardSet::find_index(CardId id) const {
+  const auto card = std::partition_point(cards_.begin(), cards_.end(),
+                                         [id](const CardShare& share) { return share.id < id; });
+  return card != cards_.end() && card->id == id ? static_cast<CardIndex>(card - cards_.begin())
+                                                : kNoCardIndex;
+}
+
+void validate_tokens(std::span<const Token> tokens, std::uint32_t partition_count) {
+  if (partition_count < 2) {
+    throw std::invalid_argument(
+        fmt::format("partition_count={} must be at least 2", partition_count));
+  }
+  PartitionId min_position = 0;
+  for (const Token& token : tokens) {
+    if (token.position < min_position || token.position >= partition_count) {
+      throw std::invalid_argument(fmt::format(
+          "token position={} must exceed the previous position and be below partition_count={}",
+          token.position, partition_count));
+    }
+    min_position = token.position + 1;
+  }
+}
+
+}  // namespace flowring::ring_internal

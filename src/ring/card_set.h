@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "ring/ring.h"
+
+namespace flowring::ring_internal {
+
+/// The rank of a card's id within a CardSet.
+using CardIndex = std::uint32_t;
+inline constexpr CardIndex kNoCardIndex = std::numeric_limits<CardIndex>::max();
+
+/// A card and its fair shares, as fractions of the ring.
+struct CardShare {
+  CardId id = kNoCard;
+  std::uint32_t host_index = 0;
+  double owned_share = 0;
+  /// Owned plus replicated. Twice `owned_share`, unless hosts or weights rule that out.
+  double held_share = 0;
+  /// The sum of `owned_share` over the cards that cannot be this card's replica.
+  double excluded_share = 0;
+  /// Its host is too large for all of its replicas to be on other hosts.
+  bool is_on_dominant_host = false;
+};
+
+/// The validated cards of a ring, in ascending order of id. Immutable.
+class CardSet {
+ public:
+  /// Throws std::invalid_argument for a duplicate id or an invalid weight.
+  explicit CardSet(std::span<const RingCard> cards);
+
+  CardIndex size() const { return static_cast<CardIndex>(cards_.size()); }
+  const CardShare& operator[](CardIndex card) const { return cards_[card]; }
+
+  /// Returns kNoCardIndex if `id` is absent.
+  CardIndex find_index(CardId id) const;
+
+  bool is_same_host(CardIndex first, CardIndex second) const {
+    return cards_[first].host_index == cards_[second].host_index;
+  }
+
+ private:
+  void compute_held_shares();
+
+  std::vector<CardShare> cards_;
+};
+
+/// The nearest cards clockwise of an arc that can hold its replica.
+struct Successors {
+  CardIndex other_card = kNoCardIndex;
+  CardIndex other_host_card = kNoCardIndex;
+
+  CardIndex get_replica(bool allows_same_host_replica) const {
+    return allows_same_host_replica || other_host_card == kNoCardIndex ? other_card
+                                                                       : other_host_card;
+  }
+
+  bool operator==(const Successors&) const = default;
+};
+
+/// The replica rule: derives the successors of an arc of `card` from those of the next arc.
+/// Two counter-clockwise passes over a ring reach the fixed point.
+inline Successors derive_successors(const CardSet& cards, CardIndex card, CardIndex next_card,
+                                    const Successors& next_successors) {
+  return {next_card == card ? next_successors.other_card : next_card,
+          cards.is_same_host(card, next_card) ? next_successors.other_host_card : next_card};
+}
+
+/// Throws std::invalid_argument unless the positions ascend strictly below `partition_count`.
+void validate_tokens(std::span<const Token> tokens, std::uint32_t partition_count);
+
+}  // namespace flowring::ring_internal

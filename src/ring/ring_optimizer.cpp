@@ -1,0 +1,289 @@
+#include "ring/ring_optimizer.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+
+namespace flowring::ring_internal {
+namespace {
+
+/// A card is repaired if it is above its target by both this fraction and this many partitions, or
+/// below it by twice as much.
+constexpr double kRelativeTolerance = 0.018;
+constexpr double kAbsoluteTolerance = 2.5;
+/// The tolerance is also this fraction of a card's mean arc: a joining card takes whole arcs' worth
+/// of load from some cards and none from the others, and repairing that would double the movement.
+constexpr double kArcTolerance = 0.6;
+
+constexpr std::uint32_t kMaxSampleCount = 96;
+constexpr std::uint32_t kMinSampleCount = 6;
+constexpr std::uint32_t kPartitionsPerSample = 32;
+constexpr std::uint32_t kMaxTournamentSize = 16;
+constexpr std::uint32_t kRedistributionPassCount = 6;
+constexpr std::uint32_t kMaxRepairRoundCount = 200;
+/// The repair stops after this many consecutive rounds without a move.
+constexpr std::uint32_t kMaxIdleRoundCount = 3;
+/// Relative to the mean owned load.
+constexpr double kMinRelativeGain = 2e-6;
+
+}  // namespace
+
+RingOptimizer::RingOptimizer(const CardSet& cards, std::span<const Token> tokens,
+                             std::span<const std::uint32_t> token_counts,
+                             const PartitionLoads& partition_loads, Sampler& sampler)
+    : cards_(cards),
+      partition_loads_(partition_loads),
+      sampler_(sampler),
+      model_(cards, token_counts, partition_loads.get_partition_count()),
+      arcs_(cards, tokens, partition_loads, model_),
+      sample_count_(std::clamp(partition_loads.get_partition_count() / kPartitionsPerSample,
+                               kMinSampleCount, kMaxSampleCount)),
+      min_gain_(kMinRelativeGain * partition_loads.get_partition_count() / cards.size()) {}
+
+std::vector<Token> RingOptimizer::balance_new_ring() {
+  arcs_.clear_original_holders();
+  repair_violations();
+  return arcs_.build_tokens();
+}
+
+std::vector<Token> RingOptimizer::rebalance_ring() {
+  insert_joining_cards();
+  redistribute_moved_arcs();
+  repair_violations();
+  return arcs_.build_tokens();
+}
+
+template <typename DrawMove>
+bool RingOptimizer::apply_best_move(std::uint32_t sample_count, double max_penalty_change,
+                                    DrawMove draw_move) {
+  Move best_move;
+  double best_change = max_penalty_change;
+  for (std::uint32_t sample = 0; sample < sample_count; ++sample) {
+    const Move move = draw_move();
+    const double change = arcs_.evaluate_move(move);
+    if (change < best_change) {
+      best_move = move;
+      best_change = change;
+    }
+  }
+  if (best_move.card == kNoCardIndex) {
+    return false;
+  }
+  arcs_.apply_move(best_move);
+  return true;
+}
+
+// The targets of the joining cards rise by one token's share per step. With the final targets from
+// the start, the first tokens would take the largest arcs, whoever owns or replicates them.
+void RingOptimizer::insert_joining_cards() {
+  std::vector<CardIndex> joining_cards;
+  std::uint32_t step_count = 0;
+  for (CardIndex card = 0; card < cards_.size(); ++card) {
+    if (arcs_.get_card_arcs(card).empty()) {
+      joining_cards.push_back(card);
+      step_count = std::max(step_count,
+                            static_cast<std::uint32_t>(model_.get_load(card).token_count.target));
+    }
+  }
+  const std::vector<ArcIndex> ownerless_arcs = find_moved_arcs();
+  for (std::uint32_t step = 1; step <= step_count; ++step) {
+    model_.set_join_progress(joining_cards, static_cast<double>(step) / step_count);
+    for (const CardIndex card : joining_cards) {
+      insert_token(card, ownerless_arcs);
+    }
+  }
+  // Arcs shorter than a token's share leave a deficit.
+  for (const CardIndex card : joining_cards) {
+    const TargetedValue& owned = model_.get_load(card).owned;
+    for (std::uint32_t step = 0;
+         step < step_count && -owned.get_excess() > kRelativeTolerance * owned.target; ++step) {
+      insert_token(card, ownerless_arcs);
+    }
+  }
+}
+
+void RingOptimizer::insert_token(CardIndex card, std::span<const ArcIndex> ownerless_arcs) {
+  const double deficit = -model_.get_load(card).owned.get_excess();
+  if (deficit < 0.5) {
+    return;
+  }
+  apply_best_move(sample_count_, std::numeric_limits<double>::infinity(), [&] {
+    const ArcIndex index = !ownerless_arcs.empty() && sampler_.draw_bool()
+                               ? ownerless_arcs[sampler_.draw_index(ownerless_arcs.size())]
+                               : draw_donor_arc();
+    return make_move(index, card, draw_alignment(), deficit);
+  });
+}
+
+std::vector<ArcIndex> RingOptimizer::find_moved_arcs() const {
+  std::vector<ArcIndex> moved_arcs;
+  for (ArcIndex index = 0; index < arcs_.size(); ++index) {
+    if (arcs_[index].card != arcs_[index].original_holders.owner) {
+      moved_arcs.push_back(index);
+    }
+  }
+  return moved_arcs;
+}
+
+// Improves balance without adding movement: the arcs of removed cards may go to any card, and a
+// joining card may take more from one card and return some to another.
+void RingOptimizer::redistribute_moved_arcs() {
+  bool has_moved = true;
+  for (std::uint32_t pass = 0; has_moved && pass < kRedistributionPassCount; ++pass) {
+    has_moved = false;
+    for (const ArcIndex index : find_moved_arcs()) {
+      const CardIndex original_owner = arcs_[index].original_holders.owner;
+      has_moved |= apply_best_move(sample_count_ / 3, -min_gain_, [&] {
+        if (original_owner == kNoCardIndex) {
+          return draw_outgoing_move(index);
+        }
+        return sampler_.draw_bool() ? draw_incoming_move(index)
+                                    : draw_transfer(index, original_owner, draw_alignment());
+      });
+    }
+  }
+}
+
+void RingOptimizer::repair_violations() {
+  std::uint32_t idle_round_count = 0;
+  for (std::uint32_t round = 0;
+       round < kMaxRepairRoundCount && idle_round_count < kMaxIdleRoundCount; ++round) {
+    bool has_violation = false;
+    bool has_moved = false;
+    for (CardIndex card = 0; card < cards_.size(); ++card) {
+      if (is_unbalanced(card)) {
+        has_violation = true;
+        has_moved |=
+            apply_best_move(sample_count_, -min_gain_, [&] { return draw_card_move(card); });
+      }
+    }
+    for (ArcIndex index = 0, arc_count = arcs_.size(); index < arc_count; ++index) {
+      if (model_.is_pair_overloaded(arcs_[index].get_holders())) {
+        has_violation = true;
+        has_moved |= apply_best_move(sample_count_ / 3, -min_gain_,
+                                     [&] { return draw_outgoing_move(index); });
+      }
+    }
+    if (!has_violation) {
+      return;
+    }
+    idle_round_count = has_moved ? 0 : idle_round_count + 1;
+  }
+}
+
+bool RingOptimizer::is_unbalanced(CardIndex card) const {
+  const CardLoad& load = model_.get_load(card);
+  const double relative_tolerance =
+      std::max(kRelativeTolerance, kArcTolerance / load.token_count.target);
+  const auto exceeds_tolerance = [&](const TargetedValue& value) {
+    const double tolerance =
+        std::max(relative_tolerance * value.target, std::min(kAbsoluteTolerance, value.target / 2));
+    return value.get_excess() > tolerance || -value.get_excess() > 2 * tolerance;
+  };
+  return exceeds_tolerance(load.owned) || exceeds_tolerance(load.held);
+}
+
+Move RingOptimizer::draw_card_move(CardIndex card) {
+  const CardLoad& load = model_.get_load(card);
+  const bool is_owned_load = sampler_.draw_bool();
+  const ArcIndex index = draw_arc(card);
+  if ((is_owned_load ? load.owned : load.held).get_excess() > 0) {
+    return draw_outgoing_move(is_owned_load ? index : arcs_[index].previous);
+  }
+  if (sampler_.draw_bool()) {
+    return draw_incoming_move(index);
+  }
+  const ArcIndex donor_index = draw_donor_arc();
+  return draw_transfer(donor_index, card, draw_alignment());
+}
+
+Move RingOptimizer::draw_outgoing_move(ArcIndex index) {
+  const Arc& arc = arcs_[index];
+  const bool can_change_rule =
+      cards_[arc.card].is_on_dominant_host && arc.successors.other_host_card != kNoCardIndex;
+  if (can_change_rule && sampler_.draw_index(4) == 0) {
+    return draw_transfer(index, arc.card, draw_alignment());
+  }
+  if (sampler_.draw_index(3) == 0) {
+    return sampler_.draw_bool() ? draw_transfer(index, arcs_[arc.previous].card, Alignment::kPrefix)
+                                : draw_transfer(index, arcs_[arc.next].card, Alignment::kSuffix);
+  }
+  const CardIndex recipient =
+      draw_card(sampler_.draw_bool() ? &CardLoad::owned : &CardLoad::held, -1);
+  return draw_transfer(index, recipient, draw_alignment());
+}
+
+Move RingOptimizer::draw_incoming_move(ArcIndex index) {
+  const Arc& arc = arcs_[index];
+  return sampler_.draw_bool() ? draw_transfer(arc.previous, arc.card, Alignment::kSuffix)
+                              : draw_transfer(arc.next, arc.card, Alignment::kPrefix);
+}
+
+Move RingOptimizer::draw_transfer(ArcIndex index, CardIndex recipient, Alignment alignment) {
+  const Arc& arc = arcs_[index];
+  const TargetedValue& source = model_.get_load(arc.card).owned;
+  const TargetedValue& destination = model_.get_load(recipient).owned;
+  const double equalizing_load = (source.get_excess() * source.penalty_factor -
+                                  destination.get_excess() * destination.penalty_factor) /
+                                 (source.penalty_factor + destination.penalty_factor);
+  const double arc_load = partition_loads_.sum_range(arc.range);
+  const double random_fraction = sampler_.draw_index(1024) / 1024.0;
+  // A move of load 0 takes one partition. Its token redirects the replicas of the arc before it.
+  const std::array loads{equalizing_load, equalizing_load * random_fraction, arc_load,
+                         arc_load * random_fraction, 0.0};
+  return make_move(index, recipient, alignment, loads[sampler_.draw_index(loads.size())]);
+}
+
+Move RingOptimizer::make_move(ArcIndex index, CardIndex recipient, Alignment alignment,
+                              double load) {
+  const Arc& arc = arcs_[index];
+  const std::uint32_t arc_length = arc.range.end - arc.range.begin;
+  const double arc_load = partition_loads_.sum_range(arc.range);
+  const double fraction = arc_load > 0 ? std::clamp(load / arc_load, 0.0, 1.0) : 1.0;
+  const auto length = std::max(static_cast<std::uint32_t>(std::rint(fraction * arc_length)), 1U);
+  PartitionId begin = arc.range.begin;
+  if (alignment == Alignment::kSuffix) {
+    begin += arc_length - length;
+  } else if (alignment == Alignment::kInterior) {
+    begin += sampler_.draw_index(arc_length - length + 1);
+  }
+  const bool allows_same_host_replica =
+      cards_[recipient].is_on_dominant_host &&
+      (arc.successors.other_host_card == kNoCardIndex || sampler_.draw_bool());
+  return {index, {begin, begin + length}, recipient, allows_same_host_replica};
+}
+
+RingOptimizer::Alignment RingOptimizer::draw_alignment() {
+  if (sampler_.draw_index(5) == 0) {
+    return Alignment::kInterior;
+  }
+  return sampler_.draw_bool() ? Alignment::kPrefix : Alignment::kSuffix;
+}
+
+ArcIndex RingOptimizer::draw_arc(CardIndex card) {
+  const std::span<const ArcIndex> card_arcs = arcs_.get_card_arcs(card);
+  return card_arcs.empty() ? sampler_.draw_index(arcs_.size())
+                           : card_arcs[sampler_.draw_index(card_arcs.size())];
+}
+
+ArcIndex RingOptimizer::draw_donor_arc() {
+  return sampler_.draw_bool() ? draw_arc(draw_card(&CardLoad::owned, 1))
+                              : arcs_[draw_arc(draw_card(&CardLoad::held, 1))].previous;
+}
+
+CardIndex RingOptimizer::draw_card(TargetedValue CardLoad::*dimension, double sign) {
+  const auto get_score = [&](CardIndex card) {
+    const TargetedValue& value = model_.get_load(card).*dimension;
+    return sign * value.get_excess() * value.penalty_factor;
+  };
+  CardIndex best = sampler_.draw_index(cards_.size());
+  for (auto count = sampler_.draw_index(std::min(kMaxTournamentSize, cards_.size())); count > 0;
+       --count) {
+    const CardIndex candidate = sampler_.draw_index(cards_.size());
+    best = get_score(candidate) > get_score(best) ? candidate : best;
+  }
+  return best;
+}
+
+}  // namespace flowring::ring_internal
