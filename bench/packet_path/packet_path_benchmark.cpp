@@ -1,0 +1,190 @@
+// Times the client and the interface card on one thread. Links are buffers and service cards only
+// echo, so the figures include one copy per message but no transfer between cores.
+
+#include <cstring>
+#include <random>
+
+#include <benchmark/benchmark.h>
+
+#include "base/check.h"
+#include "client/client_core.h"
+#include "interface/packet_router.h"
+
+namespace flowring {
+namespace {
+
+constexpr NodeId kPeerId = 10000;
+constexpr Verdict kAccept = make_verdict(Action::kAccept, Reason::kEstablished);
+
+/// Collects messages, each with its receiver in place of the sender.
+class BufferSink final : public MessageSink {
+ public:
+  void add_peer(NodeId /*peer*/, const NodeAddress& /*address*/) override {}
+  void remove_peer(NodeId /*peer*/) override {}
+  void discover_peer(const NodeAddress& /*address*/) override {}
+  bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override {
+    const std::size_t start = (size_ + 63) / 64 * 64;
+    size_ = start;
+    for (const ByteSpan part : parts) {
+      std::copy(part.begin(), part.end(), &bytes_.at(size_));
+      size_ += part.size();
+    }
+    messages_.push_back({peer, channel, {&bytes_[start], size_ - start}});
+    return true;
+  }
+
+  template <typename Handler>
+  void drain_messages(const Handler& handle_message) {
+    for (const InboundMessage& message : messages_) {
+      handle_message(message);
+    }
+    messages_.clear();
+    size_ = 0;
+  }
+
+ private:
+  std::vector<std::byte> bytes_{std::size_t{4} << 20U};
+  std::size_t size_ = 0;
+  std::vector<InboundMessage> messages_;
+};
+
+template <typename Address>
+std::vector<Descriptor<Address>> make_descriptors(std::size_t count, std::mt19937& random) {
+  std::vector<Descriptor<Address>> descriptors(count);
+  for (Descriptor<Address>& descriptor : descriptors) {
+    descriptor.source_port = static_cast<std::uint16_t>(random());
+    descriptor.destination_port = static_cast<std::uint16_t>(random());
+  }
+  return descriptors;
+}
+
+class PacketPath {
+ public:
+  PacketPath(std::size_t card_count, unsigned deferred_percent)
+      : deferred_percent_(deferred_percent) {
+    std::vector<Assignment> assignments(card_count);
+    for (std::size_t index = 0; index < card_count; ++index) {
+      assignments[index].owner.holder = index + 1;
+    }
+    const ClusterView view{std::chrono::milliseconds(25), std::chrono::seconds(1), {{kPeerId, {}}}};
+    router_.set_max_hold(view.max_hold);
+    router_.apply_assignments(1, kPartitionCount, {{{0, kPartitionCount}}},
+                              [&](PartitionId partition) -> const Assignment& {
+                                return assignments[partition / 32 % card_count];
+                              });
+    sessions_.publish_view(view, 1);
+    client_.handle_peer_event({PeerEvent::Kind::kDiscovered, kPeerId, {}}, now_);
+    run_round(0);
+  }
+
+  /// Carries `packet_count` packets, 70% of them IPv6, to their verdicts.
+  void run_round(std::size_t packet_count) {
+    now_ += std::chrono::nanoseconds(20 * packet_count);
+    const auto ipv6_packets = make_descriptors<Ipv6Address>(packet_count * 7 / 10, random_);
+    const auto ipv4_packets =
+        make_descriptors<Ipv4Address>(packet_count - ipv6_packets.size(), random_);
+    results_.resize(packet_count);
+
+    const TimePoint submit_time = Clock::now();
+    client_.submit<Ipv6Address>(0, ipv6_packets, 0);
+    client_.submit<Ipv4Address>(0, ipv4_packets, ipv6_packets.size());
+    client_.process_timeouts(now_);
+    const TimePoint route_time = Clock::now();
+    client_output_.drain_messages([&](const InboundMessage& message) { route_batch(message); });
+    router_.expire_packets(now_);
+    router_.send_requests(now_);
+    const TimePoint service_time = Clock::now();
+    requests_.drain_messages([&](const InboundMessage& message) { answer_requests(message); });
+    const TimePoint reply_time = Clock::now();
+    replies_.drain_messages(
+        [&](const InboundMessage& message) { router_.handle_replies(message, now_); });
+    sessions_.send_output(now_);
+    const TimePoint verdict_time = Clock::now();
+    client_input_.drain_messages([&](const InboundMessage& message) {
+      client_.handle_messages({&message, 1}, now_);
+    });
+    FLOWRING_CHECK(client_.take_results(results_) == packet_count);
+    client_time += (route_time - submit_time) + (Clock::now() - verdict_time);
+    request_time += service_time - route_time;
+    response_time += verdict_time - reply_time;
+  }
+
+  Duration client_time{};
+  Duration request_time{};
+  Duration response_time{};
+
+ private:
+  void route_batch(const InboundMessage& message) {
+    ByteReader reader(message.bytes);
+    const ClientHeader& header = *reader.read_value<ClientHeader>();
+    if (header.header.type == MessageType::kClientHello) {
+      sessions_.open_session(kPeerId, header.session_id, now_);
+      return;
+    }
+    const std::uint32_t session_index = sessions_.admit_batch(kPeerId, header, now_).value();
+    if (header.header.flags == ClientHeader::kIpv6Flag) {
+      router_.route_packets(reader.read_array<Ipv6Descriptor>(header.count), session_index, now_);
+    } else {
+      router_.route_packets(reader.read_array<Ipv4Descriptor>(header.count), session_index, now_);
+    }
+  }
+
+  void answer_requests(const InboundMessage& message) {
+    const RequestsHeader& request = *ByteReader(message.bytes).read_value<RequestsHeader>();
+    std::vector<Verdict> verdicts(request.ipv6_count + request.ipv4_count, kAccept);
+    std::vector<DeferredReply> deferred_replies;
+    for (std::size_t index = 0; index < verdicts.size(); ++index) {
+      if (random_() % 100 < deferred_percent_) {
+        verdicts[index] = kDeferredReply;
+        deferred_replies.push_back({request.batch_id, static_cast<std::uint16_t>(index), kAccept});
+      }
+    }
+    const auto send_replies = [&](MessageType type, const auto& replies) {
+      const RepliesHeader header{
+          {type}, request.batch_id, static_cast<std::uint32_t>(replies.size())};
+      replies_.send_message(message.sender, Channel::kData,
+                            {to_bytes(header), std::as_bytes(std::span(replies))});
+    };
+    send_replies(MessageType::kReplies, verdicts);
+    if (!deferred_replies.empty()) {
+      send_replies(MessageType::kDeferredReplies, deferred_replies);
+    }
+  }
+
+  unsigned deferred_percent_;
+  std::mt19937 random_{std::random_device()()};
+  TimePoint now_;
+  BufferSink client_output_;
+  BufferSink client_input_;
+  BufferSink requests_;
+  BufferSink replies_;
+  ClientCore client_{{}, client_output_};
+  ClientSessions sessions_{client_input_};
+  PacketRouter router_{HashKey{1}, std::size_t{256} << 20U, requests_, sessions_};
+  std::vector<PacketResult> results_;
+};
+
+void measure_packet_path(benchmark::State& state) {
+  PacketPath path(state.range(0), state.range(2));
+  for ([[maybe_unused]] auto iteration : state) {
+    path.run_round(state.range(1));
+  }
+  const double scale = 1e9 / static_cast<double>(state.iterations() * state.range(1));
+  state.counters["client_ns"] = to_seconds(path.client_time) * scale;
+  state.counters["request_ns"] = to_seconds(path.request_time) * scale;
+  state.counters["response_ns"] = to_seconds(path.response_time) * scale;
+}
+
+BENCHMARK(measure_packet_path)
+    ->ArgNames({"cards", "packets", "deferred_percent"})
+    ->Args({16, 1, 4})
+    ->Args({16, 64, 4})
+    ->Args({48, 256, 4})
+    ->Args({48, 2048, 0})
+    ->Args({48, 2048, 4})
+    ->Args({48, 2048, 100})
+    ->Args({900, 1, 4})
+    ->Args({900, 2048, 4});
+
+}  // namespace
+}  // namespace flowring

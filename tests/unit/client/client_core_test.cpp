@@ -1,0 +1,320 @@
+#include "client/client_core.h"
+
+#include <map>
+
+#include <gmock/gmock.h>
+
+#include "packet/flow_key.h"
+#include "support/recording_sink.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+using Status = ClusterView::CardStatus;
+
+constexpr NodeId kCardA = 1;
+constexpr NodeId kCardB = 2;
+constexpr Verdict kAccept = make_verdict(Action::kAccept, Reason::kNew);
+constexpr Verdict kDrop = make_verdict(Action::kDrop, Reason::kPolicy);
+
+/// Matches the descriptor of the packet with `packet_id`.
+MATCHER_P2(IsAttempt, packet_id, is_resent, "") {
+  const bool has_flag = (static_cast<unsigned>(arg.kind) & FlowKey<Ipv4Address>::kResentFlag) != 0;
+  return arg.sequence == static_cast<std::uint32_t>(packet_id) && has_flag == is_resent;
+}
+
+/// A ClientCore that is connected to two interface cards, which the test plays.
+class ClientCoreTest : public testing::Test {
+ protected:
+  ClientCoreTest() {
+    core.handle_peer_event({PeerEvent::Kind::kDiscovered, kCardA, {}}, now);
+    receive_packets(kCardA);
+    receive_packets(kCardB);
+  }
+
+  static Ipv4Descriptor make_descriptor(std::uint32_t packet_id, PacketKind kind) {
+    Ipv4Descriptor descriptor{};
+    descriptor.kind = kind;
+    descriptor.sequence = packet_id;
+    return descriptor;
+  }
+
+  void submit_packet(std::size_t ingress_index, std::uint32_t packet_id,
+                     PacketKind kind = PacketKind::kData) {
+    const Ipv4Descriptor descriptor = make_descriptor(packet_id, kind);
+    ASSERT_EQ(core.submit(ingress_index, std::span(&descriptor, 1), packet_id), 1);
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end = now + duration; core.process_timeouts(now), now < end;) {
+      now += 500us;
+    }
+    for (PacketResult result{}; core.take_results({&result, 1}) == 1;) {
+      EXPECT_TRUE(results.emplace(result.packet_id, result.verdict).second);
+    }
+  }
+
+  void deliver_message(NodeId card, MessageHeader type, std::size_t count, ByteSpan payload) {
+    SessionHeader header = sessions[card];
+    header.header = type;
+    header.count = static_cast<std::uint32_t>(count);
+    const MessageBytes bytes = join_parts({to_bytes(header), payload});
+    core.handle_messages({{{card, Channel::kData, bytes}}}, now);
+    run_for(0s);
+  }
+
+  void send_view(NodeId card) {
+    deliver_message(card, {MessageType::kClusterView, 0, 0, ++ring_version}, 0,
+                    encode_cluster_view(view));
+  }
+
+  /// Reads the input of `card`, and answers kClientHello.
+  std::vector<Ipv4Descriptor> receive_packets(NodeId card) {
+    run_for(0s);
+    std::vector<Ipv4Descriptor> packets;
+    for (const MessageBytes& message : sink.take_messages(card)) {
+      ByteReader reader(message);
+      const ClientHeader& header = *reader.read_value<ClientHeader>();
+      if (header.header.type == MessageType::kClientHello) {
+        sessions[card] = {{}, header.session_id};
+        send_view(card);
+      } else {
+        EXPECT_EQ(header.batch_sequence, sessions[card].next_batch_sequence++);
+        const auto descriptors = reader.read_array<Ipv4Descriptor>(header.count);
+        packets.insert(packets.end(), descriptors.begin(), descriptors.end());
+      }
+    }
+    return packets;
+  }
+
+  void answer_packets(NodeId card, const std::vector<Ipv4Descriptor>& packets, Verdict verdict) {
+    std::vector<ClientVerdict> values;
+    values.reserve(packets.size());
+    for (const Ipv4Descriptor& packet : packets) {
+      values.push_back(make_client_verdict(packet.request_id, verdict));
+    }
+    deliver_message(card, {MessageType::kClientVerdicts}, values.size(),
+                    std::as_bytes(std::span(values)));
+  }
+
+  void send_keep_alives(NodeId card, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; run_for(5ms)) {
+      answer_packets(card, {}, kAccept);
+    }
+  }
+
+  void exit_card(NodeId card) { core.handle_peer_event({PeerEvent::Kind::kExited, card, {}}, now); }
+
+  static constexpr std::size_t kMaxPendingCount = 10'000;
+  TimePoint now{1h};
+  RingVersion ring_version = 0;
+  ClusterView view{24ms, 1s, {{kCardA, {"a", "::1", 1}}, {kCardB, {"b", "127.0.0.1", 2}}}};
+  std::map<NodeId, SessionHeader> sessions;
+  std::map<std::uint64_t, Verdict> results;
+  RecordingSink sink;
+  ClientCore core{{{{"seed", "127.0.0.1", 9}}, kMaxPendingCount}, sink};
+};
+
+TEST_F(ClientCoreTest, one_card_names_the_others_and_results_come_in_any_order) {
+  EXPECT_TRUE(core.is_fully_connected());
+  EXPECT_EQ(core.get_ingress_count(), 2);
+  submit_packet(0, 10);
+  submit_packet(0, 11);
+  submit_packet(3, 12);
+  const auto packets = receive_packets(kCardA);
+  answer_packets(kCardA, {packets.at(1)}, kDrop);
+  answer_packets(kCardB, receive_packets(kCardB), kAccept);
+  EXPECT_THAT(results, ElementsAre(Pair(11, kDrop), Pair(12, kAccept)));
+  answer_packets(kCardA, {packets.at(0)}, kAccept);
+  EXPECT_EQ(core.get_pending_count(), 0);
+  EXPECT_EQ(core.process_timeouts(now), TimePoint::max());
+}
+
+TEST_F(ClientCoreTest, submit_takes_a_prefix_at_the_pending_limit) {
+  const std::vector<Ipv4Descriptor> descriptors(kMaxPendingCount + 1);
+  EXPECT_EQ(core.submit(0, std::span(descriptors), 0), kMaxPendingCount);
+  EXPECT_FALSE(core.submit(0, ParsedPacket(kNotIpVerdict), 0));
+  answer_packets(kCardA, {receive_packets(kCardA).at(5000)}, kAccept);
+  EXPECT_THAT(results, ElementsAre(Pair(5000, kAccept)));
+  EXPECT_EQ(core.submit(0, std::span(descriptors), 0), 1);
+}
+
+TEST_F(ClientCoreTest, duplicate_foreign_and_truncated_input_is_counted_and_dropped) {
+  submit_packet(0, 0);
+  auto packets = receive_packets(kCardA);
+  answer_packets(kCardB, packets, kDrop);
+  deliver_message(kCardA, {MessageType::kClientVerdicts}, 5, {});
+  deliver_message(kCardA, {MessageType::kClusterView}, 0,
+                  ByteSpan(encode_cluster_view(view)).first(60));
+  answer_packets(kCardA, {packets.at(0), packets.at(0)}, kAccept);
+  packets[0].request_id = 0xFFFFFF;
+  answer_packets(kCardA, packets, kDrop);
+  EXPECT_THAT(results, ElementsAre(Pair(0, kAccept)));
+  EXPECT_EQ(core.get_malformed_count(), 5);
+}
+
+TEST_F(ClientCoreTest, exit_moves_pending_packets_at_once_and_in_order) {
+  submit_packet(0, 0);
+  submit_packet(0, 1);
+  submit_packet(0, 2);
+  answer_packets(kCardA, {receive_packets(kCardA).at(1)}, kDrop);
+  submit_packet(0, 3);
+  exit_card(kCardA);
+  const auto packets = receive_packets(kCardB);
+  EXPECT_THAT(packets, ElementsAre(IsAttempt(0, true), IsAttempt(2, true), IsAttempt(3, false)));
+  answer_packets(kCardB, packets, make_verdict(Action::kRefused, Reason::kTableFull));
+  EXPECT_EQ(get_action(results.at(2)), Action::kTimeout);
+  EXPECT_EQ(get_action(results.at(3)), Action::kRefused);
+}
+
+TEST_F(ClientCoreTest, silent_card_is_replaced_and_used_again_after_it_recovers) {
+  submit_packet(0, 0);
+  const auto old_packets = receive_packets(kCardA);
+  run_for(23ms);
+  EXPECT_THAT(receive_packets(kCardB), IsEmpty());
+  run_for(5ms);
+  const auto packets = receive_packets(kCardB);
+  EXPECT_THAT(packets, ElementsAre(IsAttempt(0, true)));
+
+  answer_packets(kCardA, old_packets, kDrop);
+  receive_packets(kCardA);
+  submit_packet(0, 1);
+  EXPECT_THAT(receive_packets(kCardA), IsEmpty()) << "packet 1 must not overtake packet 0";
+  answer_packets(kCardB, packets, kAccept);
+  EXPECT_THAT(receive_packets(kCardA), ElementsAre(IsAttempt(1, false)));
+  EXPECT_THAT(results, ElementsAre(Pair(0, kAccept)));
+}
+
+TEST_F(ClientCoreTest, keep_alives_and_own_stalls_cause_no_failover) {
+  submit_packet(0, 0);
+  receive_packets(kCardA);
+  now += 5s;
+  run_for(10ms);
+  send_keep_alives(kCardA, 500ms);
+  EXPECT_EQ(core.get_resent_count(), 0);
+}
+
+TEST_F(ClientCoreTest, card_that_acknowledges_nothing_is_replaced_despite_keep_alives) {
+  submit_packet(0, 0);
+  run_for(0s);
+  send_keep_alives(kCardA, 30ms);
+  EXPECT_THAT(receive_packets(kCardB), ElementsAre(IsAttempt(0, true)));
+}
+
+TEST_F(ClientCoreTest, suspected_card_is_replaced_despite_keep_alives) {
+  submit_packet(0, 0);
+  receive_packets(kCardA);
+  view.cards[0].status = Status::kSuspected;
+  send_view(kCardB);
+  send_keep_alives(kCardA, 5ms);
+  EXPECT_THAT(receive_packets(kCardB), ElementsAre(IsAttempt(0, true)));
+}
+
+TEST_F(ClientCoreTest, draining_card_finishes_its_packets_and_a_fragment_delays_none) {
+  submit_packet(0, 0, PacketKind::kLaterFragment);
+  submit_packet(0, 1);
+  const auto packets = receive_packets(kCardA);
+  view.cards[0].status = Status::kDraining;
+  send_view(kCardA);
+  submit_packet(0, 2);
+  send_keep_alives(kCardA, 10ms);
+  EXPECT_THAT(receive_packets(kCardB), IsEmpty());
+  answer_packets(kCardA, {packets.at(1)}, kAccept);
+  run_for(4ms);
+  EXPECT_THAT(receive_packets(kCardB), ElementsAre(IsAttempt(2, false)));
+  answer_packets(kCardA, {packets.at(0)}, kDrop);
+  EXPECT_THAT(results, ElementsAre(Pair(0, kDrop), Pair(1, kAccept)));
+}
+
+TEST_F(ClientCoreTest, follows_cards_that_join_and_leave) {
+  view.cards[0].node_id = 3;
+  send_view(kCardB);
+  receive_packets(3);
+  submit_packet(0, 0);
+  EXPECT_THAT(receive_packets(3), SizeIs(1));
+  EXPECT_THAT(sink.removed_peers, ElementsAre(kCardA));
+}
+
+TEST_F(ClientCoreTest, rejected_batches_are_sent_again_unmarked) {
+  for (std::uint32_t packet_id = 0; packet_id < 3; ++packet_id) {
+    submit_packet(0, packet_id);
+    receive_packets(kCardA);
+  }
+  submit_packet(0, 3);
+  sessions[kCardA].next_batch_sequence = 1;
+  deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
+  EXPECT_THAT(receive_packets(kCardA),
+              ElementsAre(IsAttempt(1, false), IsAttempt(2, false), IsAttempt(3, false)));
+}
+
+TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
+  exit_card(kCardB);
+  submit_packet(1, 0);
+  run_for(900ms);
+  answer_packets(kCardA, receive_packets(kCardA), kAccept);
+  EXPECT_THAT(results, ElementsAre(Pair(0, kAccept)));
+  EXPECT_EQ(core.get_resent_count(), 0);
+}
+
+TEST_F(ClientCoreTest, without_cards_sent_packets_time_out_and_unsent_ones_are_refused) {
+  exit_card(kCardB);
+  submit_packet(0, 0);
+  run_for(1100ms);
+  submit_packet(0, 1);
+  sink.discovered_addresses.clear();
+  run_for(990ms);
+  EXPECT_THAT(results, ElementsAre(Pair(0, make_verdict(Action::kTimeout, Reason::kUnavailable))));
+  run_for(20ms);
+  EXPECT_EQ(results.at(1), make_verdict(Action::kRefused, Reason::kUnavailable));
+  EXPECT_THAT(sink.discovered_addresses, testing::Contains(view.cards[1].address));
+}
+
+TEST_F(ClientCoreTest, icmp_error_takes_two_steps_even_across_a_failover) {
+  submit_packet(0, 0);
+  Ipv4PacketSteps steps(make_descriptor(1, PacketKind::kRelatedLookup));
+  steps.append_step(make_descriptor(1, PacketKind::kUnrelated));
+  ASSERT_TRUE(core.submit(0, ParsedPacket(steps), 1));
+  ASSERT_TRUE(core.submit(0, ParsedPacket(kNotIpVerdict), 2));
+  answer_packets(kCardA, {receive_packets(kCardA).at(0)}, kAccept);
+  exit_card(kCardA);
+  answer_packets(kCardB, receive_packets(kCardB), kAccept);
+  const auto packets = receive_packets(kCardB);
+  EXPECT_EQ(packets.at(0).kind, PacketKind::kRelated);
+  answer_packets(kCardB, packets, kDrop);
+  EXPECT_THAT(results, ElementsAre(Pair(0, kAccept), Pair(1, kDrop), Pair(2, kNotIpVerdict)));
+}
+
+TEST_F(ClientCoreTest, slow_packets_survive_compaction_and_failover) {
+  constexpr std::uint32_t kPacketCount = 100'000;
+  std::vector<Ipv4Descriptor> slow_packets;
+  for (std::uint32_t packet_id = 0; packet_id < kPacketCount;) {
+    for (int index = 0; index < 1000; ++index) {
+      submit_packet(0, packet_id++);
+    }
+    std::vector<Ipv4Descriptor> fast_packets;
+    for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
+      (packet.sequence % 13 == 0 ? slow_packets : fast_packets).push_back(packet);
+    }
+    answer_packets(kCardA, fast_packets, kAccept);
+  }
+  std::erase_if(slow_packets, [](const auto& packet) { return packet.sequence % 26 == 0; });
+  answer_packets(kCardA, slow_packets, kAccept);
+  exit_card(kCardA);
+  const auto packets = receive_packets(kCardB);
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    ASSERT_THAT(packets[index], IsAttempt(26 * index, true));
+  }
+  answer_packets(kCardB, packets, kDrop);
+  ASSERT_EQ(results.size(), kPacketCount);
+  for (const auto& [packet_id, verdict] : results) {
+    ASSERT_EQ(verdict, packet_id % 26 == 0 ? kDrop : kAccept) << packet_id;
+  }
+}
+
+}  // namespace
+}  // namespace flowring

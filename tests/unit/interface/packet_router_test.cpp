@@ -1,0 +1,212 @@
+#include "unit/interface/router_fixture.h"
+#include "wire/silence_timer.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Verdict kOverload = make_verdict(Action::kRefused, Reason::kOverload);
+
+TEST_F(RouterTest, steers_by_partition_and_matches_replies_of_both_families) {
+  submit_packet(0);
+  submit_packet(2);
+  submit_packet<Ipv6Address>(1);
+  const Batch batch = receive_batch(kCardA);
+  EXPECT_THAT(batch.packet_numbers, ElementsAre(2, 0));
+  EXPECT_THAT(receive_batch(kCardB).packet_numbers, ElementsAre(1));
+  answer_batch(batch, {kDrop, kAccept});
+  EXPECT_THAT(verdicts, ElementsAre(Pair(0, kAccept), Pair(2, kDrop)));
+  EXPECT_EQ(router.get_pending_count(), 1);
+}
+
+TEST_F(RouterTest, deferred_reply_delays_no_other_packet_and_counts_once) {
+  submit_packet(0);
+  submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  answer_batch(batch, {kDeferredReply, kAccept});
+  EXPECT_THAT(verdicts, ElementsAre(Pair(1, kAccept)));
+  answer_deferred(batch, 0, kDrop);
+  answer_deferred(batch, 0, kAccept);
+  EXPECT_THAT(verdicts, ElementsAre(Pair(0, kDrop), Pair(1, kAccept)));
+}
+
+TEST_F(RouterTest, malformed_replies_change_nothing) {
+  submit_packet(0);
+  Batch batch = receive_batch(kCardA);
+  EXPECT_FALSE(answer_batch(batch, {kAccept, kAccept}));
+  EXPECT_FALSE(router.handle_replies({kCardA, Channel::kData, MessageBytes(8)}, now));
+  ++batch.header.batch_id;
+  EXPECT_FALSE(answer_all(batch, kAccept));
+  --batch.header.batch_id;
+  EXPECT_THAT(verdicts, IsEmpty());
+  EXPECT_TRUE(answer_all(batch, kAccept));
+}
+
+TEST_F(RouterTest, sent_packet_times_out_and_unsent_packet_is_refused) {
+  submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  sink.blocked_peers.insert(kCardA);
+  submit_packet(0);
+  now += kMaxHold - 1ms;
+  run_duty_cycle();
+  EXPECT_THAT(verdicts, IsEmpty());
+  now += kMaxHold / 32;
+  sink.blocked_peers.clear();
+  run_duty_cycle();
+  answer_all(batch, kAccept);
+  EXPECT_THAT(verdicts, ElementsAre(Pair(0, make_verdict(Action::kTimeout, Reason::kUnavailable)),
+                                    Pair(1, make_verdict(Action::kRefused, Reason::kUnavailable))));
+  EXPECT_THAT(receive_batches(kCardA), IsEmpty());
+}
+
+TEST_F(RouterTest, deadline_is_on_the_service_cards_clock) {
+  submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  EXPECT_EQ(batch.header.deadline_ns, PeerClock::kExpiredDeadline);
+  now += 100ms;
+  answer_all(batch, kRedirectReply);
+  EXPECT_NEAR(receive_batch(kCardA).header.deadline_ns, service_clock_ns + 900'000'000, 10);
+}
+
+TEST_F(RouterTest, late_batches_are_sent_again_in_arrival_order) {
+  submit_packet(0);
+  const Batch first_batch = receive_batch(kCardA);
+  submit_packet(0);
+  const Batch second_batch = receive_batch(kCardA);
+  answer_all(first_batch, kRedirectReply);
+  submit_packet(0);
+  EXPECT_THAT(receive_batches(kCardA), IsEmpty());
+  answer_all(second_batch, kRedirectReply);
+  const Batch batch = receive_batch(kCardA);
+  EXPECT_THAT(batch.packet_numbers, ElementsAre(0, 1, 2));
+  EXPECT_THAT(batch.resent_flags, ElementsAre(false, false, false));
+}
+
+TEST_F(RouterTest, stalled_card_refuses_syn_first_and_leaves_room_for_other_cards) {
+  for (std::size_t index = 0; index < kPacketCapacity / 4; ++index) {
+    submit_packet(0);
+  }
+  const std::uint32_t syn_number = submit_packet(0, PacketKind::kTcpSyn);
+  submit_packet(0);
+  run_duty_cycle();
+  EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
+
+  for (std::size_t index = 0; index < kPacketCapacity; ++index) {
+    submit_packet(0);
+  }
+  EXPECT_EQ(router.get_pending_count(), kPacketCapacity / 2);
+  const std::uint32_t other_number = submit_packet(2, PacketKind::kTcpSyn);
+  EXPECT_THAT(receive_batch(kCardB).packet_numbers, ElementsAre(other_number));
+  EXPECT_EQ(verdicts.size() + router.get_pending_count(), packet_count);
+}
+
+TEST_F(RouterTest, standing_queue_refuses_syn_only_if_the_card_is_not_silent) {
+  sink.blocked_peers = {kCardA, kCardB};
+  submit_packet(0);
+  submit_packet(2);
+  for (int tick = 0; tick < 30; ++tick) {
+    now += 3ms;
+    router.record_activity(kCardA);
+    router.process_tick(now);
+    run_duty_cycle();
+  }
+  const std::uint32_t syn_number = submit_packet(0, PacketKind::kTcpSyn);
+  submit_packet(0);
+  submit_packet(2, PacketKind::kTcpSyn);
+  sink.blocked_peers.clear();
+  run_duty_cycle();
+  submit_packet(0, PacketKind::kTcpSyn);
+  run_duty_cycle();
+  EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
+}
+
+TEST_F(RouterTest, only_a_completely_silent_card_is_overdue) {
+  submit_packet(0);
+  submit_packet(2);
+  run_duty_cycle();
+  for (std::uint32_t tick = 0; tick < SilenceTimer::kTicksPerTimeout; ++tick) {
+    EXPECT_THAT(router.process_tick(now), IsEmpty());
+  }
+  router.record_activity(kCardB);
+  EXPECT_THAT(router.process_tick(now), ElementsAre(kCardA));
+}
+
+TEST_F(RouterTest, card_with_deferred_replies_is_overdue_only_if_it_ignores_probes) {
+  submit_packet(0);
+  answer_all(receive_batch(kCardA), kDeferredReply);
+  for (int tick = 0; tick < 100; ++tick) {
+    EXPECT_THAT(router.process_tick(now), IsEmpty());
+    for (const Batch& probe : receive_batches(kCardA)) {
+      EXPECT_TRUE(answer_batch(probe, {}));
+    }
+  }
+  for (std::uint32_t tick = 0; tick <= SilenceTimer::kTicksPerTimeout; ++tick) {
+    EXPECT_THAT(router.process_tick(now), IsEmpty());
+  }
+  EXPECT_THAT(router.process_tick(now), ElementsAre(kCardA));
+}
+
+TEST(SilenceTimerTest, own_stall_counts_as_one_tick) {
+  SilenceTimer timer;
+  EXPECT_TRUE(timer.consume_tick(TimePoint(0s), 24ms));
+  EXPECT_TRUE(timer.consume_tick(TimePoint(10s), 24ms));
+  EXPECT_FALSE(timer.consume_tick(TimePoint(10s + 2ms), 24ms));
+  EXPECT_TRUE(timer.consume_tick(TimePoint(10s + 3ms), 24ms));
+}
+
+TEST_F(RouterTest, new_session_discards_the_packets_of_the_previous_one) {
+  submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  submit_packet(2);
+  sessions.open_session(kClient, 1, now);
+  answer_all(batch, kAccept);
+  EXPECT_THAT(receive_batches(kCardB), IsEmpty());
+  EXPECT_THAT(verdicts, IsEmpty());
+  EXPECT_FALSE(sessions.is_busy());
+}
+
+TEST_F(RouterTest, late_client_batch_is_rejected_with_its_successors) {
+  const std::int64_t now_ns = to_clock_ns(now);
+  EXPECT_FALSE(sessions.admit_batch(kClient, {{}, 0, 0, now_ns - 1, 1}, now));
+  EXPECT_FALSE(sessions.admit_batch(kClient, {{}, 0, 1, now_ns + 1, 1}, now));
+  sessions.send_output(now);
+  const MessageBytes message = sink.take_messages(kClient).at(0);
+  const auto* header = ByteReader(message).read_value<SessionHeader>();
+  EXPECT_EQ(header->header.flags, SessionHeader::kRejectedFlag);
+  EXPECT_EQ(header->next_batch_sequence, 0);
+  EXPECT_TRUE(sessions.admit_batch(kClient, {{}, 0, 0, now_ns, 1}, now));
+}
+
+TEST_F(RouterTest, keep_alives_are_sent_only_while_packets_are_pending) {
+  const auto count_keep_alives = [&] {
+    for (std::uint32_t tick = 0; tick < SilenceTimer::kTicksPerTimeout; ++tick) {
+      sessions.process_tick();
+      sessions.send_output(now);
+    }
+    return sink.take_messages(kClient).size();
+  };
+  submit_packet(0);
+  EXPECT_EQ(count_keep_alives(), 4);
+  answer_all(receive_batch(kCardA), kAccept);
+  EXPECT_EQ(count_keep_alives(), 0);
+  sessions.close_idle_sessions(now + ClientSessions::kIdleTimeout);
+  EXPECT_THAT(sink.removed_peers, ElementsAre(kClient));
+}
+
+TEST_F(RouterTest, statistics_count_each_packet_once_by_verdict) {
+  submit_packet(0, PacketKind::kRelatedLookup);
+  submit_packet(0, PacketKind::kRelated);
+  submit_packet(0);
+  answer_batch(receive_batch(kCardA), {kAccept, kAccept, kDrop});
+  CardStatistics statistics;
+  sessions.fill_statistics(statistics);
+  EXPECT_EQ(statistics.packet_count, 2);
+  EXPECT_THAT(statistics.verdict_counts, ElementsAre(Pair(kAccept, 1), Pair(kDrop, 1)));
+}
+
+}  // namespace
+}  // namespace flowring

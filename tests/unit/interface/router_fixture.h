@@ -1,0 +1,155 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+#include "interface/packet_router.h"
+#include "support/recording_sink.h"
+
+namespace flowring {
+
+inline constexpr Verdict kAccept = make_verdict(Action::kAccept, Reason::kNew);
+inline constexpr Verdict kDrop = make_verdict(Action::kDrop, Reason::kPolicy);
+
+/// A PacketRouter with four partitions, whose client and service cards the test plays.
+/// Partitions 0 and 1 start as (A; B), the others as (B; C). Packets are numbered from 0.
+class RouterTest : public testing::Test {
+ protected:
+  static constexpr NodeId kCardA = 1;
+  static constexpr NodeId kCardB = 2;
+  static constexpr NodeId kCardC = 3;
+  static constexpr NodeId kClient = 100;
+  static constexpr std::uint32_t kTestPartitionCount = 4;
+  static constexpr std::size_t kPacketCapacity = 4000;
+  static constexpr Duration kMaxHold = std::chrono::seconds(1);
+
+  /// A decoded kRequests message.
+  struct Batch {
+    NodeId card = kNoNode;
+    RequestsHeader header;
+    std::vector<std::uint32_t> packet_numbers;
+    std::vector<bool> resent_flags;
+  };
+
+  RouterTest() {
+    for (PartitionId partition = 0; partition < kTestPartitionCount; ++partition) {
+      assignments[partition].term = 1;
+      assignments[partition].owner.holder = partition < 2 ? kCardA : kCardB;
+      assignments[partition].replicas = {{partition < 2 ? kCardB : kCardC}};
+    }
+    router.set_max_hold(kMaxHold);
+    publish_assignments();
+    sessions.open_session(kClient, 0, now);
+  }
+
+  /// Passes overlapping ranges, as a StateChange may.
+  void publish_assignments() {
+    router.apply_assignments(
+        ring_version, kTestPartitionCount, {{{0, kTestPartitionCount}, {0, 2}}},
+        [&](PartitionId partition) -> const Assignment& { return assignments[partition]; });
+  }
+
+  void transfer_partition(PartitionId partition, NodeId owner) {
+    Assignment& assignment = assignments[partition];
+    assignment.term = ++ring_version;
+    assignment.replicas = {std::exchange(assignment.owner, {owner})};
+  }
+
+  void repair_partition(PartitionId partition, NodeId owner) {
+    Assignment& assignment = assignments[partition];
+    assignment.term = assignment.repair_version = ++ring_version;
+    assignment.owner = {owner};
+    assignment.replicas = {{kCardC}};
+  }
+
+  template <typename Address = Ipv4Address>
+  std::uint32_t submit_packet(PartitionId partition, PacketKind kind = PacketKind::kData) {
+    Descriptor<Address> descriptor{};
+    descriptor.kind = kind;
+    descriptor.request_id = descriptor.sequence = packet_count;
+    while (get_partition(hasher.make_request(descriptor).hash, kTestPartitionCount) != partition) {
+      ++descriptor.source_port;
+    }
+    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1};
+    router.route_packets<Address>({&descriptor, 1},
+                                  sessions.admit_batch(kClient, header, now).value(), now);
+    return packet_count++;
+  }
+
+  void run_duty_cycle() {
+    router.expire_packets(now);
+    router.send_requests(now);
+    sessions.send_output(now);
+    for (const MessageBytes& message : sink.take_messages(kClient)) {
+      ByteReader reader(message);
+      const std::uint32_t count = reader.read_value<SessionHeader>()->count;
+      for (const ClientVerdict value : reader.read_array<ClientVerdict>(count)) {
+        EXPECT_TRUE(verdicts.emplace(get_request_id(value), get_verdict(value)).second);
+      }
+    }
+  }
+
+  std::vector<Batch> receive_batches(NodeId card) {
+    run_duty_cycle();
+    std::vector<Batch> batches;
+    for (const MessageBytes& message : sink.take_messages(card)) {
+      EXPECT_LE(message.size(), kMaxMessageSize);
+      ByteReader reader(message);
+      Batch batch{card, *reader.read_value<RequestsHeader>(), {}, {}};
+      const auto append_requests = [&](auto requests) {
+        for (const auto& request : requests) {
+          batch.packet_numbers.push_back(request.sequence);
+          batch.resent_flags.push_back(request.is_resent());
+        }
+      };
+      append_requests(reader.read_array<Ipv6Request>(batch.header.ipv6_count));
+      append_requests(reader.read_array<Ipv4Request>(batch.header.ipv4_count));
+      batches.push_back(batch);
+    }
+    return batches;
+  }
+
+  Batch receive_batch(NodeId card) {
+    const std::vector<Batch> batches = receive_batches(card);
+    EXPECT_EQ(batches.size(), 1);
+    return batches.at(0);
+  }
+
+  template <typename Reply>
+  bool deliver_replies(const Batch& batch, MessageType type, const std::vector<Reply>& replies) {
+    const RepliesHeader header{{type},
+                               batch.header.batch_id,
+                               static_cast<std::uint32_t>(replies.size()),
+                               service_clock_ns};
+    const MessageBytes bytes = join_parts({to_bytes(header), std::as_bytes(std::span(replies))});
+    const bool is_valid = router.handle_replies({batch.card, Channel::kData, bytes}, now);
+    run_duty_cycle();
+    return is_valid;
+  }
+
+  bool answer_batch(const Batch& batch, const std::vector<Verdict>& replies) {
+    return deliver_replies(batch, MessageType::kReplies, replies);
+  }
+  bool answer_all(const Batch& batch, Verdict verdict) {
+    return answer_batch(batch, std::vector(batch.packet_numbers.size(), verdict));
+  }
+  void answer_deferred(const Batch& batch, std::uint16_t index, Verdict verdict) {
+    deliver_replies<DeferredReply>(batch, MessageType::kDeferredReplies,
+                                   {{batch.header.batch_id, index, verdict}});
+  }
+
+  TimePoint now{std::chrono::hours(1)};
+  std::int64_t service_clock_ns = 777;
+  RingVersion ring_version = 1;
+  std::array<Assignment, kTestPartitionCount> assignments;
+  std::uint32_t packet_count = 0;
+  std::map<std::uint32_t, Verdict> verdicts;
+  RecordingSink sink;
+  FlowHasher hasher{HashKey{7}};
+  ClientSessions sessions{sink};
+  PacketRouter router{HashKey{7}, kPacketCapacity * 64, sink, sessions};
+};
+
+}  // namespace flowring
