@@ -13,14 +13,25 @@ constexpr std::uint8_t kOppositeQueryFlag = 0x04;
 constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
+/// Converts the make_icmp_port() of a request to that of its reply.
+std::uint16_t get_icmp_reply_port(std::uint16_t request_port) {
+  constexpr unsigned kIcmpv4EchoType = 8;
+  const unsigned request_type = request_port >> 8U;
+  return make_icmp_port(
+      static_cast<std::uint8_t>(request_type == kIcmpv4EchoType ? 0 : request_type + 1),
+      static_cast<std::uint8_t>(request_port));
+}
+
 template <typename Address>
 PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, bool is_reversed,
-                            TrackingState state, bool has_transport_header = true) {
+                            TrackingState state, PacketKind kind = PacketKind::kData) {
   // The direction is unpredictable, so it selects by index and not by branch.
   const std::array addresses = {&key.low_address, &key.high_address};
   const std::array ports = {key.low_port, key.high_port};
   const auto source_index = static_cast<std::size_t>(is_reversed);
   const std::uint16_t destination_port = ports[1 - source_index];
+  const std::uint16_t icmp_port =
+      kind == PacketKind::kIcmpReply ? get_icmp_reply_port(ports[source_index]) : destination_port;
   return policy.evaluate(
       PolicyQuery<Address>{.source_address = *addresses[source_index],
                            .destination_address = *addresses[1 - source_index],
@@ -28,9 +39,9 @@ PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, b
                            .destination_port = destination_port,
                            .zone = key.zone,
                            .protocol = key.protocol,
-                           .icmp_type = static_cast<std::uint8_t>(destination_port >> 8U),
-                           .icmp_code = static_cast<std::uint8_t>(destination_port),
-                           .has_transport_header = has_transport_header,
+                           .icmp_type = static_cast<std::uint8_t>(icmp_port >> 8U),
+                           .icmp_code = static_cast<std::uint8_t>(icmp_port),
+                           .has_transport_header = kind != PacketKind::kTruncated,
                            .state = state});
 }
 
@@ -144,8 +155,7 @@ class PacketDecider {
     if (state == TrackingState::kEstablished && rules_.policy->get_established_rule_index() == 0U) {
       return {true, 0};
     }
-    return evaluate_policy(*rules_.policy, key_, is_reversed, state,
-                           event_.kind != PacketKind::kTruncated);
+    return evaluate_policy(*rules_.policy, key_, is_reversed, state, event_.kind);
   }
 
   /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
@@ -238,7 +248,8 @@ class PacketDecider {
         value.last_seen_ms = now_ms_;
       }
     } else if ((value.shared_flags & kOppositeQueryFlag) != 0 &&
-               find_rule(TrackingState::kNew, !event_.is_reversed).is_accepted) {
+               evaluate_policy(*rules_.policy, key_, !event_.is_reversed, TrackingState::kNew)
+                   .is_accepted) {
       apply_policy(TrackingState::kEstablished, Reason::kEstablished);
     } else {
       apply_policy(TrackingState::kInvalid, Reason::kUnknown);

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kPortsLength = 4;
 constexpr TransportHeader kTruncatedHeader = {{}, PacketKind::kTruncated};
 
+/// False for ICMPv4 over IPv6 and the converse, which are invalid.
 bool is_icmp(const TransportSegment& segment) {
   return segment.protocol == (segment.is_ipv6 ? ip_protocol::kIcmpv6 : ip_protocol::kIcmp);
 }
@@ -87,6 +88,13 @@ TransportHeader parse_icmp_header(const TransportSegment& segment) {
     default:
       return {{0, make_icmp_port(type, code)}, kind};
   }
+}
+
+std::optional<PortPair> read_icmp_ports(const TransportSegment& segment) {
+  const TransportHeader header = parse_icmp_header(segment);
+  const bool is_query =
+      header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
+  return is_icmp(segment) && is_query ? std::optional(header.ports) : std::nullopt;
 }
 
 PacketKind classify_tcp_flags(std::uint8_t flags) {
@@ -235,16 +243,12 @@ std::optional<PortPair> read_flow_ports(const TransportSegment& segment) {
       return read_gre_ports(segment.bytes);
     case ip_protocol::kNoNextHeader:
       return segment.is_ipv6 ? std::nullopt : std::optional(PortPair{});
+    case ip_protocol::kIcmp:
+    case ip_protocol::kIcmpv6:
+      return read_icmp_ports(segment);
     default:
-      break;
+      return PortPair{};
   }
-  if (!is_icmp(segment)) {
-    return PortPair{};
-  }
-  const TransportHeader header = parse_icmp_header(segment);
-  const bool is_query =
-      header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
-  return is_query ? std::optional(header.ports) : std::nullopt;
 }
 
 TransportHeader parse_transport_header(const TransportSegment& segment) {

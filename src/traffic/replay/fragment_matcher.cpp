@@ -1,8 +1,21 @@
 #include "traffic/replay/fragment_matcher.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace flowring {
+
+void FragmentMatcher::Reassembly::add_extent(FragmentExtent extent) {
+  if (std::find(received_offsets.begin(), received_offsets.end(), extent.offset) !=
+      received_offsets.end()) {
+    return;
+  }
+  received_offsets.push_back(extent.offset);
+  received_length += extent.length;
+  if (!extent.has_more_fragments) {
+    total_length = std::uint32_t{extent.offset} + extent.length;
+  }
+}
 
 void FragmentMatcher::add_fragment(const Fragment& fragment) {
   const PacketScheduler::Slot& slot = scheduler_.get_slot(fragment.slot_index);
@@ -29,10 +42,7 @@ void FragmentMatcher::add_fragment(const Fragment& fragment) {
     held_arrivals_.push_back(history_.back());
   }
 
-  reassembly.received_length += fragment.extent.length;
-  if (!fragment.extent.has_more_fragments) {
-    reassembly.total_length = std::uint32_t{fragment.extent.offset} + fragment.extent.length;
-  }
+  reassembly.add_extent(fragment.extent);
   if (reassembly.has_first_fragment && reassembly.received_length >= reassembly.total_length) {
     reassembly = {};  // The next fragment with this key belongs to another datagram.
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
@@ -64,6 +65,10 @@ class FragmentMatcher {
     bool has_first_fragment = false;
     std::uint32_t received_length = 0;
     std::uint32_t total_length = UINT32_MAX;
+    boost::container::small_vector<std::uint16_t, 4> received_offsets;
+
+    /// Ignores a duplicate.
+    void add_extent(FragmentExtent extent);
   };
 
   /// The latest datagram with one key.

@@ -123,6 +123,14 @@ TEST_F(TrackerTest, opposite_echo_request_with_the_same_key_needs_the_policy) {
   EXPECT_EQ(send_from_client(kIcmpReply), "accept established");
 }
 
+TEST_F(TrackerTest, policy_sees_the_type_of_an_echo_reply) {
+  flow_.protocol = ip_protocol::kIcmpv6;
+  flow_.destination_port = make_icmp_port(128, 0);
+  tracker_.load_policy(make_chain_text("icmpv6 type echo-reply accept"));
+  EXPECT_EQ(send_from_client(kIcmpRequest), "drop policy");
+  EXPECT_EQ(send_from_server(kIcmpReply), "accept unknown");
+}
+
 TEST_F(TrackerTest, sctp_checks_the_tags_that_the_owner_knows) {
   flow_.protocol = ip_protocol::kSctp;
   EXPECT_EQ(send_from_client(kSctpData, 22), "drop unknown");

@@ -92,6 +92,7 @@ TYPED_TEST(PacketParserTest, bad_transport_headers_are_invalid) {
   EXPECT_EQ(this->parse_kind(17, make_udp_header(1, 2, 7)), PacketKind::kInvalid);
   EXPECT_EQ(this->parse_kind(17, make_udp_header(1, 2, 9)), PacketKind::kInvalid);
   EXPECT_EQ(this->parse_kind(132, Bytes(12)), PacketKind::kInvalid);
+  EXPECT_EQ(this->parse_kind(this->kIsIpv4 ? 58 : 1, Bytes(8, 8)), PacketKind::kTruncated);
   EXPECT_EQ(this->parse_kind(6, Bytes(3)), PacketKind::kTruncated);
 }
 

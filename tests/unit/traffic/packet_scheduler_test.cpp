@@ -94,14 +94,14 @@ TEST_F(PacketSchedulerTest, parallel_replay_equals_sequential_replay) {
   EXPECT_GT(max_active_count_, 100);
 }
 
-TEST_F(PacketSchedulerTest, fragments_get_one_verdict_in_any_order_with_reused_identifiers) {
+TEST_F(PacketSchedulerTest, datagram_has_one_verdict_despite_reordering_duplicates_and_reused_ids) {
   std::vector<Action> expected_actions;
   std::array<std::uint16_t, 3> offsets = {0, 8, 16};
   for (std::uint16_t port = 1000; port < 9000; ++port) {
     const bool is_permitted = random_() % 2 == 0;
     const auto fragment_id = static_cast<std::uint16_t>(random_() % 8);
     std::shuffle(offsets.begin(), offsets.end(), random_);
-    for (const std::uint16_t offset : offsets) {
+    for (const std::uint16_t offset : {offsets[0], offsets[0], offsets[1], offsets[2]}) {
       append_packet({17, 1, 2, fragment_id, offset, offset != 16},
                     make_udp_header(port, is_permitted ? 443 : 23, 24));
       expected_actions.push_back(is_permitted ? Action::kAccept : Action::kDrop);
