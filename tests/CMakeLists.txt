@@ -11,3 +11,6 @@ foreach(module IN LISTS FLOWRING_MODULES)
     add_test(NAME ${module}_test COMMAND ${module}_test)
   endif()
 endforeach()
+
+# The replay order is tested against the connection state machines.
+target_link_libraries(traffic_test PRIVATE flowring_conntrack)
