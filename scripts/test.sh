@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the unit, simulation and cluster tests.
+# Usage: test.sh [PYTEST_OPTION...]
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+# Captures with the kernel's verdicts. Without them, the conformance test reports itself skipped.
+conformance_directory=${FLOWRING_CONFORMANCE_DIRECTORY:-../shared/conformance}
+pytest_options=(-ra --durations=10)
+if [[ -v FLOWRING_CONFORMANCE_DIRECTORY || -d $conformance_directory ]]; then
+  conformance_directory=$(realpath --canonicalize-existing "$conformance_directory")
+  pytest_options+=("--conformance-directory=$conformance_directory")
+fi
+
+scripts/install_packages.sh build test
+configure_preset release
+build_targets release all
+run_ctest release
+# Debian's python3-pytest is installed for this interpreter, which may not be first in PATH.
+/usr/bin/python3 -m pytest tests/cluster "${pytest_options[@]}" "$@"
