@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <initializer_list>
 #include <span>
 #include <type_traits>
+#include <vector>
 
 namespace flowring {
 
@@ -13,6 +15,14 @@ template <typename Value>
 ByteSpan to_bytes(const Value& value) {
   static_assert(std::is_trivially_copyable_v<Value>);
   return std::as_bytes(std::span(&value, 1));
+}
+
+inline std::vector<std::byte> concatenate_bytes(std::initializer_list<ByteSpan> parts) {
+  std::vector<std::byte> bytes;
+  for (const ByteSpan part : parts) {
+    bytes.insert(bytes.end(), part.begin(), part.end());
+  }
+  return bytes;
 }
 
 /// Reads consecutive wire structures in place. The caller orders them so that each is aligned.

@@ -38,8 +38,6 @@ enum class MessageType : std::uint8_t {
   kLeaseRequest = 48,
   kLeaseGrant,
   kStreamData,
-  kStreamAcknowledgement,
-  kMergeRequest,
 };
 
 /// The start of every message. Integers on the wire are little-endian.

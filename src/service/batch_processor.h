@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <boost/container/vector.hpp>
+
+#include "service/request_executor.h"
+#include "table/batch_lookup.h"
+
+namespace flowring {
+
+/// The packet path of a service card: looks up all requests of a duty cycle in one pipeline,
+/// answers those of steady records itself, and passes the others to the RequestExecutor.
+class BatchProcessor {
+ public:
+  BatchProcessor(PartitionStore& store, const PeerTable& peers, RequestExecutor& executor,
+                 ReplyWriter& replies, ActivePolicy& policy)
+      : store_(store), peers_(peers), executor_(executor), replies_(replies), policy_(policy) {}
+
+  /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
+  /// is malformed.
+  bool add_batch(const InboundMessage& message);
+
+  /// Answers the added batches. `latest_term` is at least the term of every owned partition.
+  /// Returns the number of requests.
+  std::size_t process_batches(RingVersion latest_term, TimePoint now);
+
+ private:
+  struct Batch {
+    NodeId interface_card;
+    const RequestsHeader* header;
+    std::span<const Ipv6Request> ipv6_requests;
+    std::span<const Ipv4Request> ipv4_requests;
+    /// The index of its first request in `verdicts_`.
+    std::uint32_t first_index;
+
+    std::uint32_t get_request_count() const { return header->ipv6_count + header->ipv4_count; }
+  };
+  template <typename Address>
+  using Lookups = boost::container::vector<Lookup<Address>>;
+
+  template <typename Address>
+  void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag);
+  template <typename Address>
+  void process_lookups(TimePoint now);
+  template <typename Address>
+  void execute_lookup(const Lookup<Address>& lookup, Slot<Address>& slot, const Batch*& batch,
+                      TimePoint now);
+
+  PartitionStore& store_;
+  const PeerTable& peers_;
+  RequestExecutor& executor_;
+  ReplyWriter& replies_;
+  ActivePolicy& policy_;
+
+  std::vector<Batch> batches_;
+  std::uint32_t request_count_ = 0;
+  PerFamily<Lookups> lookups_;
+  std::vector<Verdict> verdicts_;
+};
+
+}  // namespace flowring

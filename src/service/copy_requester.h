@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "service/partition_store.h"
+
+namespace flowring {
+
+/// Asks for the entries that this card's incomplete copies lack: a replica asks the owner for a
+/// backfill (rule 7), and an owner asks all its sources for their retired copies (rule 10).
+///
+/// The receiver sets the pace, because a joining card is filled by many owners at once.
+class CopyRequester {
+ public:
+  CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers)
+      : state_(state), store_(store), peers_(peers) {}
+
+  /// Call when an incomplete copy is created or enters a new term.
+  void add_partition(const Partition& partition);
+  /// Call when an incomplete copy becomes complete.
+  void handle_complete_copy(const Partition& partition);
+
+  /// Returns the latest time for the next call.
+  TimePoint send_requests(TimePoint now);
+
+ private:
+  struct PendingCopy {
+    PartitionId partition;
+    RingVersion term;
+    RingVersion created_version;
+    TimePoint request_time;
+  };
+
+  /// Returns nullptr if the copy no longer needs the request.
+  const Partition* find_incomplete_partition(const PendingCopy& pending) const;
+  void request_entries(const Partition& partition);
+
+  static constexpr std::size_t kMinWindow = 4;
+
+  const ClusterState& state_;
+  const PartitionStore& store_;
+  PeerTable& peers_;
+  std::deque<PendingCopy> unrequested_;
+  std::deque<PendingCopy> requested_;
+  /// The limit on `requested_`, from the size of the last partition received.
+  std::size_t window_ = kMinWindow;
+};
+
+}  // namespace flowring

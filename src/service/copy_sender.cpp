@@ -1,0 +1,122 @@
+#include "service/copy_sender.h"
+
+#include <algorithm>
+
+#include "service/replicator.h"
+
+namespace flowring {
+
+TimePoint CopySender::send_copies(TimePoint now) {
+  constexpr std::int64_t kEntriesPerStep = 2048;
+  constexpr std::int64_t kEntriesPerRequest = 8;
+
+  std::erase_if(unacknowledged_backfills_,
+                [&](const CopyRequest& request) { return finish_backfill(request); });
+  if (!blocked_requests_.empty() && requests_.empty() && now >= next_retry_time_) {
+    requests_.assign(blocked_requests_.begin(), blocked_requests_.end());
+    blocked_requests_.clear();
+    next_retry_time_ = now + state_.get_settings().lease_duration / 4;
+  }
+
+  for (std::int64_t budget = kEntriesPerStep; budget > 0 && !requests_.empty();
+       budget -= kEntriesPerRequest, requests_.pop_front()) {
+    const CopyRequest& request = requests_.front();
+    const PartitionCopy* copy = find_requested_copy(request);
+    if (copy == nullptr) {
+      continue;
+    }
+    const bool is_backfill = request.item.type == ItemType::kBackfillRequest;
+    if (store_.is_fenced(request.item.partition) || (is_backfill && !copy->is_complete())) {
+      blocked_requests_.push_back(request);
+      continue;
+    }
+    budget -= copy->get_entry_count();
+    if (is_backfill) {
+      send_backfill(request, now);
+    } else {
+      send_retired_copy(request, *copy);
+    }
+  }
+  if (!requests_.empty()) {
+    return now;
+  }
+  return blocked_requests_.empty() ? TimePoint::max() : next_retry_time_;
+}
+
+const PartitionCopy* CopySender::find_requested_copy(const CopyRequest& request) const {
+  const ItemHeader& item = request.item;
+  const Assignment& assignment = state_.get_assignment(item.partition);
+  if (assignment.term != item.term || state_.is_confirmed_dead(request.requester)) {
+    return nullptr;
+  }
+  if (item.type == ItemType::kMergeRequest) {
+    return store_.find_retired_copy(item.partition, item.argument);
+  }
+  const Partition* partition = store_.find_partition(item.partition);
+  const Copy requesting_copy{request.requester, item.copy_version, false};
+  const bool is_needed =
+      partition != nullptr && partition->role == PartitionRole::kOwner &&
+      std::count(assignment.replicas.begin(), assignment.replicas.end(), requesting_copy) != 0;
+  return is_needed ? &partition->copy : nullptr;
+}
+
+void CopySender::send_backfill(CopyRequest request, TimePoint now) {
+  Partition& partition = *store_.find_partition(request.item.partition);
+  ServicePeer& peer = peers_.find_or_add_peer(request.requester);
+  send_entries(request, partition.copy, ItemType::kWrite,
+               [&](const RecordValue& value) { return partition.get_idle_ms(value, now); });
+  request.end_number =
+      peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.id, partition.term,
+                                              request.item.copy_version));
+  partition.find_remote_copy(peer.index)->synchronized_at = now;
+  if (partition.is_all_dirty) {
+    partition.is_backfill_sent = true;
+    partition.last_write_number = request.end_number;
+  }
+  copied_record_count_ += partition.copy.counts.live_count;
+  unacknowledged_backfills_.push_back(request);
+}
+
+void CopySender::send_retired_copy(const CopyRequest& request, const PartitionCopy& copy) {
+  const ItemHeader& item = request.item;
+  send_entries(request, copy, ItemType::kMergeEntry, [](const RecordValue&) { return 0U; });
+  peers_.send_item(peers_.find_or_add_peer(request.requester),
+                   make_item_header(ItemType::kMergeEnd, item.partition, copy.covers_from,
+                                    item.copy_version, copy.created_version));
+}
+
+template <typename IdleTimeGetter>
+void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& copy, ItemType type,
+                              IdleTimeGetter&& get_idle_ms) {
+  if (copy.get_entry_count() == 0) {
+    return;
+  }
+  ServicePeer& peer = peers_.find_or_add_peer(request.requester);
+  const auto make_header = [&item = request.item](ItemType item_type, std::uint32_t argument) {
+    return make_item_header(item_type, item.partition, item.term, item.copy_version, argument);
+  };
+  peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables.ipv4.get_entry_count()));
+  peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables.ipv6.get_entry_count()));
+  const ItemHeader header = make_header(type, 0);
+  copy.visit_entries([&](const auto& table, const auto& slot) {
+    peers_.send_item(peer,
+                     make_entry_item(header, slot, table.get_hash(slot), get_idle_ms(slot.value)));
+  });
+}
+
+/// Returns false while the end marker is awaited.
+bool CopySender::finish_backfill(const CopyRequest& request) {
+  if (find_requested_copy(request) == nullptr) {
+    return true;
+  }
+  if (!peers_.find_or_add_peer(request.requester).stream.is_acknowledged(request.end_number)) {
+    return false;
+  }
+  Partition& partition = *store_.find_partition(request.item.partition);
+  partition.is_all_dirty = false;
+  store_.refresh_views(partition);
+  reporter_.report_complete_copy({partition.id, request.requester, request.item.copy_version});
+  return true;
+}
+
+}  // namespace flowring

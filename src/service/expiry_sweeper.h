@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "service/request_executor.h"
+
+namespace flowring {
+
+/// Scans the owned tables from a cursor, and deletes records that have expired or that the policy
+/// now denies. It only reclaims memory: a packet that finds such a record treats it as absent.
+class ExpirySweeper {
+ public:
+  ExpirySweeper(const ClusterState& state, PartitionStore& store, const PeerTable& peers,
+                Replicator& replicator, RequestExecutor& executor, const ActivePolicy& policy)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        replicator_(replicator),
+        executor_(executor),
+        policy_(policy) {}
+
+  /// Scans a number of slots that is small, or proportional to `request_count`, the requests of
+  /// this duty cycle. Returns the latest time for the next call.
+  TimePoint sweep_tables(std::size_t request_count, TimePoint now);
+
+  std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
+
+ private:
+  double compute_slots_per_second() const;
+  template <typename Address>
+  bool sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now);
+  bool can_delete_records(const Partition& partition, TimePoint now);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  const PeerTable& peers_;
+  Replicator& replicator_;
+  RequestExecutor& executor_;
+  const ActivePolicy& policy_;
+
+  /// Twice the partition, plus 1 for its IPv6 table.
+  std::uint32_t table_index_ = 0;
+  std::uint32_t slot_index_ = 0;
+  /// When the scan rate permits the next step.
+  TimePoint next_step_time_ = TimePoint::min();
+  /// Since when the cursor has been waiting for a lease or for room in a stream.
+  std::optional<TimePoint> blocked_since_;
+  std::uint64_t deleted_record_count_ = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/clock.h"
+#include "cluster/assignment.h"
+#include "service/peer_table.h"
+#include "table/record_table.h"
+
+namespace flowring {
+
+/// One `Value<Address>` for each address family.
+template <template <typename> class Value>
+struct PerFamily {
+  Value<Ipv4Address> ipv4;
+  Value<Ipv6Address> ipv6;
+
+  template <typename Address>
+  Value<Address>& get() {
+    return std::get<Value<Address>&>(std::tie(ipv4, ipv6));
+  }
+};
+
+struct RecordCounts {
+  std::int64_t live_count = 0;
+  std::int64_t unconfirmed_count = 0;
+
+  void add_counts(const RecordCounts& other, std::int64_t factor = 1) {
+    live_count += factor * other.live_count;
+    unconfirmed_count += factor * other.unconfirmed_count;
+  }
+};
+
+/// This card's entries of one partition.
+struct PartitionCopy {
+  PartitionCopy(TableContext& context, RingVersion created_version)
+      : tables{RecordTable<Ipv4Address>(context), RecordTable<Ipv6Address>(context)},
+        created_version(created_version),
+        covers_from(created_version) {}
+
+  bool is_complete() const { return covers_from == 0; }
+  std::uint32_t get_entry_count() const {
+    return tables.ipv4.get_entry_count() + tables.ipv6.get_entry_count();
+  }
+
+  /// Calls `visit(const RecordTable<Address>&, Slot<Address>&)` for each record and tombstone.
+  template <typename Visitor>
+  void visit_entries(Visitor&& visit) const {
+    const auto visit_table = [&](const auto& table) {
+      for (auto& slot : table.get_slots()) {
+        if (slot.value.state != RecordState::kEmpty) {
+          visit(table, slot);
+        }
+      }
+    };
+    visit_table(tables.ipv4);
+    visit_table(tables.ipv6);
+  }
+
+  PerFamily<RecordTable> tables;
+  RingVersion created_version;
+  /// The copy has every write committed since this ring version.
+  RingVersion covers_from;
+  RecordCounts counts;
+};
+
+enum class PartitionRole : std::uint8_t {
+  kReplica,
+  kAwaitingRelease,  ///< The new owner of an open transfer, before the release (rule 8).
+  kOwner,
+  kReleasing,  ///< The old owner of an open transfer, before it sends the release.
+};
+
+/// Returns true if the log names this card as the owner.
+constexpr bool is_assigned_owner(PartitionRole role) {
+  return role == PartitionRole::kOwner || role == PartitionRole::kAwaitingRelease;
+}
+
+/// Another card's live copy of a partition.
+struct RemoteCopy {
+  PeerIndex peer = kNoPeer;
+  RingVersion created_version = 0;
+  /// When this card, as the owner, last sent it the idle age of every record.
+  TimePoint synchronized_at = TimePoint::min();
+};
+
+/// A partition of which this card holds a live copy.
+struct alignas(kCacheLineSize) Partition {
+  Partition(PartitionId id, TableContext& context, RingVersion created_version)
+      : copy(context, created_version), id(id) {}
+
+  /// Rule 12: returns false if a request built under `ring_version` must be redirected.
+  bool accepts_requests(RingVersion ring_version) const {
+    return is_assigned_owner(role) && ring_version >= term;
+  }
+
+  RemoteCopy* find_remote_copy(PeerIndex peer) {
+    const auto found = std::find_if(remote_copies.begin(), remote_copies.end(),
+                                    [&](const RemoteCopy& remote) { return remote.peer == peer; });
+    return found == remote_copies.end() ? nullptr : &*found;
+  }
+
+  /// Returns the idle time of a record, which a restart of the idle timers limits (rule 9).
+  std::uint32_t get_idle_ms(const RecordValue& value, TimePoint now) const {
+    const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
+    return timers_restarted_at > now - std::chrono::milliseconds(idle_ms)
+               ? to_tick_ms(now) - to_tick_ms(timers_restarted_at)
+               : idle_ms;
+  }
+
+  PartitionCopy copy;
+  PartitionId id;
+  RingVersion term = 0;
+  PartitionRole role = PartitionRole::kReplica;
+  /// Rule 9: from a repair until the new replica acknowledges its backfill.
+  bool is_all_dirty = false;
+  /// The backfill of that replica is in its stream.
+  bool is_backfill_sent = false;
+  /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
+  WriteNumber last_write_number = 0;
+  TimePoint timers_restarted_at = TimePoint::min();
+  boost::container::static_vector<RemoteCopy, 2> remote_copies;
+  /// Rule 10: the retired copies merged so far.
+  std::vector<Copy> merged_sources;
+};
+
+}  // namespace flowring

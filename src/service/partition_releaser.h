@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "service/replicator.h"
+
+namespace flowring {
+
+/// The old owner's side of rule 8: once its writes are acknowledged, it sends the new owner the
+/// idle ages that it lacks, then the release, and becomes a replica.
+class PartitionReleaser {
+ public:
+  PartitionReleaser(const ClusterState& state, PartitionStore& store, PeerTable& peers,
+                    const Replicator& replicator)
+      : state_(state), store_(store), peers_(peers), replicator_(replicator) {}
+
+  /// Call when a partition enters PartitionRole::kReleasing.
+  void add_partition(PartitionId id) { releasing_partitions_.push_back(id); }
+
+  /// Releases a bounded number of partitions. Returns true if more can be released now.
+  bool release_partitions(TimePoint now);
+
+ private:
+  void release_partition(Partition& partition, TimePoint now);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  PeerTable& peers_;
+  const Replicator& replicator_;
+  std::vector<PartitionId> releasing_partitions_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+
+#include "conntrack/record.h"
+#include "wire/message.h"
+
+// Messages between two service cards.
+
+namespace flowring {
+
+/// Orders all stream items that one card sends, to whichever peer. The first is 1.
+using WriteNumber = std::uint64_t;
+
+/// A replica's permission to create `added_count` records beyond the `received_count` creations
+/// that it has applied, modulo 2^32.
+struct CreateCredit {
+  std::uint32_t received_count = 0;
+  std::uint32_t added_count = 0;
+};
+
+/// kLeaseRequest, on Channel::kControl. At most one is unanswered.
+struct LeaseRequest {
+  MessageHeader header;
+  std::int64_t duration_ns = 0;
+};
+
+/// kLeaseGrant, on Channel::kControl.
+struct LeaseGrant {
+  MessageHeader header;
+  CreateCredit credit;
+};
+
+/// kStreamData, on Channel::kData. Followed by any number of items.
+struct StreamHeader {
+  MessageHeader header;
+  /// The number of the last item in this or an earlier message.
+  WriteNumber last_write_number = 0;
+  /// Acknowledges the opposite stream.
+  WriteNumber acknowledged_write_number = 0;
+  CreateCredit credit;
+};
+
+enum class ItemType : std::uint8_t {
+  // An EntryItem, whose `argument` is the hash.
+  kWrite,       ///< Rules 4 and 7.
+  kCreate,      ///< A kWrite that uses one CreateCredit.
+  kMergeEntry,  ///< Rule 10.
+
+  // An ItemHeader alone.
+  kReserveIpv4,  ///< `argument` entries follow.
+  kReserveIpv6,
+  kBackfillRequest,
+  kBackfillEnd,
+  kMergeRequest,  ///< `argument` is the `created_version` of the retired copy.
+  kMergeEnd,      ///< As kMergeRequest; `term` is that copy's `covers_from`.
+  kRelease,       ///< Rule 8.
+};
+
+struct ItemHeader {
+  ItemType type{};
+  std::uint8_t is_ipv6 = 0;
+  std::uint16_t partition = 0;
+  RingVersion term = 0;
+  /// The `created_version` of the copy that receives, or requests, the data.
+  RingVersion copy_version = 0;
+  std::uint32_t argument = 0;
+};
+
+constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, RingVersion term,
+                                      RingVersion copy_version, std::uint32_t argument = 0) {
+  return {type, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
+}
+
+/// The replicated part of an Entry.
+template <typename Address>
+struct EntryItem {
+  ItemHeader header;
+  FlowKey<Address> key;
+  std::uint32_t idle_ms = 0;
+  RecordState state{};
+  std::uint8_t shared_flags = 0;
+  std::uint16_t reserved = 0;
+};
+
+static_assert(sizeof(LeaseRequest) == 16 && sizeof(LeaseGrant) == 16 && sizeof(StreamHeader) == 32);
+static_assert(sizeof(ItemHeader) == 16);
+static_assert(sizeof(EntryItem<Ipv4Address>) == 40 && sizeof(EntryItem<Ipv6Address>) == 64);
+
+}  // namespace flowring

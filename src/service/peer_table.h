@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/member_agent.h"
+#include "service/outbound_stream.h"
+
+namespace flowring {
+
+/// A dense index into a PeerTable, reused after the log removes the peer.
+using PeerIndex = std::uint16_t;
+/// Never has a lease.
+inline constexpr PeerIndex kNoPeer = 0;
+
+/// This card's protocol state with one other service card.
+struct ServicePeer {
+  OutboundStream stream;
+  NodeId node_id = kNoNode;
+  PeerIndex index = kNoPeer;
+  bool is_queued_for_output = false;
+  bool needs_acknowledgement = false;
+  bool needs_lease_request = false;
+  bool has_exited = false;
+  WriteNumber received_write_number = 0;
+
+  CreateCredit credit;
+  std::uint32_t sent_create_count = 0;
+  std::uint32_t received_create_count = 0;
+
+  /// How long this card has waited for the peer without hearing from it.
+  Duration silence{};
+
+  // The lease that this card holds.
+  TimePoint lease_expiry = TimePoint::min();
+  std::optional<TimePoint> lease_request_time;
+  Duration lease_request_duration{};
+
+  // The leases that this card grants.
+  std::optional<Duration> pending_grant_duration;
+  TimePoint granted_until = TimePoint::min();
+
+  bool has_create_credit() const {
+    return sent_create_count - credit.received_count < credit.added_count;
+  }
+};
+
+/// The other service cards: leases (rule 2), streams (rule 4), and detection of overdue peers.
+/// Leases are renewed only while they are used, so an idle card sends nothing.
+class PeerTable {
+ public:
+  PeerTable(MessageSink& sink, MemberAgent& agent);
+
+  ServicePeer& get_peer(PeerIndex index) const { return *peers_[index]; }
+  ServicePeer* find_peer(NodeId node_id) const;
+  ServicePeer& find_or_add_peer(NodeId node_id);
+  /// Removes the peers that are no longer members.
+  void remove_former_members();
+
+  /// Returns true if the lease is valid and needs no renewal. Otherwise call acquire_lease().
+  bool has_fresh_lease(PeerIndex index, TimePoint now) const { return now < fresh_until_[index]; }
+  /// Requests or renews the lease if that is due. Returns whether it is valid.
+  bool acquire_lease(PeerIndex index, TimePoint now) {
+    return has_fresh_lease(index, now) || renew_lease(get_peer(index), now);
+  }
+
+  void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
+  void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
+  /// Call after applying the message's items, which the next flush_output() acknowledges.
+  void handle_stream_header(ServicePeer& peer, const StreamHeader& header);
+
+  /// Appends `item` to the peer's stream and returns its number.
+  template <typename Item>
+  WriteNumber send_item(ServicePeer& peer, const Item& item) {
+    peer.stream.append_item(item, ++last_write_number_);
+    queue_output(peer);
+    return last_write_number_;
+  }
+
+  /// Sends what is pending, and shares `free_record_count` among the peers as CreateCredit.
+  /// Returns false if a link had no room.
+  bool flush_output(std::uint64_t free_record_count, TimePoint now);
+
+  /// Reports overdue peers. Returns the latest time for the next call.
+  TimePoint detect_overdue_peers(TimePoint now);
+
+  WriteNumber get_sent_item_count() const { return last_write_number_; }
+
+ private:
+  bool renew_lease(ServicePeer& peer, TimePoint now);
+  void queue_output(ServicePeer& peer) {
+    if (!std::exchange(peer.is_queued_for_output, true)) {
+      output_queue_.push_back(&peer);
+    }
+  }
+  bool flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePoint now);
+  bool is_dead(const ServicePeer& peer) const;
+
+  MessageSink& sink_;
+  MemberAgent& agent_;
+  std::vector<std::unique_ptr<ServicePeer>> peers_;
+  /// By PeerIndex: when the lease is due for renewal or, once that is requested, expires.
+  std::vector<TimePoint> fresh_until_;
+  boost::unordered_flat_map<NodeId, ServicePeer*> peers_by_node_;
+  std::vector<ServicePeer*> output_queue_;
+  WriteNumber last_write_number_ = 0;
+  /// The time of the last overdue check; empty while no reply is awaited.
+  std::optional<TimePoint> last_check_time_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,237 @@
+#include "service/request_executor.h"
+
+#include "base/check.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMaxHeldFragmentCount = 16384;
+
+/// Answers for a partition without a replica: from existing records, and with no change of state.
+template <typename Address>
+Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
+                               const Decision& decision) {
+  const bool needs_write =
+      decision.change == RecordChange::kCreate ||
+      (decision.change == RecordChange::kWrite && get_reason(decision.verdict) == Reason::kNew) ||
+      request.get_kind() == PacketKind::kFragmentVerdict ||
+      request.get_kind() == PacketKind::kDeleteRecord;
+  if (needs_write) {
+    // No tombstone can cancel an earlier attempt, so its effect stays indeterminate (rule 14).
+    return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused,
+                        Reason::kUnavailable);
+  }
+  if (decision.change == RecordChange::kLocal) {
+    slot.value = decision.value;
+  }
+  return decision.verdict;
+}
+
+}  // namespace
+
+bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
+  // Leases are requested while awaiting a release too, which detects an old owner that has failed.
+  bool has_authority = partition.role == PartitionRole::kOwner && !store_.is_fenced(partition.id);
+  for (const RemoteCopy& remote : partition.remote_copies) {
+    has_authority &= peers_.acquire_lease(remote.peer, now);
+  }
+  return has_authority;
+}
+
+template <typename Address>
+Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<Address>& slot,
+                                         const RequestOrigin& origin, TimePoint now) {
+  Partition* partition =
+      store_.find_partition(get_partition(request.hash, store_.get_partition_count()));
+  if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
+    return kRedirectReply;
+  }
+  const bool needs_record = !is_stateless(request.get_kind());
+  const bool is_live = needs_record && slot.value.is_live();
+  // A miss waits for recovery (rule 10), and for any held request, which may create its record.
+  const bool is_undecided_miss =
+      needs_record && !is_live &&
+      ((slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()) ||
+       held_.has_group(partition->id));
+  if (!acquire_authority(*partition, now) || is_undecided_miss) {
+    return hold_request(request, origin);
+  }
+
+  const std::uint32_t now_ms = to_tick_ms(now);
+  const bool has_replica = !partition->remote_copies.empty();
+  if (is_live) {
+    slot.value.last_seen_ms = now_ms - (has_replica ? partition->get_idle_ms(slot.value, now) : 0);
+  }
+  Decision decision =
+      decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);
+  if (decision.change == RecordChange::kAwaitFragment) {
+    return hold_fragment(request, origin, now);
+  }
+  if (decision.change == RecordChange::kCreate && has_replica) {
+    if (const std::optional<Verdict> refusal = check_admission(*partition)) {
+      if (*refusal == kDeferredReply) {
+        return hold_request(request, origin);
+      }
+      decision = {{}, kNoRule, *refusal, RecordChange::kNone};
+    }
+  }
+  policy_.count_rule_hits(decision.rule_index);
+  if (!needs_record) {
+    return decision.verdict;
+  }
+  return has_replica ? commit_decision(*partition, request, slot, decision, origin, now)
+                     : answer_without_replica(request, slot, decision);
+}
+
+/// Applies `decision` to the table, and defers its verdict if it depends on a dirty entry.
+template <typename Address>
+Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
+                                         Slot<Address>& slot, const Decision& decision,
+                                         const RequestOrigin& origin, TimePoint now) {
+  const auto write_value = [&](const RecordValue& value) {
+    replicator_.write_entry(partition, slot, request.key, request.hash, value, now);
+  };
+  const bool has_entry = slot.value.state != RecordState::kEmpty;
+  if (decision.change == RecordChange::kLocal) {
+    slot.value = decision.value;
+  }
+
+  bool is_written = true;
+  if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
+    write_value(decision.value);
+    if (decision.value.state == RecordState::kFragment && fragments_.has_group(request.hash)) {
+      written_fragment_hashes_.push_back(request.hash);
+    }
+  } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
+    write_value(PartitionStore::make_tombstone());  // Rules 4 and 6.
+  } else if (has_entry && partition.is_all_dirty && !partition.is_backfill_sent) {
+    write_value(slot.value);  // Rule 9.
+  } else if (has_entry &&
+             (partition.is_all_dirty || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
+    is_written = false;
+  } else {
+    return decision.verdict;
+  }
+
+  if (output_commit_.defer_verdict(partition,
+                                   {origin.target, partition.last_write_number, origin.ring_version,
+                                    static_cast<std::uint16_t>(partition.id), decision.verdict})) {
+    return kDeferredReply;
+  }
+  FLOWRING_CHECK(!is_written);  // No verdict precedes the replica's copy of its record.
+  slot.value.local_flags &= ~RecordValue::kDirtyFlag;
+  return decision.verdict;
+}
+
+/// Returns the refusal of a new record, kDeferredReply if more credit is on its way, or nothing.
+std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition) const {
+  if (store_.get_free_record_count() == 0) {
+    return make_verdict(Action::kRefused, Reason::kTableFull);
+  }
+  for (const RemoteCopy& remote : partition.remote_copies) {
+    const ServicePeer& peer = peers_.get_peer(remote.peer);
+    if (!peer.has_create_credit()) {
+      return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
+                                          : kDeferredReply;
+    }
+  }
+  return std::nullopt;
+}
+
+template <typename Address>
+Verdict RequestExecutor::hold_request(const Request<Address>& request,
+                                      const RequestOrigin& origin) {
+  held_.add_request(get_partition(request.hash, store_.get_partition_count()), {origin, request});
+  return kDeferredReply;
+}
+
+template <typename Address>
+Verdict RequestExecutor::hold_fragment(const Request<Address>& request, const RequestOrigin& origin,
+                                       TimePoint now) {
+  if (now - origin.arrival_time >= state_.get_settings().fragment_timeout) {
+    ++orphan_fragment_count_;
+    return kOrphanFragmentVerdict;
+  }
+  if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
+    return make_verdict(Action::kRefused, Reason::kOverload);
+  }
+  fragments_.add_request(request.hash, {origin, request});
+  return kDeferredReply;
+}
+
+TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
+  if (held_.get_request_count() != 0 && now >= next_retry_time_) {
+    retry_partitions(now);
+  }
+  if (fragments_.get_request_count() != 0) {
+    retry_fragments(now);
+  }
+  return std::min(
+      held_.get_request_count() != 0 ? next_retry_time_ : TimePoint::max(),
+      fragments_.get_request_count() != 0 ? next_fragment_check_time_ : TimePoint::max());
+}
+
+void RequestExecutor::retry_partitions(TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  next_retry_time_ = now + settings.lease_duration / 4;
+  const auto can_progress = [&](PartitionId id, const RequestOrigin& oldest) {
+    const Partition* partition = store_.find_partition(id);
+    return partition == nullptr || !partition->accepts_requests(oldest.ring_version) ||
+           acquire_authority(*partition, now) || now - oldest.arrival_time >= settings.max_hold;
+  };
+  for (const PartitionId id : held_.find_groups(can_progress)) {
+    execute_held_requests(held_.extract_group(id), now);
+  }
+}
+
+void RequestExecutor::retry_fragments(TimePoint now) {
+  for (const FlowHash hash : std::exchange(written_fragment_hashes_, {})) {
+    execute_held_requests(fragments_.extract_group(hash), now);
+  }
+  if (now < next_fragment_check_time_) {
+    return;
+  }
+  const Duration timeout = state_.get_settings().fragment_timeout;
+  next_fragment_check_time_ = now + timeout / 32;
+  const auto can_progress = [&](FlowHash hash, const RequestOrigin& oldest) {
+    const PartitionId id = get_partition(hash, store_.get_partition_count());
+    return now - oldest.arrival_time >= timeout ||
+           oldest.ring_version < state_.get_assignment(id).term;
+  };
+  for (const FlowHash hash : fragments_.find_groups(can_progress)) {
+    execute_held_requests(fragments_.extract_group(hash), now);
+  }
+}
+
+void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requests,
+                                            TimePoint now) {
+  const auto get_view = [&]<typename Address>(const Request<Address>& request) {
+    return store_.get_views<Address>()[get_partition(request.hash, store_.get_partition_count())];
+  };
+  for (const HeldRequest& held : requests) {
+    std::visit(
+        [&](const auto& request) {
+          __builtin_prefetch(get_view(request).get_home_slot(request.hash));
+        },
+        held.request);
+  }
+  for (const HeldRequest& held : requests) {
+    const auto execute = [&](const auto& request) {
+      return execute_request(request, get_view(request).find_slot(request.key, request.hash),
+                             held.origin, now);
+    };
+    // After `max_hold` the interface card has reported a timeout, so the request must not act.
+    const bool is_late = now - held.origin.arrival_time >= state_.get_settings().max_hold;
+    const Verdict verdict = is_late ? kRedirectReply : std::visit(execute, held.request);
+    if (verdict != kDeferredReply) {
+      replies_.add_deferred_reply(held.origin.target, verdict);
+    }
+  }
+}
+
+template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot<Ipv4Address>&,
+                                                  const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot<Ipv6Address>&,
+                                                  const RequestOrigin&, TimePoint);
+
+}  // namespace flowring

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "service/active_policy.h"
+#include "service/held_requests.h"
+#include "service/output_commit.h"
+
+namespace flowring {
+
+/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10 and 12), and holds
+/// those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+class RequestExecutor {
+ public:
+  RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,
+                  Replicator& replicator, OutputCommit& output_commit, ReplyWriter& replies,
+                  ActivePolicy& policy)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        replicator_(replicator),
+        output_commit_(output_commit),
+        replies_(replies),
+        policy_(policy) {}
+
+  /// `slot` is the result of find_slot() for the request. Returns a verdict or a redirect, which
+  /// the caller sends, or kDeferredReply.
+  template <typename Address>
+  Verdict execute_request(const Request<Address>& request, Slot<Address>& slot,
+                          const RequestOrigin& origin, TimePoint now);
+
+  /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
+  bool acquire_authority(const Partition& partition, TimePoint now);
+
+  /// Call after any event that may let a held request run.
+  void schedule_retry() { next_retry_time_ = TimePoint::min(); }
+  /// Call after assignments change, which also affects waiting fragments.
+  void schedule_full_retry() { next_retry_time_ = next_fragment_check_time_ = TimePoint::min(); }
+
+  /// Runs the held requests that can run. Call it before running newer requests.
+  /// Returns the latest time for the next call.
+  TimePoint retry_held_requests(TimePoint now);
+
+  std::size_t get_held_request_count() const { return held_.get_request_count(); }
+  std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
+
+ private:
+  template <typename Address>
+  Verdict hold_request(const Request<Address>& request, const RequestOrigin& origin);
+  template <typename Address>
+  Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin,
+                        TimePoint now);
+  template <typename Address>
+  Verdict commit_decision(Partition& partition, const Request<Address>& request,
+                          Slot<Address>& slot, const Decision& decision,
+                          const RequestOrigin& origin, TimePoint now);
+  std::optional<Verdict> check_admission(const Partition& partition) const;
+  void retry_partitions(TimePoint now);
+  void retry_fragments(TimePoint now);
+  void execute_held_requests(const std::vector<HeldRequest>& requests, TimePoint now);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  PeerTable& peers_;
+  Replicator& replicator_;
+  OutputCommit& output_commit_;
+  ReplyWriter& replies_;
+  ActivePolicy& policy_;
+
+  /// Grouped by partition.
+  HeldRequests held_;
+  TimePoint next_retry_time_ = TimePoint::min();
+  /// Later fragments without a fragment record, grouped by hash.
+  HeldRequests fragments_;
+  /// Hashes of fragment records written since the last retry.
+  std::vector<FlowHash> written_fragment_hashes_;
+  TimePoint next_fragment_check_time_ = TimePoint::min();
+  std::uint64_t orphan_fragment_count_ = 0;
+};
+
+}  // namespace flowring

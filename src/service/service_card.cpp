@@ -1,0 +1,261 @@
+#include "service/service_card.h"
+
+#include <algorithm>
+
+#include "service/assignment_applier.h"
+#include "service/batch_processor.h"
+#include "service/expiry_sweeper.h"
+#include "service/loopback_sink.h"
+#include "service/stream_receiver.h"
+
+namespace flowring {
+namespace {
+
+constexpr Duration kBlockedOutputRetryInterval = std::chrono::microseconds(200);
+constexpr Duration kCompilationPollInterval = std::chrono::milliseconds(1);
+
+MessageType get_message_type(const InboundMessage& message) {
+  const auto* header = ByteReader(message.bytes).read_value<MessageHeader>();
+  return header != nullptr ? header->type : MessageType{};
+}
+
+}  // namespace
+
+/// Connects the components, and routes messages, events and time to them.
+class ServiceCard::Implementation final : public MemberAgent::Listener {
+ public:
+  Implementation(const ServiceCardConfig& config, MessageSink& sink)
+      : agent_(config.member, sink, *this),
+        loopback_(config.member.node_id, sink),
+        store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
+        replies_(sink, state_),
+        policy_(state_, store_, config.uses_background_threads) {}
+
+  void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+    for (const InboundMessage& message : messages) {
+      if (get_message_type(message) == MessageType::kStreamData &&
+          message.bytes.size() > sizeof(StreamHeader)) {
+        stream_receiver_.prefetch_items(message.bytes.subspan(sizeof(StreamHeader)));
+      }
+    }
+    for (const InboundMessage& message : messages) {
+      if (agent_.admit_message(message, now)) {
+        dispatch_message(message, now);
+      }
+    }
+    process_requests(now);
+  }
+
+  void handle_held_message(const InboundMessage& message, TimePoint now) override {
+    dispatch_message(message, now);
+    process_requests(now);
+  }
+
+  void handle_peer_event(const PeerEvent& event, TimePoint now) {
+    agent_.handle_peer_event(event, now);
+    ServicePeer* peer = peers_.find_peer(event.peer);
+    if (peer != nullptr && event.kind == PeerEvent::Kind::kExited) {
+      peer->has_exited = true;
+    }
+  }
+
+  void handle_state_change(const StateChange& change, TimePoint now) override {
+    store_.set_partition_count(state_.get_partition_count());
+    policy_.handle_state_change();
+    assignment_applier_.apply_change(change, now);
+    if (!change.partitions.empty()) {
+      output_commit_.handle_assignment_change(state_);
+      executor_.schedule_full_retry();
+    }
+    if (change.has_member_change) {
+      peers_.remove_former_members();
+      replies_.remove_dead_members();
+    }
+  }
+
+  TimePoint process_timeouts(TimePoint now) {
+    const RingVersion version = state_.get_version();
+    const TimePoint deadline =
+        agent_.is_joined() && !agent_.is_removed() ? run_background_work(now) : TimePoint::max();
+    const TimePoint agent_deadline = agent_.process_timeouts(now);
+    return version == state_.get_version() ? std::min(deadline, agent_deadline) : now;
+  }
+
+  void fill_statistics(CardStatistics& statistics) override {
+    statistics.owned_record_count = store_.get_owned_counts().live_count;
+    statistics.replica_record_count = store_.get_replica_counts().live_count;
+    statistics.copied_record_count = copy_sender_.get_copied_record_count();
+    statistics.compiled_policy_version = policy_.get_compiled_version();
+    replies_.fill_statistics(statistics);
+    if (!statistics.is_detailed) {
+      return;
+    }
+    statistics.rule_hit_counts = policy_.get_rule_hit_counts();
+    statistics.counters.insert({
+        {"expired_record_count", sweeper_.get_deleted_record_count()},
+        {"orphan_fragment_count", executor_.get_orphan_fragment_count()},
+        {"stream_item_count", peers_.get_sent_item_count()},
+        {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
+        {"rejected_message_count", rejected_message_count_},
+    });
+    statistics.gauges.insert({
+        {"unconfirmed_record_count", store_.get_owned_counts().unconfirmed_count},
+        {"retired_copy_count", store_.get_retired_copy_count()},
+        {"table_entry_count", store_.get_table_context().entry_count},
+        {"table_bytes", store_.get_table_context().allocated_bytes},
+        {"waiting_verdict_count", output_commit_.count_waiting_verdicts()},
+        {"held_request_count", executor_.get_held_request_count()},
+    });
+  }
+
+  const MemberAgent& get_agent() const { return agent_; }
+  const PartitionStore& get_store() const { return store_; }
+
+ private:
+  void dispatch_message(const InboundMessage& message, TimePoint now) {
+    const bool is_accepted =
+        !state_.is_confirmed_dead(message.sender) &&
+        (get_message_type(message) == MessageType::kRequests ? batch_processor_.add_batch(message)
+                                                             : handle_peer_message(message, now));
+    rejected_message_count_ += is_accepted ? 0 : 1;
+  }
+
+  /// Returns false if the message is malformed.
+  bool handle_peer_message(const InboundMessage& message, TimePoint now) {
+    ServicePeer& peer = peers_.find_or_add_peer(message.sender);
+    ByteReader reader(message.bytes);
+    switch (get_message_type(message)) {
+      case MessageType::kLeaseRequest:
+        if (const auto* request = reader.read_value<LeaseRequest>()) {
+          peers_.handle_lease_request(peer, *request);
+        }
+        return !reader.is_truncated();
+      case MessageType::kLeaseGrant:
+        if (const auto* grant = reader.read_value<LeaseGrant>()) {
+          if (now >= peer.lease_expiry || !peer.has_create_credit()) {
+            executor_.schedule_retry();
+          }
+          peers_.handle_lease_grant(peer, *grant);
+        }
+        return !reader.is_truncated();
+      case MessageType::kStreamData:
+        return handle_stream_message(peer, reader, now);
+      default:
+        return false;
+    }
+  }
+
+  bool handle_stream_message(ServicePeer& peer, ByteReader reader, TimePoint now) {
+    const auto* header = reader.read_value<StreamHeader>();
+    if (header == nullptr ||
+        !stream_receiver_.apply_items(peer, reader.get_remaining_bytes(), now)) {
+      return false;
+    }
+    if (!peer.has_create_credit()) {
+      executor_.schedule_retry();
+    }
+    peers_.handle_stream_header(peer, *header);
+    output_commit_.release_verdicts(peer.index);
+    return true;
+  }
+
+  /// Runs the held requests, and only then the newer ones.
+  void process_requests(TimePoint now) {
+    if (agent_.is_joined()) {
+      retry_held_requests(now);
+      cycle_request_count_ +=
+          batch_processor_.process_batches(assignment_applier_.get_latest_term(), now);
+    }
+  }
+
+  TimePoint retry_held_requests(TimePoint now) {
+    if (fences_.remove_ended_fences(now)) {
+      executor_.schedule_retry();
+    }
+    return std::min(executor_.retry_held_requests(now), fences_.get_next_expiry());
+  }
+
+  TimePoint run_background_work(TimePoint now) {
+    for (const std::vector<std::byte>& bytes : loopback_.take_messages()) {
+      dispatch_message({agent_.get_config().node_id, Channel::kData, bytes}, now);
+    }
+    if (policy_.poll_compilation()) {
+      agent_.request_heartbeat();
+    }
+    replicator_.drop_acknowledged_tombstones();
+    // The elements of a braced list are evaluated in order.
+    return std::min({
+        retry_held_requests(now),
+        releaser_.release_partitions(now) ? now : TimePoint::max(),
+        copy_requester_.send_requests(now),
+        flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
+        copy_sender_.send_copies(now),
+        sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
+        flush_output(now),
+        reporter_.send_reports(now),
+        peers_.detect_overdue_peers(now),
+        policy_.is_compiling() ? now + kCompilationPollInterval : TimePoint::max(),
+        loopback_.has_messages() ? now : TimePoint::max(),
+    });
+  }
+
+  TimePoint flush_output(TimePoint now) {
+    const bool are_peers_flushed = peers_.flush_output(store_.get_free_record_count(), now);
+    const bool are_replies_flushed = replies_.flush_output(now);
+    return are_peers_flushed && are_replies_flushed ? TimePoint::max()
+                                                    : now + kBlockedOutputRetryInterval;
+  }
+
+  MemberAgent agent_;
+  const ClusterState& state_ = agent_.get_state();
+  LoopbackSink loopback_;
+  PartitionStore store_;
+  ReplyWriter replies_;
+  ActivePolicy policy_;
+  PeerTable peers_{loopback_, agent_};
+  Replicator replicator_{store_, peers_};
+  OutputCommit output_commit_{store_, peers_, replicator_, replies_};
+  RequestExecutor executor_{state_, store_, peers_, replicator_, output_commit_, replies_, policy_};
+  BatchProcessor batch_processor_{store_, peers_, executor_, replies_, policy_};
+  ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
+  ProgressReporter reporter_{agent_, store_};
+  CopyRequester copy_requester_{state_, store_, peers_};
+  CopySender copy_sender_{state_, store_, peers_, reporter_};
+  LeaseFences fences_{state_, store_, peers_};
+  PartitionReleaser releaser_{state_, store_, peers_, replicator_};
+  AssignmentApplier assignment_applier_{agent_,          store_,    peers_,   fences_,
+                                        copy_requester_, releaser_, reporter_};
+  StreamReceiver stream_receiver_{state_,          store_,       executor_,
+                                  copy_requester_, copy_sender_, reporter_};
+  std::size_t cycle_request_count_ = 0;
+  std::uint64_t rejected_message_count_ = 0;
+};
+
+ServiceCard::ServiceCard(const ServiceCardConfig& config, MessageSink& sink)
+    : implementation_(std::make_unique<Implementation>(config, sink)) {}
+
+ServiceCard::~ServiceCard() = default;
+
+void ServiceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  implementation_->handle_messages(messages, now);
+}
+
+void ServiceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  implementation_->handle_peer_event(event, now);
+}
+
+TimePoint ServiceCard::process_timeouts(TimePoint now) {
+  return implementation_->process_timeouts(now);
+}
+
+const MemberAgent& ServiceCard::get_agent() const { return implementation_->get_agent(); }
+
+const PartitionStore& ServiceCard::get_store() const { return implementation_->get_store(); }
+
+CardStatistics ServiceCard::get_statistics() const {
+  CardStatistics statistics;
+  implementation_->fill_statistics(statistics);
+  return statistics;
+}
+
+}  // namespace flowring

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+
+#include "service/copy_requester.h"
+#include "service/copy_sender.h"
+#include "service/request_executor.h"
+
+namespace flowring {
+
+/// Applies the items of other cards' streams: writes, backfills, merges and releases.
+class StreamReceiver {
+ public:
+  StreamReceiver(const ClusterState& state, PartitionStore& store, RequestExecutor& executor,
+                 CopyRequester& requester, CopySender& sender, ProgressReporter& reporter)
+      : state_(state),
+        store_(store),
+        executor_(executor),
+        requester_(requester),
+        sender_(sender),
+        reporter_(reporter) {}
+
+  /// Starts loading the slots that the first items will touch, so that the cache misses of many
+  /// small messages overlap.
+  void prefetch_items(ByteSpan items);
+
+  /// Returns false, after applying the items before it, on a malformed item.
+  bool apply_items(ServicePeer& peer, ByteSpan items, TimePoint now);
+
+  std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
+
+ private:
+  template <typename Visitor>
+  bool read_item(ByteReader& reader, Visitor&& visit) const;
+  void prefetch_next_items(ByteReader& reader, std::size_t count);
+  Partition* find_addressed_partition(const ItemHeader& item) const;
+  bool is_current_write(const Partition& partition, const ItemHeader& item) const;
+  template <typename Address>
+  void apply_item(ServicePeer& peer, const EntryItem<Address>& item, TimePoint now);
+  void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
+  void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  RequestExecutor& executor_;
+  CopyRequester& requester_;
+  CopySender& sender_;
+  ProgressReporter& reporter_;
+  std::uint64_t discarded_write_count_ = 0;
+};
+
+}  // namespace flowring

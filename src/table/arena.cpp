@@ -1,0 +1,93 @@
+#include "table/arena.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <span>
+#include <system_error>
+
+#include <fmt/core.h>
+#include <boost/interprocess/managed_external_buffer.hpp>
+
+#include "table/page_prefaulter.h"
+
+namespace flowring {
+namespace {
+
+/// Private anonymous address space that uses transparent huge pages.
+class HugePageMapping {
+ public:
+  explicit HugePageMapping(std::size_t size)
+      : size_(size + kHugePageSize),
+        address_(mmap(nullptr, size_, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+    if (address_ == MAP_FAILED) {
+      throw std::system_error(errno, std::generic_category(),
+                              fmt::format("cannot reserve {} bytes for the tables", size_));
+    }
+    madvise(address_, size_, MADV_HUGEPAGE);  // Advice only: small pages are slower but correct.
+  }
+  HugePageMapping(const HugePageMapping&) = delete;
+  HugePageMapping& operator=(const HugePageMapping&) = delete;
+  ~HugePageMapping() { munmap(address_, size_); }
+
+  std::span<std::byte> get_aligned_bytes() const {
+    void* start = address_;
+    std::size_t space = size_;
+    std::align(kHugePageSize, size_ - kHugePageSize, start, space);
+    return {static_cast<std::byte*>(start), size_ - kHugePageSize};
+  }
+
+ private:
+  std::size_t size_;
+  void* address_;
+};
+
+/// Returns how far beyond `used_size` pages are faulted in.
+std::size_t compute_headroom(std::size_t used_size) {
+  return std::clamp(used_size / 2, 2 * kHugePageSize, 32 * kHugePageSize);
+}
+
+}  // namespace
+
+struct Arena::Implementation {
+  explicit Implementation(std::size_t size) : mapping(size) {}
+
+  HugePageMapping mapping;
+  std::span<std::byte> bytes = mapping.get_aligned_bytes();
+  boost::interprocess::managed_external_buffer allocator{boost::interprocess::create_only,
+                                                         bytes.data(), bytes.size()};
+  PagePrefaulter prefaulter{bytes};
+  std::size_t used_size = 0;
+};
+
+Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {
+  implementation_->prefaulter.set_target_size(compute_headroom(0));
+}
+
+Arena::~Arena() = default;
+
+bool Arena::has_resident_headroom() const {
+  const std::size_t used_size = implementation_->used_size;
+  return implementation_->prefaulter.get_missing_size() <= compute_headroom(used_size) / 2;
+}
+
+std::size_t Arena::get_used_size() const { return implementation_->used_size; }
+
+void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
+  Implementation& arena = *implementation_;
+  auto* start = static_cast<std::byte*>(arena.allocator.allocate_aligned(size, alignment));
+  const auto end_offset = static_cast<std::size_t>(start - arena.bytes.data()) + size;
+  if (end_offset > arena.used_size) {
+    arena.used_size = end_offset;
+    arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset));
+  }
+  return start;
+}
+
+void Arena::do_deallocate(void* pointer, std::size_t /*size*/, std::size_t /*alignment*/) {
+  implementation_->allocator.deallocate(pointer);
+}
+
+}  // namespace flowring

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <memory_resource>
+
+namespace flowring {
+
+/// A best-fit allocator over one huge-page mapping, shared by all tables of a card. Background
+/// threads fault in the pages beyond the highest allocation, because the first touch of a huge
+/// page takes up to 8 ms in a virtual machine. Not thread-safe. Throws std::bad_alloc when full.
+class Arena final : public std::pmr::memory_resource {
+ public:
+  /// Reserves `size` bytes of address space, which becomes resident as allocations approach it.
+  explicit Arena(std::size_t size);
+  ~Arena() override;
+
+  /// Returns false while allocation is outpacing the background threads.
+  bool has_resident_headroom() const;
+  /// Returns the end offset of the highest allocation so far.
+  std::size_t get_used_size() const;
+
+ private:
+  struct Implementation;
+
+  void* do_allocate(std::size_t size, std::size_t alignment) override;
+  void do_deallocate(void* pointer, std::size_t size, std::size_t alignment) override;
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace flowring

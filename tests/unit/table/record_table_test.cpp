@@ -1,0 +1,112 @@
+#include "table/record_table.h"
+
+#include <map>
+#include <random>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "table/arena.h"
+#include "table/batch_lookup.h"
+
+namespace flowring {
+namespace {
+
+template <typename Address>
+class RecordTableTest : public testing::Test {
+ protected:
+  Request<Address> make_request(std::uint32_t index) const {
+    Request<Address> request{};
+    request.key.low_port = static_cast<std::uint16_t>(index);
+    request.key.high_port = static_cast<std::uint16_t>(index >> 16U);
+    request.hash = context_.hasher.compute_hash(request.key);
+    return request;
+  }
+
+  /// Returns requests whose slot bits are at least `min_slot_bits`. The first key is all zero.
+  std::vector<Request<Address>> make_requests(std::size_t count,
+                                              std::uint32_t min_slot_bits) const {
+    std::vector<Request<Address>> requests;
+    for (std::uint32_t index = 0; requests.size() < count; ++index) {
+      if (index == 0 || (make_request(index).hash & 0xFFFFU) >= min_slot_bits) {
+        requests.push_back(make_request(index));
+      }
+    }
+    return requests;
+  }
+
+  static void insert_record(RecordTable<Address>& table, Slot<Address>& slot,
+                            const Request<Address>& request, std::uint32_t value) {
+    table.insert_entry(slot, {request.key, {{}, value, RecordState::kReplied, 0, 0, 0}},
+                       request.hash);
+  }
+
+  /// Inserts and erases random keys from inside the lookup pipeline, and compares with std::map.
+  void compare_with_map(const std::vector<Request<Address>>& requests, std::uint32_t seed) {
+    std::mt19937 random(seed);
+    RecordTable<Address> table(context_);
+    std::map<std::uint32_t, std::uint32_t> expected;
+    for (int round = 0; round < 200; ++round) {
+      const bool is_growing = round % 100 < 50;
+      std::vector<Lookup<Address>> lookups(random() % 300);
+      for (Lookup<Address>& lookup : lookups) {
+        const auto index = static_cast<std::uint32_t>(random() % requests.size());
+        lookup = {&requests[index], &table.get_view(), index, 0};
+      }
+      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
+        ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
+        if (slot.value.is_live()) {
+          ASSERT_EQ(slot.value.last_seen_ms, expected[lookup.tag]) << "seed " << seed;
+          if (!is_growing || random() % 4 == 0) {
+            table.erase_entry(slot);
+            table.shrink_if_sparse();
+            expected.erase(lookup.tag);
+          }
+        } else if (is_growing) {
+          insert_record(table, slot, *lookup.request, expected[lookup.tag] = random());
+        }
+      });
+      ASSERT_EQ(table.get_entry_count(), expected.size());
+    }
+  }
+
+  TableContext context_{*std::pmr::new_delete_resource(), HashKey{1, 2, 3}, 1000};
+};
+
+using Addresses = testing::Types<Ipv4Address, Ipv6Address>;
+TYPED_TEST_SUITE(RecordTableTest, Addresses);
+
+TYPED_TEST(RecordTableTest, matches_map) {
+  for (std::uint32_t seed = 0; seed < 20; ++seed) {
+    this->compare_with_map(this->make_requests(std::size_t{1} << (seed % 12), 0), seed);
+  }
+  EXPECT_EQ(this->context_.allocated_bytes, 0);
+  EXPECT_EQ(this->context_.entry_count, 0);
+}
+
+TYPED_TEST(RecordTableTest, matches_map_when_all_keys_collide_in_the_last_bucket) {
+  this->compare_with_map(this->make_requests(200, 0xFF80), 1);
+}
+
+TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_record) {
+  constexpr std::uint32_t kRecordCount = 1'000'000;
+  constexpr std::uint32_t kTableCount = 256;
+  Arena arena(std::size_t{1} << 30U);
+  TableContext context(arena, HashKey{1, 2, 3}, kRecordCount);
+  std::vector<RecordTable<TypeParam>> tables;
+  tables.reserve(kTableCount);
+  while (tables.size() < kTableCount) {
+    tables.emplace_back(context);
+  }
+  for (std::uint32_t index = 0; index < kRecordCount; ++index) {
+    const auto request = this->make_request(index);
+    auto& table = tables[get_partition(request.hash, kTableCount)];
+    this->insert_record(table, table.get_view().find_slot(request.key, request.hash), request,
+                        index);
+  }
+  EXPECT_LE(context.allocated_bytes, kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
+  EXPECT_LE(arena.get_used_size(), kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
+}
+
+}  // namespace
+}  // namespace flowring
