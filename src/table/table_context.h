@@ -12,19 +12,19 @@ namespace flowring {
 /// What all tables of one card share: memory, the hash function and the load factor policy.
 ///
 /// Tables stay sparse, and so fast, while the card is far from `entry_limit`. Closer to it they
-/// stop growing, and reach a load factor of at least 0.75 at the limit.
+/// stop growing, and reach a load factor of at least 0.8 at the limit.
 struct TableContext {
   TableContext(std::pmr::memory_resource& memory, const HashKey& hash_key,
                std::uint64_t entry_limit)
       : hasher(hash_key), memory(memory), entry_limit(std::max<std::uint64_t>(entry_limit, 1)) {}
 
   /// Returns the load factor above which a table grows.
-  double get_max_load_factor() const { return std::max(0.62, 0.87 * get_occupancy()); }
+  double get_max_load_factor() const { return std::max(0.62, 0.9 * get_occupancy()); }
 
   /// Returns the load factor for a resized table. It is random, because tables of equal size would
   /// all grow at the same moment.
   double choose_load_factor() {
-    return std::max(std::uniform_real_distribution(0.34, 0.48)(random), 0.75 * get_occupancy());
+    return std::max(std::uniform_real_distribution(0.34, 0.48)(random), 0.8 * get_occupancy());
   }
 
   double get_occupancy() const {
