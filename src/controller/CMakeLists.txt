@@ -1,1 +1,1 @@
-flowring_add_module(controller flowring_cluster)
+flowring_add_module(controller flowring_cluster flowring_store)

@@ -47,8 +47,8 @@ struct ControllerEvent {
   std::string message;
 };
 
-struct TargetPlacement;
-using PlanResult = std::shared_ptr<const TargetPlacement>;
+struct RingPlan;
+using PlanResult = std::shared_ptr<const RingPlan>;
 /// A run of the ring planner. It owns its input and may run on any thread.
 using PlanTask = std::function<PlanResult()>;
 

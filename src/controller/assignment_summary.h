@@ -1,0 +1,31 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/cluster_state.h"
+
+namespace flowring {
+
+/// One card's part in the assignments, in partitions.
+struct CardUsage {
+  std::uint32_t owned_count = 0;
+  /// Open transfers in which it is the old owner.
+  std::uint32_t open_transfer_count = 0;
+  /// Owned partitions with an incomplete replica.
+  std::uint32_t backfill_count = 0;
+  /// Retired copies from which it could answer, if it has not applied their repair.
+  std::uint32_t retired_owner_count = 0;
+};
+
+struct AssignmentSummary {
+  /// Has exactly the nodes that hold a live or retired copy.
+  boost::unordered_flat_map<NodeId, CardUsage> usage_by_node;
+  std::uint32_t degraded_partition_count = 0;
+};
+
+AssignmentSummary summarize_assignments(const ClusterState& state);
+
+/// Counts the partitions whose live copies are all on one host.
+std::uint32_t count_same_host_partitions(const ClusterState& state);
+
+}  // namespace flowring

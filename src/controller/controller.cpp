@@ -1,0 +1,358 @@
+#include "controller/controller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "controller/admin_queue.h"
+#include "controller/cluster_start.h"
+#include "controller/election.h"
+#include "controller/event_reporter.h"
+#include "controller/failure_detector.h"
+#include "controller/policy_rollout.h"
+#include "controller/status_poller.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Every entry briefly holds messages on every link (rule 1), so entries other than failovers are
+/// spaced by this interval, plus a term per member.
+constexpr Duration kMinEntryInterval = 5ms;
+constexpr Duration kEntryIntervalPerMember = 50us;
+
+ControllerConfig validate_config(ControllerConfig config) {
+  if (config.initial_service_card_count < 2) {
+    throw std::invalid_argument(fmt::format("initial_service_card_count={} must be at least 2",
+                                            config.initial_service_card_count));
+  }
+  config.member.role = MemberRole::kController;
+  return config;
+}
+
+}  // namespace
+
+/// Routes input to the controller's parts, and combines their decisions into entries.
+class Controller::Implementation {
+ public:
+  Implementation(const ControllerConfig& config, MessageSink& sink, Listener& listener)
+      : config_(validate_config(config)), sink_(sink), listener_(listener) {}
+
+  const ClusterState& get_state() const { return state_; }
+  bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
+
+  void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+    for (const InboundMessage& segment : messages) {
+      if (std::optional<proto::ControlMessage> message = channel_.receive_segment(segment)) {
+        handle_control_message(segment.sender, *message, now);
+      }
+    }
+  }
+
+  void handle_peer_event(const PeerEvent& event) {
+    if (event.kind != PeerEvent::Kind::kDiscovered) {
+      replicator_.forget_peer(event.peer);
+    }
+    if (event.kind == PeerEvent::Kind::kExited) {
+      peers_.record_exit(event.peer);
+      request_immediate_decision();
+    }
+    session_.handle_peer_event(event);
+  }
+
+  void handle_store_result(const StoreResult& result, TimePoint now) {
+    if (result.kind == StoreRequest::Kind::kAppend) {
+      rebalancer_.handle_append_result(result.outcome == StoreResult::Outcome::kSuccess);
+    }
+    store_.handle_result(result, now);
+    request_immediate_decision();
+  }
+
+  void handle_plan_result(PlanResult result) {
+    ring_manager_.handle_plan_result(std::move(result));
+    request_paced_decision();
+  }
+
+  void submit_admin_command(AdminCommandId id, AdminCommand command) {
+    if (has_other_leader()) {
+      listener_.handle_admin_result(make_redirect_result(id, get_leader_card_id()));
+    } else if (std::holds_alternative<GetStatusCommand>(command)) {
+      status_poller_.submit_command(id);
+    } else {
+      admin_queue_.submit_command(id, std::move(command));
+      request_paced_decision();
+    }
+  }
+
+  void cancel_admin_command(AdminCommandId id) {
+    status_poller_.cancel_command(id);
+    admin_queue_.cancel_command(id);
+  }
+
+  TimePoint process_timeouts(TimePoint now) {
+    if (failure_detector_ && now > wake_time_) {
+      failure_detector_->handle_own_stall(now - wake_time_, now);
+    }
+    if (now >= decision_time_) {
+      make_decisions(now);
+    }
+    // The channel is last, because the others may queue output.
+    wake_time_ = std::max(
+        now, std::min({decision_time_, store_.process_timeouts(now), session_.process_timeouts(now),
+                       replicator_.process_timeouts(now), status_poller_.process_timeouts(now),
+                       channel_.process_timeouts(now)}));
+    return wake_time_;
+  }
+
+ private:
+  bool has_other_leader() const { return !is_leader() && !session_.is_seeking_leader(); }
+  CardId get_leader_card_id() const { return state_.find_member(state_.get_leader())->card_id; }
+  void request_immediate_decision() { decision_time_ = TimePoint::min(); }
+  void request_paced_decision() { decision_time_ = std::min(decision_time_, paced_entry_time_); }
+
+  void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+    try {
+      peers_.record_message(sender, message, now);
+    } catch (const LogError& error) {
+      send_heartbeat_reply(sender, fmt::format("the join request is malformed: {}", error.what()),
+                           now);
+      return;
+    }
+    if (store_.has_read_store()) {
+      replicator_.note_peer_version(sender, message.ring_version(), now);
+    }
+    session_.handle_message(sender, message);
+    replicator_.handle_message(sender, message, now);
+    if (message.has_heartbeat()) {
+      send_heartbeat_reply(sender, find_removal_reason(sender, message), now);
+      if (message.heartbeat().is_seeking_leader() || state_.get_staged_policy().version != 0) {
+        request_paced_decision();
+      }
+    } else if (message.has_failure_report()) {
+      handle_failure_report(sender, message.failure_report(), now);
+    } else if (message.probe_reply().has_statistics()) {
+      status_poller_.handle_probe_reply(sender, message.probe_reply());
+    } else if (message.has_probe_reply() && failure_detector_) {
+      failure_detector_->handle_probe_reply(sender, message.probe_reply().id(), now);
+    } else if (message.has_partition_report() && is_leader()) {
+      rebalancer_.get_report_queue().add_report(sender, message.ring_version(),
+                                                std::move(*message.mutable_partition_report()));
+      request_paced_decision();
+    }
+  }
+
+  std::string find_removal_reason(NodeId sender, const proto::ControlMessage& heartbeat) const {
+    if (!is_leader() || heartbeat.ring_version() > state_.get_version()) {
+      return {};
+    }
+    if (const PeerRecord& record = peers_.get_record(sender); record.join_request) {
+      return membership_.find_join_refusal(record);
+    }
+    if (state_.is_confirmed_dead(sender)) {
+      return format_removal_reason(state_.find_member(sender));
+    }
+    const std::optional<std::uint64_t> hash =
+        replicator_.find_history_hash(heartbeat.ring_version());
+    if (hash && *hash != heartbeat.heartbeat().history_hash()) {
+      return fmt::format("this card's log differs from the cluster's at ring_version={}",
+                         heartbeat.ring_version());
+    }
+    return {};
+  }
+
+  void send_heartbeat_reply(NodeId peer, std::string removal_reason, TimePoint now) {
+    proto::ControlMessage message;
+    proto::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
+    // A leader without a store lets the cards turn to another controller.
+    reply.set_is_leader(is_leader() && store_.is_available(now));
+    reply.set_is_member(!state_.is_confirmed_dead(peer));
+    reply.set_removal_reason(std::move(removal_reason));
+    if (!channel_.is_blocked(peer)) {
+      channel_.send_message(peer, message);
+    }
+  }
+
+  void handle_failure_report(NodeId sender, const proto::FailureReport& report, TimePoint now) {
+    for (const NodeId node : report.exited_nodes()) {
+      peers_.record_exit(node);
+    }
+    if (failure_detector_) {
+      for (const NodeId node : report.overdue_nodes()) {
+        failure_detector_->handle_overdue_report(sender, node, now);
+      }
+      request_immediate_decision();
+    }
+  }
+
+  void handle_state_change(const StateChange& change, TimePoint now) {
+    if (change.has_member_change) {
+      peers_.handle_member_change();
+      membership_.handle_member_change(now);
+      rebalancer_.get_report_queue().handle_member_change();
+    }
+    session_.handle_state_change(change);
+    election_.handle_state_change(now);
+    event_reporter_.handle_state_change(change, !store_.has_read_store());
+    if (!is_leader()) {
+      failure_detector_.reset();
+    } else if (!failure_detector_) {
+      failure_detector_.emplace(config_.member.node_id, state_, peers_, channel_, now);
+    }
+    request_immediate_decision();
+  }
+
+  void make_decisions(TimePoint now) {
+    for (const NodeId node : peers_.remove_expired_records(now)) {
+      replicator_.forget_peer(node);
+      sink_.remove_peer(node);
+    }
+    if (context_.is_started()) {
+      rebalancer_.update_progress(now);
+    }
+    const bool allows_paced_entry = now >= paced_entry_time_ && store_.is_ready();
+    // A process with a later version has entries that this controller must fetch first.
+    if (store_.is_ready() && !peers_.has_newer_peer(now)) {
+      propose_entry(allows_paced_entry, now);
+    }
+    if (has_other_leader()) {
+      admin_queue_.redirect_commands(get_leader_card_id());
+    } else if (is_leader() && store_.is_ready()) {
+      admin_queue_.finish_complete_commands(now);
+    }
+    schedule_decision(allows_paced_entry, now);
+  }
+
+  void schedule_decision(bool allowed_paced_entry, TimePoint now) {
+    if (allowed_paced_entry) {
+      paced_entry_time_ =
+          now + kMinEntryInterval + kEntryIntervalPerMember * std::ssize(state_.get_members());
+    }
+    decision_time_ = now + state_.get_settings().heartbeat_interval / 2;
+    // While the store is busy, its result triggers the next decision.
+    if (store_.is_ready() && (!allowed_paced_entry || !admin_queue_.is_empty())) {
+      request_paced_decision();
+    }
+    if (failure_detector_) {
+      decision_time_ = std::min(decision_time_, failure_detector_->get_next_deadline(now));
+    }
+  }
+
+  void propose_entry(bool allows_paced_entry, TimePoint now) {
+    EntryBuilder builder(state_, config_.member.node_id);
+    if (!context_.is_started()) {
+      add_cluster_start(config_, state_, peers_, ring_manager_, builder, now);
+    } else if (!is_leader()) {
+      add_takeover(builder, now);
+    } else {
+      failure_detector_->update_members(builder, now);
+      rebalancer_.add_failover_steps(builder);
+      // A failover's entry has nothing else, so that it is small and commits quickly.
+      if (builder.is_empty() && allows_paced_entry) {
+        add_paced_changes(builder, now);
+      }
+    }
+    if (store_.is_store_behind() &&
+        (is_leader() ? election_.hears_quorum(now) : !builder.is_empty())) {
+      store_.save_snapshot(now);
+    }
+    // A read may only have missed the newest entries, so the append is tried in any case.
+    if (!builder.is_empty() && (allows_paced_entry || !store_.is_store_behind())) {
+      store_.append_entry(builder.serialize_entry(), now);
+    }
+  }
+
+  void add_takeover(EntryBuilder& builder, TimePoint now) {
+    const Member* self = state_.find_member(config_.member.node_id);
+    const Member* predecessor = state_.find_card(config_.member.card_id);
+    if ((self != nullptr && self->state == MemberState::kDead) ||
+        (predecessor != nullptr && predecessor->role != MemberRole::kController) ||
+        !election_.should_take_over(admin_queue_.list_stopped_nodes(), now)) {
+      return;
+    }
+    Member member = make_member(config_.member);
+    member.joined_version = self != nullptr ? self->joined_version : 0;
+    builder.update_member(std::move(member));
+  }
+
+  void add_paced_changes(EntryBuilder& builder, TimePoint now) {
+    admin_queue_.add_changes(builder, now);
+    const RingVersion staged_version = state_.get_staged_policy().version;
+    if (builder.is_empty() && staged_version != 0 && is_policy_compiled(staged_version, context_)) {
+      builder.activate_policy();
+    }
+    membership_.admit_joiners(builder, now);
+    membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
+    rebalancer_.add_planned_steps(builder, now);
+  }
+
+  const ControllerConfig config_;
+  MessageSink& sink_;
+  Listener& listener_;
+
+  ClusterState state_;
+  ControlChannel channel_{sink_, state_};
+  LogReplicator replicator_{
+      config_.member.node_id, state_, sink_, channel_,
+      [this](const StateChange& change, TimePoint now) { handle_state_change(change, now); }};
+  /// Makes this controller a member like any other while it does not lead.
+  ControllerSession session_{config_.member, state_, sink_, channel_, [](CardStatistics&) {}};
+  StoreSession store_{config_, state_, replicator_, listener_};
+  PeerTable peers_{state_};
+  Election election_{config_.member, state_, peers_};
+  Membership membership_{state_, peers_};
+  RingManager ring_manager_{state_, listener_};
+  Rebalancer rebalancer_{state_, peers_, ring_manager_};
+  /// Present while this controller leads.
+  std::optional<FailureDetector> failure_detector_;
+  const ControllerContext context_{config_, state_, peers_, membership_, rebalancer_};
+  AdminQueue admin_queue_{context_, listener_};
+  StatusPoller status_poller_{context_, session_, store_, channel_, listener_};
+  EventReporter event_reporter_{state_, listener_};
+
+  TimePoint decision_time_ = TimePoint::min();
+  /// The earliest time for an entry that is not a failover.
+  TimePoint paced_entry_time_ = TimePoint::min();
+  /// The last result of process_timeouts(). A much later call reveals a stall.
+  TimePoint wake_time_ = TimePoint::max();
+};
+
+Controller::Controller(const ControllerConfig& config, MessageSink& sink, Listener& listener)
+    : implementation_(std::make_unique<Implementation>(config, sink, listener)) {}
+
+Controller::~Controller() = default;
+
+void Controller::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  implementation_->handle_messages(messages, now);
+}
+
+void Controller::handle_peer_event(const PeerEvent& event, TimePoint /*now*/) {
+  implementation_->handle_peer_event(event);
+}
+
+TimePoint Controller::process_timeouts(TimePoint now) {
+  return implementation_->process_timeouts(now);
+}
+
+void Controller::handle_store_result(const StoreResult& result, TimePoint now) {
+  implementation_->handle_store_result(result, now);
+}
+
+void Controller::handle_plan_result(PlanResult result, TimePoint /*now*/) {
+  implementation_->handle_plan_result(std::move(result));
+}
+
+void Controller::submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint /*now*/) {
+  implementation_->submit_admin_command(id, std::move(command));
+}
+
+void Controller::cancel_admin_command(AdminCommandId id) {
+  implementation_->cancel_admin_command(id);
+}
+
+const ClusterState& Controller::get_state() const { return implementation_->get_state(); }
+
+bool Controller::is_leader() const { return implementation_->is_leader(); }
+
+}  // namespace flowring

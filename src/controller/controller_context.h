@@ -1,0 +1,23 @@
+#pragma once
+
+#include "controller/membership.h"
+#include "controller/peer_table.h"
+#include "controller/rebalancer.h"
+
+namespace flowring {
+
+/// The parts of a controller that admin commands read.
+struct ControllerContext {
+  const ControllerConfig& config;
+  const ClusterState& state;
+  const PeerTable& peers;
+  const Membership& membership;
+  const Rebalancer& rebalancer;
+
+  /// False while the state is empty, or is that of an earlier start generation.
+  bool is_started() const {
+    return state.get_version() != 0 && state.get_start_generation() >= config.start_generation;
+  }
+};
+
+}  // namespace flowring

@@ -1,0 +1,263 @@
+#include "controller/failure_detector.h"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/core.h>
+
+#include "controller/link_cover.h"
+
+namespace flowring {
+namespace {
+
+/// The share of the cards that the controller must hear to act on other cards' reports, and to act
+/// on silence alone. Below these, the controller is probably the one that is cut off.
+constexpr double kMinHeardFractionForReports = 1.0 / 3;
+constexpr double kMinHeardFractionForSilence = 0.5;
+/// A controller that always runs late must still finish a failover.
+constexpr int kMaxProbeExtensionCount = 2;
+constexpr int kMaxBackoffExponent = 5;
+/// The back-off ends when a card stays unsuspected for this multiple of `rejoin_delay`.
+constexpr int kBackoffResetFactor = 20;
+
+std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
+
+}  // namespace
+
+FailureDetector::History& FailureDetector::get_history(NodeId node, TimePoint now) {
+  return histories_.try_emplace(node, History{now}).first->second;
+}
+
+void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
+  if (state_.is_confirmed_dead(reporter) || !state_.is_reachable(peer) || peer == self_ ||
+      peer == reporter) {
+    return;
+  }
+  get_history(reporter, now).overdue_report_time = now;
+  OverdueLink& link = links_.try_emplace({reporter, peer}, OverdueLink{now}).first->second;
+  if (is_stale(link, now)) {
+    link = {now};
+  }
+  link.last_report_time = now;
+
+  // The reporter has already waited one timeout, so a short probe suffices, unless the report comes
+  // from a suspected card or is contradicted by a recent reply.
+  const Duration timeout = state_.get_settings().suspicion_timeout;
+  const bool is_credible =
+      state_.is_reachable(reporter) && get_history(peer, now).probe_reply_time < now - timeout;
+  start_probe(peer, now + (is_credible ? timeout / 4 : timeout));
+  start_probe(reporter, now + timeout);
+}
+
+void FailureDetector::start_probe(NodeId node, TimePoint deadline) {
+  const auto [position, is_new] = probes_.try_emplace(node, Probe{last_probe_id_ + 1, deadline});
+  position->second.deadline = std::min(position->second.deadline, deadline);
+  if (is_new) {
+    proto::ControlMessage message;
+    message.mutable_probe()->set_id(++last_probe_id_);
+    channel_.send_message(node, message);
+  }
+}
+
+void FailureDetector::handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
+  const auto probe = probes_.find(sender);
+  if (probe == probes_.end() || probe->second.id != probe_id) {
+    return;
+  }
+  probes_.erase(probe);
+  get_history(sender, now).probe_reply_time = now;
+}
+
+void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  if (stall_duration > settings.heartbeat_timeout / 4) {
+    observation_time_ = now;
+  }
+  if (stall_duration > settings.suspicion_timeout / 8) {
+    for (auto& [node, probe] : probes_) {
+      if (probe.extension_count++ < kMaxProbeExtensionCount) {
+        probe.deadline = std::max(probe.deadline, now + settings.suspicion_timeout / 4);
+      }
+    }
+  }
+}
+
+TimePoint FailureDetector::get_next_deadline(TimePoint now) const {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& [node, probe] : probes_) {
+    if (probe.deadline > now) {
+      deadline = std::min(deadline, probe.deadline);
+    }
+  }
+  return deadline;
+}
+
+void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
+  remove_stale_evidence(now);
+  update_answer_times(now);
+  for (Member member : state_.get_members()) {
+    if (member.state == MemberState::kDead || member.node_id == self_) {
+      continue;
+    }
+    track_suspicion(member, now);
+    if (peers_.get_record(member.node_id).has_exited) {
+      member.state = MemberState::kDead;
+      member.failure_reason = "its process exited";
+      builder.update_member(std::move(member));
+    } else if (member.is_suspected && can_rejoin(member, now)) {
+      member.is_suspected = false;
+      member.failure_reason.clear();
+      builder.update_member(std::move(member));
+    }
+  }
+
+  Suspicions suspicions;
+  const double heard_fraction = compute_heard_fraction(builder.get_members(), now);
+  if (heard_fraction >= kMinHeardFractionForSilence) {
+    find_missing_heartbeats(builder.get_members(), now, suspicions);
+  }
+  if (heard_fraction >= kMinHeardFractionForReports && !links_.empty()) {
+    find_unanswered_probes(builder.get_members(), now, suspicions);
+    find_failed_links(builder.get_members(), suspicions);
+  }
+  if (heard_fraction < kMinHeardFractionForSilence) {
+    observation_time_ = now;  // When a cut heals, the cards are not all heard at the same instant.
+  }
+  for (auto& [node, reason] : suspicions) {
+    Member member = *builder.get_members().find_member(node);
+    member.is_suspected = true;
+    member.failure_reason = std::move(reason);
+    builder.update_member(std::move(member));
+  }
+}
+
+void FailureDetector::update_answer_times(TimePoint now) {
+  for (auto& [nodes, link] : links_) {
+    const auto [first_reply_time, last_reply_time] =
+        std::minmax(get_history(nodes.first, now).probe_reply_time,
+                    get_history(nodes.second, now).probe_reply_time);
+    if (!link.answer_time && first_reply_time >= link.first_report_time) {
+      link.answer_time = last_reply_time;
+    }
+  }
+}
+
+bool FailureDetector::is_stale(const OverdueLink& link, TimePoint now) const {
+  // A card repeats a report at least once per timeout.
+  return now - link.last_report_time > state_.get_settings().suspicion_timeout * 5 / 4;
+}
+
+void FailureDetector::remove_stale_evidence(TimePoint now) {
+  std::erase_if(links_, [&](const auto& item) {
+    return is_stale(item.second, now) || state_.is_confirmed_dead(item.first.first) ||
+           !state_.is_reachable(item.first.second);
+  });
+  std::set<NodeId> linked_nodes;
+  for (const auto& [nodes, link] : links_) {
+    linked_nodes.insert({nodes.first, nodes.second});
+  }
+  std::erase_if(probes_, [&](const auto& item) { return !linked_nodes.contains(item.first); });
+  std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+}
+
+void FailureDetector::track_suspicion(const Member& member, TimePoint now) {
+  History& history = get_history(member.node_id, now);
+  if (history.is_suspected == member.is_suspected) {
+    return;
+  }
+  if (member.is_suspected) {
+    const bool is_repeated =
+        history.transition_time > now - kBackoffResetFactor * state_.get_settings().rejoin_delay;
+    history.backoff_exponent =
+        is_repeated ? std::min(history.backoff_exponent + 1, kMaxBackoffExponent) : 0;
+  }
+  history.is_suspected = member.is_suspected;
+  history.transition_time = now;
+  history.transition_version = state_.get_version();
+}
+
+bool FailureDetector::can_rejoin(const Member& member, TimePoint now) {
+  const History& history = get_history(member.node_id, now);
+  const PeerRecord& record = peers_.get_record(member.node_id);
+  const Duration delay = state_.get_settings().rejoin_delay;
+  return peers_.is_heard(member.node_id, now) && !record.is_seeking_leader &&
+         record.heartbeat_version >= history.transition_version &&
+         history.overdue_report_time < now - delay &&
+         now - history.transition_time >= delay * (1 << history.backoff_exponent);
+}
+
+double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {
+  const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
+  int card_count = 0;
+  int heard_count = 0;
+  for (const Member& member : members.get_members()) {
+    if (member.role != MemberRole::kController && member.is_reachable()) {
+      const bool is_silent = probes_.contains(member.node_id) &&
+                             peers_.get_record(member.node_id).last_message_time < recent_time;
+      ++card_count;
+      heard_count += peers_.is_heard(member.node_id, now) && !is_silent ? 1 : 0;
+    }
+  }
+  return card_count == 0 ? 0 : static_cast<double>(heard_count) / card_count;
+}
+
+void FailureDetector::find_unanswered_probes(const MemberTable& members, TimePoint now,
+                                             Suspicions& suspicions) const {
+  const auto is_unanswered = [&](NodeId node) {
+    const auto probe = probes_.find(node);
+    return probe != probes_.end() && now >= probe->second.deadline && members.is_reachable(node) &&
+           !suspicions.contains(node);
+  };
+  for (const auto& [nodes, link] : links_) {
+    const auto [reporter, peer] = nodes;
+    if (is_unanswered(peer)) {
+      suspicions[peer] =
+          fmt::format("{} reported it overdue by {} ms, and it did not answer a probe",
+                      format_member_name(*members.find_member(reporter)),
+                      to_milliseconds(state_.get_settings().suspicion_timeout));
+    }
+    if (is_unanswered(reporter)) {
+      suspicions[reporter] =
+          fmt::format("it reported {} overdue, but did not answer a probe itself",
+                      format_member_name(*members.find_member(peer)));
+    }
+  }
+}
+
+void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePoint now,
+                                              Suspicions& suspicions) {
+  for (const Member& member : members.get_members()) {
+    if (!member.is_reachable() || member.node_id == self_) {
+      continue;
+    }
+    const Duration silence =
+        now - std::max({peers_.get_record(member.node_id).last_message_time,
+                        get_history(member.node_id, now).first_seen_time, observation_time_});
+    if (silence >= state_.get_settings().heartbeat_timeout) {
+      suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
+    }
+  }
+}
+
+void FailureDetector::find_failed_links(const MemberTable& members, Suspicions& suspicions) const {
+  const auto is_unsuspected = [&](NodeId node) {
+    return members.is_reachable(node) && !suspicions.contains(node);
+  };
+  const Duration confirmation_delay = state_.get_settings().suspicion_timeout / 2;
+  std::vector<FailedLink> failed_links;
+  for (const auto& [nodes, link] : links_) {
+    if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
+      failed_links.push_back(
+          {nodes.first, nodes.second,
+           link.answer_time && link.last_report_time >= *link.answer_time + confirmation_delay});
+    }
+  }
+  for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {
+    suspicions[suspect.node] =
+        fmt::format("it answers probes, but its links to {} card(s), such as {}, are overdue",
+                    suspect.unreachable_peers.size(),
+                    format_member_name(*members.find_member(suspect.unreachable_peers.front())));
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/control_channel.h"
+#include "cluster/entry_builder.h"
+#include "controller/peer_table.h"
+
+namespace flowring {
+
+/// Turns exits, overdue reports, probes and heartbeats into deaths, suspicions and rejoins. Only
+/// the leader has one. docs/protocol.md describes the rules.
+class FailureDetector {
+ public:
+  /// The references must outlive the detector. Silence before `now` does not count.
+  FailureDetector(NodeId self, const ClusterState& state, const PeerTable& peers,
+                  ControlChannel& channel, TimePoint now)
+      : self_(self), state_(state), peers_(peers), channel_(channel), observation_time_(now) {}
+
+  /// Probes both cards.
+  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
+  void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
+  /// Discounts the silence during `stall_duration`, in which the controller did not run.
+  void handle_own_stall(Duration stall_duration, TimePoint now);
+
+  /// Adds the member updates that are due. Until the log has them, each call adds them again.
+  void update_members(EntryBuilder& builder, TimePoint now);
+  /// Returns the first probe deadline after `now`.
+  TimePoint get_next_deadline(TimePoint now) const;
+
+ private:
+  struct Probe {
+    std::uint64_t id = 0;
+    TimePoint deadline;
+    int extension_count = 0;
+  };
+  struct OverdueLink {
+    TimePoint first_report_time;
+    TimePoint last_report_time = first_report_time;
+    /// When both cards had answered a probe.
+    std::optional<TimePoint> answer_time = std::nullopt;
+  };
+  struct History {
+    TimePoint first_seen_time;
+    TimePoint probe_reply_time = TimePoint::min();
+    TimePoint overdue_report_time = TimePoint::min();
+    bool is_suspected = false;
+    /// The last change of `is_suspected`.
+    TimePoint transition_time = TimePoint::min();
+    RingVersion transition_version = 0;
+    int backoff_exponent = 0;
+  };
+  using Suspicions = std::map<NodeId, std::string>;
+
+  History& get_history(NodeId node, TimePoint now);
+  void start_probe(NodeId node, TimePoint deadline);
+  bool is_stale(const OverdueLink& link, TimePoint now) const;
+  void remove_stale_evidence(TimePoint now);
+  void update_answer_times(TimePoint now);
+  void track_suspicion(const Member& member, TimePoint now);
+  bool can_rejoin(const Member& member, TimePoint now);
+  double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
+  void find_unanswered_probes(const MemberTable& members, TimePoint now,
+                              Suspicions& suspicions) const;
+  void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  void find_failed_links(const MemberTable& members, Suspicions& suspicions) const;
+
+  NodeId self_;
+  const ClusterState& state_;
+  const PeerTable& peers_;
+  ControlChannel& channel_;
+  /// Since this time the controller has led without a long stall.
+  TimePoint observation_time_;
+  std::map<NodeId, History> histories_;
+  /// The unanswered probes.
+  std::map<NodeId, Probe> probes_;
+  std::uint64_t last_probe_id_ = 0;
+  /// By (reporter, peer).
+  std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;
+};
+
+}  // namespace flowring

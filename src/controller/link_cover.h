@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/member_table.h"
+
+namespace flowring {
+
+/// One unsuspected card reports that another is overdue.
+struct FailedLink {
+  NodeId reporter = kNoNode;
+  NodeId peer = kNoNode;
+  /// The reports continued after both cards answered the controller's probes.
+  bool is_confirmed = false;
+};
+
+struct LinkSuspect {
+  NodeId node = kNoNode;
+  std::vector<NodeId> unreachable_peers;
+};
+
+/// Returns a small set of cards that explains every confirmed link: a greedy vertex cover, in which
+/// unconfirmed links count toward a card's degree. Of two equal candidates it takes an interface
+/// card, which costs no copying, unless that is the last one. It leaves two service cards.
+std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
+                                              const MemberTable& members);
+
+}  // namespace flowring

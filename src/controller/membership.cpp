@@ -1,0 +1,95 @@
+#include "controller/membership.h"
+
+#include <fmt/core.h>
+
+namespace flowring {
+
+void Membership::handle_member_change(TimePoint now) {
+  std::erase_if(transitions_, [&](const auto& item) {
+    const Member* member = state_.find_member(item.first);
+    return member == nullptr || member->state != item.second.state;
+  });
+  for (const Member& member : state_.get_members()) {
+    if (member.state != MemberState::kActive) {
+      transitions_.try_emplace(member.node_id, Transition{member.state, now});
+    }
+  }
+}
+
+void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
+  for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+    Member member = *joiner->join_request;
+    if (const Member* predecessor = state_.find_card(member.card_id)) {
+      if (!can_replace(*predecessor, *joiner, now)) {
+        continue;
+      }
+      if (!predecessor->is_leaving) {
+        member.weight = predecessor->weight;  // An operator may have changed it.
+      }
+    }
+    builder.update_member(std::move(member));
+  }
+}
+
+// Admission confirms the predecessor's death, which ends the wait for its leases. So it must not
+// follow from the delayed request of an earlier incarnation, or from a card id that is used twice.
+bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner,
+                             TimePoint now) const {
+  if (predecessor.state == MemberState::kDead) {
+    return true;
+  }
+  return joiner.observed_version >= predecessor.joined_version &&
+         predecessor.node_id != state_.get_leader() &&
+         (joiner.join_request->address == predecessor.address ||
+          (predecessor.is_suspected && !peers_.is_heard(predecessor.node_id, now)));
+}
+
+std::string Membership::find_join_refusal(const PeerRecord& joiner) const {
+  const Member* predecessor = state_.find_card(joiner.join_request->card_id);
+  if (predecessor == nullptr || predecessor->state == MemberState::kDead) {
+    return {};
+  }
+  const TimePoint alive_time = predecessor->node_id == state_.get_leader()
+                                   ? joiner.last_message_time
+                                   : peers_.get_record(predecessor->node_id).last_message_time;
+  if (joiner.join_request->address == predecessor->address ||
+      alive_time < joiner.first_message_time + state_.get_settings().heartbeat_timeout) {
+    return {};
+  }
+  return fmt::format("card_id={} is in use by the running {} with pid={} on host {}",
+                     predecessor->card_id, to_string(predecessor->role), predecessor->pid,
+                     predecessor->address.host);
+}
+
+bool Membership::is_drained(const Member& member, const AssignmentSummary& summary,
+                            TimePoint now) const {
+  if (member.state != MemberState::kDraining) {
+    return false;
+  }
+  if (member.role == MemberRole::kServiceCard) {
+    return !summary.usage_by_node.contains(member.node_id);
+  }
+  // Its clients learn of the drain from the interface cards, and collect their last verdicts.
+  const Settings& settings = state_.get_settings();
+  return now - transitions_.at(member.node_id).time >=
+         2 * (settings.heartbeat_interval + settings.suspicion_timeout);
+}
+
+void Membership::remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
+                                       TimePoint now) const {
+  for (const auto& [node, transition] : transitions_) {
+    const Member& member = *state_.find_member(node);
+    const bool is_unused =
+        member.state == MemberState::kDead
+            ? !summary.usage_by_node.contains(node) &&
+                  (member.is_leaving || state_.find_card(member.card_id) != &member ||
+                   now - transition.time >= state_.get_settings().dead_member_retention)
+            : member.is_leaving && is_drained(member, summary, now);
+    // This entry may have resumed the member.
+    if (is_unused && builder.get_members().find_member(node)->state == member.state) {
+      builder.remove_member(node);
+    }
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/entry_builder.h"
+#include "controller/assignment_summary.h"
+#include "controller/peer_table.h"
+
+namespace flowring {
+
+/// Admits joining processes, and removes the members that are no longer needed.
+class Membership {
+ public:
+  /// The references must outlive this object.
+  Membership(const ClusterState& state, const PeerTable& peers) : state_(state), peers_(peers) {}
+
+  void handle_member_change(TimePoint now);
+
+  void admit_joiners(EntryBuilder& builder, TimePoint now) const;
+  /// Returns why `joiner` can never be admitted, or an empty string.
+  std::string find_join_refusal(const PeerRecord& joiner) const;
+
+  /// Returns whether a draining member has no partitions or clients left.
+  bool is_drained(const Member& member, const AssignmentSummary& summary, TimePoint now) const;
+  void remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
+                             TimePoint now) const;
+
+ private:
+  struct Transition {
+    MemberState state{};
+    TimePoint time;
+  };
+
+  bool can_replace(const Member& predecessor, const PeerRecord& joiner, TimePoint now) const;
+
+  const ClusterState& state_;
+  const PeerTable& peers_;
+  /// When each draining or dead member entered its state.
+  std::map<NodeId, Transition> transitions_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/assignment_summary.h"
+#include "controller/report_queue.h"
+#include "controller/ring_manager.h"
+#include "controller/target_map.h"
+
+namespace flowring {
+
+/// Decides all partition steps of a started cluster, and measures each rebalance.
+class Rebalancer {
+ public:
+  /// The references must outlive the rebalancer.
+  Rebalancer(const ClusterState& state, const PeerTable& peers, RingManager& ring_manager)
+      : state_(state), peers_(peers), ring_manager_(ring_manager), reports_(state, peers) {}
+
+  ReportQueue& get_report_queue() { return reports_; }
+
+  /// Adds the steps that take failed cards out of the assignments.
+  void add_failover_steps(EntryBuilder& builder);
+  /// Adds new tokens, the answers to reports, and the next steps of planned moves.
+  void add_planned_steps(EntryBuilder& builder, TimePoint now);
+  /// Call it with the outcome of each append.
+  void handle_append_result(bool is_committed);
+
+  /// Brings the getters below up to date with the state.
+  void update_progress(TimePoint now);
+  const AssignmentSummary& get_summary() const { return summary_; }
+  std::uint32_t get_moving_partition_count() const { return moving_partition_count_; }
+  bool is_rebalancing() const { return is_rebalancing_; }
+  /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
+  RebalanceSummary summarize_rebalance(RingVersion first_version) const;
+
+ private:
+  const ClusterState& state_;
+  const PeerTable& peers_;
+  RingManager& ring_manager_;
+  ReportQueue reports_;
+  TargetMap targets_;
+  /// At this version no failover step was possible.
+  RingVersion repaired_version_ = 0;
+
+  RingVersion progress_version_ = 0;
+  AssignmentSummary summary_;
+  std::uint32_t moving_partition_count_ = 0;
+  bool is_rebalancing_ = false;
+
+  // The current or latest rebalance.
+  TimePoint start_time_;
+  TimePoint end_time_;
+  RingVersion end_version_ = 0;
+  std::uint64_t initial_copied_record_count_ = 0;
+  std::vector<NodeId> initial_owners_;
+  std::uint64_t moved_record_count_ = 0;
+  std::uint64_t uncommitted_moved_record_count_ = 0;
+};
+
+}  // namespace flowring

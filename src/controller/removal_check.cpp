@@ -1,0 +1,82 @@
+#include "controller/removal_check.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMinServiceCardCount = 3;
+constexpr double kMinWeight = 0.01;
+constexpr double kMaxWeight = 100;
+
+std::vector<Member> list_available_members(const ClusterState& state, MemberRole role) {
+  std::vector<Member> members = state.get_members();
+  std::erase_if(
+      members, [&](const Member& member) { return member.role != role || !member.is_available(); });
+  return members;
+}
+
+/// Checks that `cards` hold two copies of every record, shared by weight.
+void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
+                    const PeerTable& peers) {
+  const std::uint64_t connection_count = peers.count_connections();
+  double total_weight = 0;
+  double max_weight = 0;
+  for (const Member& card : cards) {
+    total_weight += card.weight;
+    max_weight = std::max(max_weight, card.weight);
+  }
+  total_weight -= needs_spare_card ? max_weight : 0;
+  for (const Member& card : cards) {
+    const double share = std::min(1.0, 2 * card.weight / total_weight);
+    const auto record_count =
+        static_cast<std::uint64_t>(share * static_cast<double>(connection_count));
+    if (record_count > card.record_limit) {
+      throw std::invalid_argument(
+          fmt::format("too little capacity for {} connections: {} would hold {} records{}, above "
+                      "its record_limit={}",
+                      connection_count, format_member_name(card), record_count,
+                      needs_spare_card ? " with one card down" : "", card.record_limit));
+    }
+  }
+}
+
+}  // namespace
+
+void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
+                   const ClusterState& state, const PeerTable& peers) {
+  const bool is_restart = mode == RemoveCardsCommand::Mode::kRestart;
+  const auto is_selected = [&](const Member& member) { return nodes.contains(member.node_id); };
+  std::vector<Member> interface_cards = list_available_members(state, MemberRole::kInterfaceCard);
+  if (std::erase_if(interface_cards, is_selected) != 0 && interface_cards.empty() && !is_restart) {
+    throw std::invalid_argument("no active interface card would remain");
+  }
+  std::vector<Member> service_cards = list_available_members(state, MemberRole::kServiceCard);
+  if (std::erase_if(service_cards, is_selected) == 0) {
+    return;
+  }
+  const std::size_t min_count = kMinServiceCardCount - (is_restart ? 1 : 0);
+  if (service_cards.size() < min_count) {
+    throw std::invalid_argument(
+        fmt::format("{} active service card(s) would remain, but at least {} are required",
+                    service_cards.size(), min_count));
+  }
+  check_capacity(service_cards, !is_restart, peers);
+}
+
+void check_weight_change(NodeId node, double weight, const ClusterState& state,
+                         const PeerTable& peers) {
+  if (!(weight >= kMinWeight && weight <= kMaxWeight)) {
+    throw std::invalid_argument(
+        fmt::format("weight={} must be from {} to {}", weight, kMinWeight, kMaxWeight));
+  }
+  std::vector<Member> cards = list_available_members(state, MemberRole::kServiceCard);
+  for (Member& card : cards) {
+    card.weight = card.node_id == node ? weight : card.weight;
+  }
+  check_capacity(cards, false, peers);
+}
+
+}  // namespace flowring

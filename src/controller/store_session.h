@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/log_replicator.h"
+#include "controller/controller.h"
+
+namespace flowring {
+
+/// Keeps a controller's state and the metadata store in step, through asynchronous requests.
+///
+/// An append that conflicts or has an unknown outcome is not repeated. The session reads the store,
+/// and the controller decides again from what it finds. If the append takes effect later, it is
+/// still a valid successor of the state that it was built on.
+class StoreSession {
+ public:
+  /// The references must outlive the session.
+  StoreSession(const ControllerConfig& config, const ClusterState& state, LogReplicator& replicator,
+               Controller::Listener& listener)
+      : config_(config), state_(state), replicator_(replicator), listener_(listener) {}
+
+  /// No read or append is outstanding or needed.
+  bool is_ready() const { return !request_version_ && !needs_read_; }
+  bool has_read_store() const { return has_read_store_; }
+  /// False once requests have failed, or gone unanswered, for several heartbeat intervals.
+  bool is_available(TimePoint now) const;
+  /// The last read ended before this controller's state: the store may have lost committed entries.
+  bool is_store_behind() const { return is_store_behind_; }
+
+  /// Requires is_ready(). The entry is applied and published once it is committed.
+  void append_entry(std::string entry_bytes, TimePoint now);
+  /// Saves the state, unless a save is outstanding or recent. This restores a store that is behind.
+  void save_snapshot(TimePoint now);
+
+  void handle_result(const StoreResult& result, TimePoint now);
+  TimePoint process_timeouts(TimePoint now);
+
+ private:
+  void start_request(StoreRequest::Kind kind, std::string bytes, TimePoint now);
+  void apply_read_result(const StoreResult& result, RingVersion request_version, TimePoint now);
+  void handle_failure(const std::string& error_message, TimePoint now);
+  bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
+
+  const ControllerConfig& config_;
+  const ClusterState& state_;
+  LogReplicator& replicator_;
+  Controller::Listener& listener_;
+
+  /// The version of the outstanding read or append.
+  std::optional<RingVersion> request_version_;
+  std::string appended_entry_;
+  bool needs_read_ = true;
+  bool has_read_store_ = false;
+  bool is_store_behind_ = false;
+  TimePoint read_time_ = TimePoint::min();
+  /// The start of the first request since the last definite result.
+  std::optional<TimePoint> unanswered_time_;
+  bool has_reported_failure_ = false;
+
+  bool is_saving_snapshot_ = false;
+  RingVersion snapshot_version_ = 0;
+  TimePoint earliest_snapshot_time_ = TimePoint::min();
+};
+
+}  // namespace flowring

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/member_table.h"
+
+namespace flowring {
+
+/// Where the ring puts the copies of consecutive partitions. Either node may be kNoNode if too few
+/// cards are available.
+struct TargetRun {
+  PartitionRange range;
+  NodeId owner = kNoNode;
+  NodeId replica = kNoNode;
+};
+
+/// The ring's placement on the available service cards, as runs of incarnations.
+class TargetMap {
+ public:
+  /// Recomputes the runs, unless the arguments equal those of the last call.
+  void update_targets(const MemberTable& members, const std::vector<Token>& tokens,
+                      std::uint32_t partition_count);
+
+  /// Returns the runs in partition order.
+  const std::vector<TargetRun>& get_runs() const { return runs_; }
+  /// Returns the runs that overlap `range`.
+  std::span<const TargetRun> get_runs(PartitionRange range) const;
+
+ private:
+  std::vector<Member> service_cards_;
+  std::vector<Token> tokens_;
+  std::vector<TargetRun> runs_;
+};
+
+/// Returns the newest incarnation of each service card, dead or alive.
+std::vector<Member> list_service_cards(const MemberTable& members);
+
+inline RingCard make_ring_card(const Member& member) {
+  return {member.card_id, member.address.host, member.weight};
+}
+
+}  // namespace flowring
