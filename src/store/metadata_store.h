@@ -63,6 +63,8 @@ struct LogSuffix {
   std::optional<StoredValue> snapshot;
   /// Consecutive entries, up to the last one.
   std::vector<StoredValue> entries;
+  /// The store's last index, even if it is below the requested one. 0: the store is empty.
+  LogIndex last_index = 0;
 };
 
 /// The durable cluster log, over opaque bytes. Every call blocks. An instance is not thread-safe,
@@ -80,7 +82,8 @@ class MetadataStore {
   virtual LogSuffix read_log(LogIndex first_index) = 0;
 
   /// Atomically replaces the entries up to and including `index` with a snapshot. Returns false and
-  /// changes nothing if `index` is already compacted or not yet committed. Throws StoreError.
+  /// changes nothing if `index` is already compacted. An `index` beyond the last one becomes the
+  /// last index, which restores a store that has lost data. Throws StoreError.
   virtual bool save_snapshot(LogIndex index, std::string_view bytes) = 0;
 
   /// Returns the latest snapshot, if there is one. Throws StoreError.
@@ -96,7 +99,7 @@ struct EtcdConfig {
   std::vector<std::string> endpoints;
   /// Separates the clusters that share one etcd.
   std::string key_prefix = "/flowring/";
-  /// The timeout of one small request to one endpoint. Large transfers get more time.
+  /// The timeout of one small request to one endpoint. It doubles after each full round.
   std::chrono::milliseconds request_timeout{250};
   /// How long a request is retried, on each endpoint in turn, before it fails.
   std::chrono::milliseconds retry_timeout{5000};
@@ -104,6 +107,12 @@ struct EtcdConfig {
   std::filesystem::path ca_file = {};
   std::filesystem::path certificate_file = {};
   std::filesystem::path key_file = {};
+  /// Permits http endpoints off loopback. Off because anyone on the network could then rewrite the
+  /// policy; turn it on only for an isolated test network. See journal/metadata-store.md.
+  bool allows_insecure_http = false;
+  /// Discards etcd's revision history after each snapshot, which keeps etcd below its space quota.
+  /// History is global, so turn this off if other applications share the etcd and it auto-compacts.
+  bool compacts_history = true;
 };
 
 /// Connects to etcd's JSON gateway (3.4 or later). Throws StoreError if no quorum answers within
