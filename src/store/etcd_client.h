@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/metadata_store.h"
+
+namespace flowring::store_internal {
+
+struct EtcdResponse {
+  std::string body;
+  /// An earlier attempt may have reached etcd, so the request may take effect more than once.
+  bool may_be_duplicate = false;
+};
+
+/// An HTTP client for the members of one etcd cluster. It keeps one connection per member, and uses
+/// the last member that answered until that one fails. Not thread-safe.
+class EtcdClient {
+ public:
+  /// Connects lazily. Throws std::invalid_argument for an invalid `config`.
+  explicit EtcdClient(const EtcdConfig& config);
+  ~EtcdClient();
+
+  /// Posts `body`, which must be safe to repeat, until a member answers with status 200.
+  /// `max_response_bytes` extends the timeout. Throws StoreError with each member's last error.
+  EtcdResponse post_request(std::string_view path, const std::string& body,
+                            std::size_t max_response_bytes = 0);
+
+ private:
+  class Connection;
+
+  std::chrono::milliseconds request_timeout_;
+  std::chrono::milliseconds retry_timeout_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::size_t current_index_ = 0;
+};
+
+}  // namespace flowring::store_internal
