@@ -73,7 +73,7 @@ class alignas(64) BoundaryNode<FieldValue> {
 };
 
 /// An immutable B+ tree without pointers that maps a key to its interval. No branch of a search
-/// depends on the key, so the searches of several fields overlap in the CPU.
+/// depends on the key.
 template <typename Key>
 class BoundaryTree {
  public:
@@ -87,19 +87,30 @@ class BoundaryTree {
     }
     append_level(last_keys, stride);
     while ((stride /= Node::kKeyCount) != 0) {
-      level_offsets_.push_back(static_cast<std::uint32_t>(nodes_.size()));
+      level_offsets_.at(level_count_++) = static_cast<std::uint32_t>(nodes_.size());
       append_level(last_keys, stride);
     }
     nodes_.shrink_to_fit();
   }
 
   std::size_t find_interval(Key key) const {
-    std::size_t index = nodes_[0].count_keys_below(key);
-    for (const std::uint32_t level_offset : level_offsets_) {
-      index = index * Node::kKeyCount + nodes_[level_offset + index].count_keys_below(key);
+    std::size_t index = search_root(key);
+    for (std::size_t level = 0; level < level_count_; ++level) {
+      index = search_level(level, index, key);
     }
     return index;
   }
+
+  /// The steps of find_interval(), for a caller that interleaves several searches. `level` counts
+  /// from below the root; descending past the last level returns `index`.
+  std::size_t search_root(Key key) const { return nodes_[0].count_keys_below(key); }
+  std::size_t search_level(std::size_t level, std::size_t index, Key key) const {
+    return level < get_level_count()
+               ? index * Node::kKeyCount +
+                     nodes_[level_offsets_[level] + index].count_keys_below(key)
+               : index;
+  }
+  std::size_t get_level_count() const { return level_count_; }
 
   std::size_t get_byte_count() const { return nodes_.size() * sizeof(Node); }
 
@@ -119,7 +130,8 @@ class BoundaryTree {
 
   std::vector<Node> nodes_;
   /// The first node of each level below the root.
-  std::vector<std::uint32_t> level_offsets_;
+  std::array<std::uint32_t, 8> level_offsets_{};
+  std::size_t level_count_ = 0;
 };
 
 }  // namespace flowring::policy

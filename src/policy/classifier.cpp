@@ -12,9 +12,6 @@
 namespace flowring::policy {
 namespace {
 
-constexpr std::uint32_t encode_result(std::size_t rule_index, bool is_accepted) {
-  return static_cast<std::uint32_t>(rule_index) << 1U | (is_accepted ? 1U : 0U);
-}
 static_assert(encode_result(kMaxRuleCount - 1, true) <= UINT16_MAX);
 
 constexpr std::uint32_t encode_state_and_protocol(std::uint32_t state, FieldValue protocol) {
@@ -77,8 +74,19 @@ template <typename Address>
 Classifier<Address>::Classifier(const Ruleset& ruleset)
     : default_result_(encode_result(ruleset.rules.size(),
                                     ruleset.is_accepted_by_default[kFamilyIndex<Address>])) {
-  const std::vector<std::uint32_t> order =
-      compute_rule_order(ruleset.rules, kAddressFamilies[kFamilyIndex<Address>]);
+  std::vector<std::uint32_t> rule_indexes;
+  for (std::uint32_t rule_index = 0; rule_index < ruleset.rules.size(); ++rule_index) {
+    if (ruleset.rules[rule_index].applies_to_family(kAddressFamilies[kFamilyIndex<Address>])) {
+      rule_indexes.push_back(rule_index);
+    }
+  }
+  box_indexes_ = extract_box_indexes<AddressKey>(ruleset.rules, rule_indexes);
+  build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
+}
+
+template <typename Address>
+void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
+                                            const std::vector<std::uint32_t>& order) {
   std::vector<FieldConstraint> constraints(order.size());
   const auto build_index = [&]<typename Key>(FieldIndex<Key>& index, Field field) {
     std::transform(order.begin(), order.end(), constraints.begin(), [&](std::uint32_t rule_index) {
@@ -108,27 +116,37 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
 template <typename Address>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::find_match(
     const PolicyQuery<Address>& query) const {
-  std::uint32_t source_port = query.source_port;
+  const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
+  std::uint32_t source_port =
+      is_icmp ? std::uint32_t{query.icmp_type} << 8U | query.icmp_code : query.source_port;
   std::uint32_t destination_port = query.destination_port;
+  const auto state = static_cast<std::uint32_t>(query.state);
+  Point<AddressKey> point{
+      {get_address_value(query.source_address), get_address_value(query.destination_address)},
+      {source_port, destination_port, query.zone, query.protocol},
+      state};
   if (!query.has_transport_header) {
     source_port = destination_port = kAbsentPort;
-  } else if (query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6) {
-    source_port = std::uint32_t{query.icmp_type} << 8U | query.icmp_code;
+    point.state += kAbsentHeaderStateOffset;
   }
-  const std::uint32_t result =
-      find_min_result(results_.data(), default_result_,
-                      source_addresses_.find_row(get_address_value(query.source_address)),
-                      destination_addresses_.find_row(get_address_value(query.destination_address)),
-                      source_ports_.find_row(source_port),
-                      destination_ports_.find_row(destination_port), zones_.find_row(query.zone),
-                      states_and_protocols_.find_row(encode_state_and_protocol(
-                          static_cast<std::uint32_t>(query.state), query.protocol)));
-  return {(result & 1U) != 0, result >> 1U};
+  const std::uint32_t box_result = BoxIndex<AddressKey>::find_min_result(box_indexes_, point);
+  // Does not start from `box_result`, so that its branches do not wait for the searches above.
+  const std::uint32_t bit_vector_result = find_min_result(
+      results_.data(), default_result_, source_addresses_.find_row(point.addresses[kSourceAddress]),
+      destination_addresses_.find_row(point.addresses[kDestinationAddress]),
+      source_ports_.find_row(source_port), destination_ports_.find_row(destination_port),
+      zones_.find_row(query.zone),
+      states_and_protocols_.find_row(encode_state_and_protocol(state, query.protocol)));
+  return decode_result(std::min(box_result, bit_vector_result));
 }
 
 template <typename Address>
 std::size_t Classifier<Address>::get_byte_count() const {
-  return source_addresses_.get_byte_count() + destination_addresses_.get_byte_count() +
+  std::size_t box_bytes = 0;
+  for (const auto& index : box_indexes_) {
+    box_bytes += index.get_byte_count();
+  }
+  return box_bytes + source_addresses_.get_byte_count() + destination_addresses_.get_byte_count() +
          source_ports_.get_byte_count() + destination_ports_.get_byte_count() +
          zones_.get_byte_count() + states_and_protocols_.get_byte_count() +
          std::span(results_).size_bytes();

@@ -4,14 +4,18 @@
 #include <vector>
 
 #include "policy/address_value.h"
+#include "policy/box_index.h"
 #include "policy/field_index.h"
 #include "policy/policy.h"
 #include "policy/ruleset.h"
 
 namespace flowring::policy {
 
-/// Finds the first matching rule for one address family, by intersecting one bit vector of rules
-/// per packet field. Only blocks that are non-empty in every field are read. Immutable.
+/// Finds the first matching rule for one address family. Immutable.
+///
+/// In a large policy, the rules that one field separates are in a few box indexes. The others are
+/// found by intersecting one bit vector of rules per packet field, reading only the blocks that are
+/// non-empty in every field.
 template <typename Address>
 class Classifier {
  public:
@@ -24,6 +28,9 @@ class Classifier {
  private:
   using AddressKey = decltype(get_address_value(Address{}));
 
+  void build_bit_vectors(const Ruleset& ruleset, const std::vector<std::uint32_t>& order);
+
+  std::vector<BoxIndex<AddressKey>> box_indexes_;
   FieldIndex<AddressKey> source_addresses_;
   FieldIndex<AddressKey> destination_addresses_;
   FieldIndex<std::uint32_t> source_ports_;

@@ -72,9 +72,13 @@ Policy::Policy(const Ruleset& ruleset)
       warnings_(ruleset.warnings) {
   const auto ipv4 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv4Address>);
   const auto ipv6 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv6Address>);
-  // An empty optional is less than any index.
-  established_rule_index_ = std::min(ipv4.accepting_rule_index, ipv6.accepting_rule_index);
   can_drop_established_ = ipv4.can_drop || ipv6.can_drop;
+  if (ipv4.accepting_rule_index && ipv6.accepting_rule_index) {
+    // If the families differ, no rule after the chosen one may drop an established packet.
+    const auto [earlier, later] =
+        std::minmax(*ipv4.accepting_rule_index, *ipv6.accepting_rule_index);
+    established_rule_index_ = can_drop_established_ ? later : earlier;
+  }
 
   rule_sources_.reserve(ruleset.rules.size());
   for (const Rule& rule : ruleset.rules) {

@@ -23,6 +23,18 @@ enum Field : std::uint8_t {
   kFieldCount,
 };
 
+/// The fields with enough distinct values to separate many rules.
+inline constexpr std::array kSelectiveFields{kDestinationAddress, kSourceAddress, kDestinationPort,
+                                             kSourcePort, kZone};
+
+/// Packs a match so that the lowest result is that of the first rule.
+constexpr std::uint32_t encode_result(std::size_t rule_index, bool is_accepted) {
+  return static_cast<std::uint32_t>(rule_index) << 1U | (is_accepted ? 1U : 0U);
+}
+constexpr PolicyMatch decode_result(std::uint32_t result) {
+  return {(result & 1U) != 0, result >> 1U};
+}
+
 /// The value of both port fields in a packet without a transport header.
 inline constexpr std::uint32_t kAbsentPort = 1U << 16U;
 

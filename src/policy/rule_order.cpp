@@ -7,8 +7,6 @@
 namespace flowring::policy {
 namespace {
 
-constexpr std::array kGroupingFields{kDestinationAddress, kSourceAddress, kDestinationPort,
-                                     kSourcePort, kZone};
 /// A rule is selective in a field if it contains at most this fraction of the sample values.
 constexpr double kMaxSelectiveFraction = 1.0 / 128;
 
@@ -39,18 +37,13 @@ bool is_selective(const IntervalSet& values, const std::vector<FieldValue>& samp
 
 }  // namespace
 
-std::vector<std::uint32_t> compute_rule_order(std::span<const Rule> rules, std::uint8_t family) {
-  std::vector<std::uint32_t> order;
-  for (std::uint32_t rule_index = 0; rule_index < rules.size(); ++rule_index) {
-    if (rules[rule_index].applies_to_family(family)) {
-      order.push_back(rule_index);
-    }
-  }
+std::vector<std::uint32_t> compute_rule_order(std::span<const Rule> rules,
+                                              std::vector<std::uint32_t> order) {
   if (order.size() <= kRulesPerBlock) {
     return order;
   }
   auto ungrouped = order.begin();
-  for (const Field field : kGroupingFields) {
+  for (const Field field : kSelectiveFields) {
     const std::vector<FieldValue> samples = collect_sample_values(rules, order, field);
     ungrouped = std::stable_partition(ungrouped, order.end(), [&](std::uint32_t rule_index) {
       return is_selective(rules[rule_index].fields[field], samples);

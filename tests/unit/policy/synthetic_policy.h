@@ -112,6 +112,9 @@ class SyntheticPolicy {
     constexpr std::array kCommonPorts{22U, 25U, 53U, 80U, 123U, 443U, 443U, 443U, 5060U, 8080U};
     const std::uint32_t port =
         draw_below(3) == 0 ? draw_below(65'536) : kCommonPorts[draw_below(kCommonPorts.size())];
+    if (draw_below(8) == 0) {
+      return fmt::format("tcp dport {{ 443, {} }} ", port);
+    }
     return fmt::format("{} dport {} ", draw_below(4) == 0 ? "udp" : "tcp", port);
   }
 
@@ -136,7 +139,10 @@ class SyntheticPolicy {
       matches += generate_address_match("saddr", 4 * draw_below(percentile < 35 ? 3 : 6));
     }
     if (percentile >= 35) {
-      matches += generate_address_match("daddr", 4 * draw_below(3));
+      if (server_matches_.empty() || draw_below(3) == 0) {
+        server_matches_.push_back(generate_address_match("daddr", 4 * draw_below(3)));
+      }
+      matches += server_matches_[draw_below(server_matches_.size())];
     }
     return matches + generate_service_match();
   }
@@ -154,6 +160,8 @@ class SyntheticPolicy {
   }
 
   std::mt19937_64 random_;
+  /// Reused by three rules on average, and the earliest by many more.
+  std::vector<std::string> server_matches_;
 };
 
 }  // namespace flowring::policy
