@@ -186,5 +186,33 @@ BENCHMARK(measure_packet_path)
     ->Args({900, 1, 4})
     ->Args({900, 2048, 4});
 
+/// Times the repair entry that moves a failed card's queued packets to 15 other cards.
+void measure_failover(benchmark::State& state) {
+  std::mt19937 random(std::random_device{}());
+  const auto packets = make_descriptors<Ipv6Address>(state.range(0), random);
+  BufferSink sink;
+  for ([[maybe_unused]] auto iteration : state) {
+    ClientSessions sessions(sink);
+    PacketRouter router(HashKey{1}, std::size_t{256} << 20U, sink, sessions);
+    Assignment assignment;
+    constexpr std::uint32_t kCardPartitionCount = kPartitionCount / 16;
+    const auto assign_partitions = [&](RingVersion version, NodeId card_count) {
+      assignment.term = assignment.repair_version = version;
+      router.apply_assignments(version, kCardPartitionCount, {{{0, kCardPartitionCount}}},
+                               [&](PartitionId partition) -> const Assignment& {
+                                 assignment.owner.holder = version + partition / 128 % card_count;
+                                 return assignment;
+                               });
+    };
+    assign_partitions(1, 1);
+    router.route_packets<Ipv6Address>(packets, 0, {});
+    const TimePoint start_time = Clock::now();
+    assign_partitions(2, 15);
+    state.SetIterationTime(to_seconds(Clock::now() - start_time));
+  }
+}
+
+BENCHMARK(measure_failover)->ArgName("packets")->Arg(50'000)->UseManualTime();
+
 }  // namespace
 }  // namespace flowring

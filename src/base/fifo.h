@@ -1,39 +1,69 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <memory>
 #include <span>
-#include <vector>
+#include <type_traits>
 
 namespace flowring {
 
-/// A contiguous queue. It moves its elements to the start of its storage once half is consumed, so
-/// unlike a ring buffer its cache footprint follows its current length, not its greatest.
+/// A contiguous queue. It moves its values back to the start of its storage once most of that is
+/// consumed, so unlike a ring buffer its cache footprint follows its current length, not its
+/// greatest. A moved-from queue may only be assigned to or destroyed.
 template <typename Value>
 class Fifo {
- public:
-  bool is_empty() const { return values_.empty(); }
-  std::size_t get_size() const { return values_.size() - head_index_; }
-  /// Any other non-const method invalidates the result.
-  std::span<Value> get_values() { return std::span(values_).subspan(head_index_); }
+  static_assert(std::is_trivial_v<Value>);
 
-  void push_back(const Value& value) { values_.push_back(value); }
+ public:
+  bool is_empty() const { return head_ == tail_; }
+  std::size_t get_size() const { return tail_ - head_; }
+  /// Any other non-const method invalidates the result.
+  std::span<Value> get_values() { return {head_, tail_}; }
+
+  [[gnu::always_inline]] void push_back(Value value) {
+    if (tail_ == end_) [[unlikely]] {
+      grow_storage(1);
+    }
+    *tail_++ = value;
+  }
+
+  /// Appends `count` uninitialized values and returns the first.
+  Value* extend_back(std::size_t count) {
+    if (static_cast<std::size_t>(end_ - tail_) < count) [[unlikely]] {
+      grow_storage(count);
+    }
+    tail_ += count;
+    return tail_ - count;
+  }
 
   void pop_front(std::size_t count) {
-    head_index_ += count;
-    if (2 * head_index_ >= values_.size()) {
-      values_.erase(values_.begin(), values_.begin() + static_cast<std::ptrdiff_t>(head_index_));
-      head_index_ = 0;
+    head_ += count;
+    if (static_cast<std::size_t>(head_ - storage_.get()) > 2 * get_size() + kMinMoveDistance) {
+      tail_ = std::copy(head_, tail_, storage_.get());
+      head_ = storage_.get();
     }
   }
 
-  void pop_back(std::size_t count) {
-    values_.erase(values_.end() - static_cast<std::ptrdiff_t>(count), values_.end());
-    pop_front(0);
-  }
+  void pop_back(std::size_t count) { tail_ -= count; }
 
  private:
-  std::vector<Value> values_;
-  std::size_t head_index_ = 0;
+  /// Keeps the branch in pop_front() predictable when few values are popped at a time.
+  static constexpr std::size_t kMinMoveDistance = 512 / sizeof(Value);
+
+  [[gnu::noinline]] void grow_storage(std::size_t added_count) {
+    const std::size_t capacity = 2 * (tail_ - storage_.get() + added_count);
+    auto storage = std::make_unique_for_overwrite<Value[]>(capacity);
+    tail_ = std::copy(head_, tail_, storage.get());
+    head_ = storage.get();
+    end_ = head_ + capacity;
+    storage_ = std::move(storage);
+  }
+
+  Value* tail_ = nullptr;
+  Value* end_ = nullptr;
+  Value* head_ = nullptr;
+  std::unique_ptr<Value[]> storage_;
 };
 
 }  // namespace flowring

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "flowring/descriptor.h"
+#include "flowring/packet_result.h"
 
 namespace flowring {
 
@@ -51,6 +52,14 @@ struct alignas(64) PacketBatch {
   /// Returns the position in `storage` of the packet whose mask bit is `bit`.
   std::size_t get_storage_index(std::uint64_t bit) const {
     return std::popcount(stored_mask & (bit - 1));
+  }
+
+  PacketResult make_result(std::uint64_t bit, Verdict verdict) const {
+    // Rule 14: the failed interface card may have delivered the earlier attempt.
+    if (is_resent && get_action(verdict) == Action::kRefused) [[unlikely]] {
+      verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+    }
+    return {storage[get_storage_index(bit)], verdict};
   }
 };
 

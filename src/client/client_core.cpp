@@ -186,6 +186,12 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
 
 void ClientCore::apply_verdicts(CardSession& session, std::span<const ClientVerdict> verdicts) {
   const std::span<PacketBatch> batches = pool_.get_batches();
+  PacketResult* result = results_.extend_back(verdicts.size());
+  const PacketResult* results_end = result + verdicts.size();
+  // Collected without a branch, which would be mispredicted once per batch.
+  finished_batches_.resize(std::max(finished_batches_.size(), verdicts.size()));
+  std::uint32_t* finished_end = finished_batches_.data();
+
   for (const ClientVerdict value : verdicts) {
     const std::uint32_t batch_index = get_request_id(value) / PacketBatch::kCapacity;
     const std::uint64_t bit = std::uint64_t{1} << get_request_id(value) % PacketBatch::kCapacity;
@@ -195,17 +201,21 @@ void ClientCore::apply_verdicts(CardSession& session, std::span<const ClientVerd
       continue;
     }
     PacketBatch& batch = batches[batch_index];
-    if ((batch.step_mask & bit) != 0 || batch.is_resent) [[unlikely]] {
-      finish_packet(batch, bit, get_verdict(value));
+    batch.pending_mask ^= bit;
+    *finished_end = batch_index;
+    finished_end += static_cast<std::size_t>(batch.pending_mask == 0);
+    if ((batch.step_mask & bit) != 0) [[unlikely]] {
+      step_results_.push_back(batch.make_result(bit, get_verdict(value)));
     } else {
-      results_.push_back({batch.storage[batch.get_storage_index(bit)], get_verdict(value)});
+      *result++ = batch.make_result(bit, get_verdict(value));
     }
-    batch.pending_mask &= ~bit;
-    if (batch.pending_mask == 0) {
-      --ingresses_[batch.ingress_index].sent_batch_count;
-      session.end_batch();
-      pool_.release_batch(batch_index);
-    }
+  }
+
+  results_.pop_back(results_end - result);
+  for (const std::uint32_t batch_index : std::span(finished_batches_.data(), finished_end)) {
+    --ingresses_[batches[batch_index].ingress_index].sent_batch_count;
+    session.end_batch();
+    pool_.release_batch(batch_index);
   }
 }
 

@@ -100,7 +100,6 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   void process_tick(TimePoint now);
   void expire_queued_batches(Ingress& ingress);
   void release_ingresses();
-  void finish_packet(const PacketBatch& batch, std::uint64_t bit, Verdict verdict);
 
   std::size_t max_pending_count_;
   std::size_t pending_count_ = 0;
@@ -110,6 +109,8 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   /// The ingresses with queued batches.
   std::vector<std::size_t> active_indexes_;
   Fifo<PacketResult> results_;
+  /// Scratch space of apply_verdicts().
+  std::vector<std::uint32_t> finished_batches_;
 
   boost::unordered_flat_map<std::uint64_t, MultiStepPacket> multi_step_packets_;
   std::uint64_t next_step_key_ = 0;

@@ -92,7 +92,14 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
       return;
     }
     for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
-      finish_packet(batch, mask & -mask, make_verdict(Action::kRefused, Reason::kUnavailable));
+      const std::uint64_t bit = mask & -mask;
+      const PacketResult result =
+          batch.make_result(bit, make_verdict(Action::kRefused, Reason::kUnavailable));
+      if ((batch.step_mask & bit) != 0) {
+        step_results_.push_back(result);
+      } else {
+        results_.push_back(result);
+      }
     }
     pool_.release_batch(batch_index);
     ingress.queued_batches.pop_front(1);
@@ -119,19 +126,6 @@ void ClientCore::release_ingresses() {
     if (is_releasable[index]) {
       ingresses_[index].session = nullptr;
     }
-  }
-}
-
-void ClientCore::finish_packet(const PacketBatch& batch, std::uint64_t bit, Verdict verdict) {
-  // Rule 14: the failed interface card may have delivered the earlier attempt.
-  if (batch.is_resent && get_action(verdict) == Action::kRefused) {
-    verdict = make_verdict(Action::kTimeout, get_reason(verdict));
-  }
-  const PacketResult result{batch.storage[batch.get_storage_index(bit)], verdict};
-  if ((batch.step_mask & bit) != 0) {
-    step_results_.push_back(result);
-  } else {
-    results_.push_back(result);
   }
 }
 

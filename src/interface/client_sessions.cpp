@@ -107,13 +107,11 @@ void ClientSessions::process_tick() {
   }
 }
 
-bool ClientSessions::send_output(TimePoint now) {
-  bool is_complete = true;
+void ClientSessions::send_output(TimePoint now) {
   std::erase_if(busy_indexes_, [&](std::uint32_t session_index) {
     Session& session = sessions_[session_index];
     if (session.client != kNoNode) {
       const bool is_sent = send_session_output(session, now);
-      is_complete &= is_sent;
       session.is_busy = !is_sent || session.pending_count != 0;
     } else if (session.pending_count == session.verdicts.get_size()) {
       session = {};
@@ -121,7 +119,6 @@ bool ClientSessions::send_output(TimePoint now) {
     }
     return !session.is_busy;
   });
-  return is_complete;
 }
 
 bool ClientSessions::send_session_output(Session& session, TimePoint now) {

@@ -39,7 +39,7 @@ class ClientSessions {
   std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
                                            TimePoint now);
 
-  void add_verdict(PendingPacket packet, Verdict verdict) {
+  [[gnu::always_inline]] void add_verdict(PendingPacket packet, Verdict verdict) {
     sessions_[packet.get_session_index()].verdicts.push_back(
         make_client_verdict(packet.get_request_id(), verdict));
     verdict_counts_[static_cast<std::uint8_t>(verdict)] += packet.is_counted() ? 1 : 0;
@@ -51,8 +51,8 @@ class ClientSessions {
   /// Handles a SilenceTimer tick: schedules keep-alives.
   void process_tick();
 
-  /// Sends views, verdicts and keep-alives. Returns false if the sink refused a message.
-  bool send_output(TimePoint now);
+  /// Sends views, verdicts and keep-alives. What the sink refuses waits for the next call.
+  void send_output(TimePoint now);
 
   void close_idle_sessions(TimePoint now);
   void fill_statistics(CardStatistics& statistics) const;

@@ -6,9 +6,6 @@
 namespace flowring {
 namespace {
 
-/// No message announces that a client's full channel has room again.
-constexpr Duration kBlockedOutputRetryInterval = std::chrono::milliseconds(1);
-
 ClusterView::CardStatus get_card_status(const Member& member) {
   if (member.is_suspected) {
     return ClusterView::CardStatus::kSuspected;
@@ -111,15 +108,13 @@ TimePoint InterfaceCard::process_timeouts(TimePoint now) {
     }
   }
   // The agent can deliver entries and held messages, so it runs before the output is sent.
-  TimePoint next_time = agent_.process_timeouts(now);
+  const TimePoint next_time = agent_.process_timeouts(now);
   if (!sessions_.is_busy()) {
     return next_time;
   }
   router_.expire_packets(now);
   router_.send_requests(now);
-  if (!sessions_.send_output(now)) {
-    next_time = std::min(next_time, now + kBlockedOutputRetryInterval);
-  }
+  sessions_.send_output(now);
   return sessions_.is_busy() ? std::min(next_time, silence_timer_.get_next_tick_time()) : next_time;
 }
 

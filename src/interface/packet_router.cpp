@@ -47,12 +47,8 @@ void PacketRouter::set_max_hold(Duration max_hold) {
   }
 }
 
-inline void PacketRouter::enqueue_packet(LinkIndex link_index, PendingPacket packet) {
-  links_[link_index].enqueue_packet(packet);
-  unsent_flags_[link_index] = 1;
-}
-
-inline void PacketRouter::finish_packet(PendingPacket packet, Verdict verdict) {
+[[gnu::always_inline]] inline void PacketRouter::finish_packet(PendingPacket packet,
+                                                               Verdict verdict) {
   sessions_.add_verdict(packet, verdict);
   context_.pool.release_request(packet);
 }
@@ -79,40 +75,56 @@ void PacketRouter::route_chunk(std::span<const Descriptor<Address>> descriptors,
   alignas(64) std::array<Request<Address>, kChunkSize> requests;
   hasher_.make_requests(descriptors, requests.data());
 
-  // A loop of its own overlaps the cache misses in the steering table.
+  const auto make_packet = [descriptors, session_index, &requests, start_time = last_arrival_time_](
+                               std::size_t index, std::uint32_t slot_index) {
+    const auto kind = static_cast<unsigned>(requests[index].get_kind());
+    return PendingPacket(start_time + Duration(index),
+                         {.request_id = descriptors[index].request_id,
+                          .session_index = session_index,
+                          .slot_index = slot_index,
+                          .is_ipv6 = std::is_same_v<Address, Ipv6Address>,
+                          .is_counted = (kCountedKindMask >> kind & 1U) != 0});
+  };
+  last_arrival_time_ += Duration(descriptors.size());
+
+  RequestPool& pool = context_.pool;
   const auto partition_count = static_cast<std::uint32_t>(steering_table_.size());
+  // A loop of its own overlaps the cache misses in the steering table.
   std::array<LinkIndex, kChunkSize> link_indexes;
+  LinkIndex max_link_index = 0;
   for (std::size_t index = 0; index < descriptors.size(); ++index) {
     link_indexes[index] = steering_table_[get_partition(requests[index].hash, partition_count)];
+    max_link_index = std::max(max_link_index, link_indexes[index]);
   }
 
-  // Below this pending count, has_room() holds for the whole chunk.
-  const std::size_t safe_pending_count =
-      (std::max(context_.pool.get_free_count(), kChunkSize) - kChunkSize) / kOpeningShareDivisor;
-  TimePoint arrival_time = last_arrival_time_;
-  for (std::size_t index = 0; index < descriptors.size(); ++index) {
-    const Request<Address>& request = requests[index];
-    const LinkIndex link_index = link_indexes[index];
-    arrival_time += Duration(1);
-    const auto make_packet = [&](std::uint32_t slot_index) {
-      const auto kind = static_cast<unsigned>(request.get_kind());
-      return PendingPacket(arrival_time, {.request_id = descriptors[index].request_id,
-                                          .session_index = session_index,
-                                          .slot_index = slot_index,
-                                          .is_ipv6 = std::is_same_v<Address, Ipv6Address>,
-                                          .is_counted = (kCountedKindMask >> kind & 1U) != 0});
-    };
-    if (link_index != kNoLink && links_[link_index].get_pending_count() < safe_pending_count &&
-        links_[link_index].get_congestion() == ServiceLink::Congestion::kNone) [[likely]] {
-      enqueue_packet(link_index, make_packet(context_.pool.store_request(request)));
-    } else if (has_room(get_partition(request.hash, partition_count), request.get_kind())) {
-      steer_packet(make_packet(context_.pool.store_request(request)));
-    } else {
-      sessions_.add_verdict(make_packet(0),
-                            make_failure_verdict(request.is_resent(), Reason::kOverload));
+  if (max_link_index == kNoLink || !has_room_for_chunk()) [[unlikely]] {
+    for (std::size_t index = 0; index < descriptors.size(); ++index) {
+      const Request<Address>& request = requests[index];
+      if (has_room(get_partition(request.hash, partition_count), request.get_kind())) {
+        steer_packet(make_packet(index, pool.store_requests(std::span(&request, 1))[0]));
+      } else {
+        sessions_.add_verdict(make_packet(index, 0),
+                              make_failure_verdict(request.is_resent(), Reason::kOverload));
+      }
     }
+    return;
   }
-  last_arrival_time_ = arrival_time;
+
+  const auto slot_indexes = pool.store_requests<Address>({requests.data(), descriptors.size()});
+  const std::span links(links_);
+  const std::span unsent_flags(unsent_flags_);
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    const LinkIndex link_index = link_indexes[index];
+    links[link_index].enqueue_packet(make_packet(index, slot_indexes[index]));
+    unsent_flags[link_index] = 1;
+  }
+}
+
+/// Returns whether has_room() would hold for every packet of a chunk, whatever their links.
+bool PacketRouter::has_room_for_chunk() const {
+  const RequestPool& pool = context_.pool;
+  return !has_congestion_ &&
+         (pool.get_used_count() + 2 * kChunkSize) * kOpeningShareDivisor < pool.get_free_count();
 }
 
 bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
@@ -134,7 +146,8 @@ void PacketRouter::steer_packet(PendingPacket packet) {
     holds_.at(partition).packets.push_back(packet);
     ++held_count_;
   } else {
-    enqueue_packet(steering_table_[partition], packet);
+    links_[steering_table_[partition]].enqueue_packet(packet);
+    unsent_flags_[steering_table_[partition]] = 1;
     has_unsent_packets_ = true;
   }
 }
@@ -258,10 +271,12 @@ bool PacketRouter::expire_packet(PendingPacket packet, bool is_sent, TimePoint n
 
 std::vector<NodeId> PacketRouter::process_tick(TimePoint now) {
   std::vector<NodeId> overdue_cards;
+  has_congestion_ = false;
   for (ServiceLink& link : links_) {
     if (link.process_tick(context_, now)) {
       overdue_cards.push_back(link.get_node_id());
     }
+    has_congestion_ |= link.get_congestion() != ServiceLink::Congestion::kNone;
   }
   return overdue_cards;
 }

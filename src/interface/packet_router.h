@@ -80,7 +80,7 @@ class PacketRouter {
   template <typename Address>
   void route_chunk(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index);
   bool has_room(PartitionId partition, PacketKind kind) const;
-  void enqueue_packet(LinkIndex link_index, PendingPacket packet);
+  bool has_room_for_chunk() const;
   void finish_packet(PendingPacket packet, Verdict verdict);
   void handle_exceptional_reply(PendingPacket packet, Verdict verdict);
   void steer_packet(PendingPacket packet);
@@ -108,6 +108,8 @@ class PacketRouter {
   /// By link index: 1 if the link has unsent packets.
   std::vector<std::uint8_t> unsent_flags_;
   bool has_unsent_packets_ = false;
+  /// A link was congested at the last tick.
+  bool has_congestion_ = false;
   /// Advances by at least 1 ns per packet.
   TimePoint last_arrival_time_ = TimePoint::min();
   TimePoint next_expiry_time_ = TimePoint::min();

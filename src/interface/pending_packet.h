@@ -21,15 +21,16 @@ class PendingPacket {
     bool is_counted;
   };
 
+  PendingPacket() = default;
   PendingPacket(TimePoint arrival_time, const Fields& fields)
-      : arrival_time_(arrival_time),
+      : arrival_time_(arrival_time.time_since_epoch()),
         bits_((fields.request_id & kRequestIdMask) |
               std::uint64_t{fields.session_index} << kSessionShift |
               std::uint64_t{fields.slot_index} << kSlotShift | (fields.is_ipv6 ? kIpv6Bit : 0) |
               static_cast<std::uint64_t>(fields.is_counted) * kCountedBit) {}
 
   /// Unique within a card, so it also gives the arrival order.
-  TimePoint get_arrival_time() const { return arrival_time_; }
+  TimePoint get_arrival_time() const { return TimePoint(arrival_time_); }
   std::uint32_t get_request_id() const { return bits_ & kRequestIdMask; }
   std::uint32_t get_session_index() const {
     return (bits_ >> kSessionShift) & (kMaxSessionCount - 1);
@@ -53,7 +54,7 @@ class PendingPacket {
   static constexpr std::uint64_t kCancelledBit = std::uint64_t{1} << 39U;
   static constexpr unsigned kSlotShift = 40;
 
-  TimePoint arrival_time_;
+  Duration arrival_time_;
   std::uint64_t bits_;
 };
 

@@ -25,15 +25,19 @@ class RequestPool {
   std::size_t get_used_count() const { return used_count_; }
   std::size_t get_free_count() const { return capacity_ - used_count_; }
 
-  /// Returns the slot index. Requires get_free_count() > 0.
+  /// Returns the slot indexes, which any non-const method invalidates.
+  /// Requires get_free_count() >= `requests.size()`.
   template <typename Address>
-  std::uint32_t store_request(const Request<Address>& request) {
-    if (used_count_ == free_indexes_.size()) [[unlikely]] {
-      add_chunk();
+  std::span<const std::uint32_t> store_requests(std::span<const Request<Address>> requests) {
+    while (used_count_ + requests.size() > free_indexes_.size()) [[unlikely]] {
+        add_chunk();
+      }
+    const auto slot_indexes = std::span(free_indexes_).subspan(used_count_, requests.size());
+    used_count_ += requests.size();
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      std::memcpy(&get_slot(slot_indexes[index]), &requests[index], sizeof requests[index]);
     }
-    const std::uint32_t slot_index = free_indexes_[used_count_++];
-    std::memcpy(&get_slot(slot_index), &request, sizeof request);
-    return slot_index;
+    return slot_indexes;
   }
 
   void release_request(PendingPacket packet) {

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <optional>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "base/fifo.h"
+#include "interface/deferred_packets.h"
 #include "interface/request_pool.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
@@ -14,7 +12,7 @@
 namespace flowring {
 
 /// The packets that are queued for one service card or await its reply (rule 11). Not thread-safe.
-class ServiceLink {
+class alignas(64) ServiceLink {
  public:
   /// Which arriving packets a standing queue makes the interface card refuse.
   enum class Congestion : std::uint8_t { kNone, kRefuseOpening, kRefuseAll };
@@ -33,12 +31,14 @@ class ServiceLink {
   explicit ServiceLink(NodeId node_id) : node_id_(node_id) {}
 
   NodeId get_node_id() const { return node_id_; }
-  std::size_t get_pending_count() const { return pending_count_; }
+  std::size_t get_pending_count() const {
+    return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
+  }
   Congestion get_congestion() const { return congestion_; }
 
   void enqueue_packet(PendingPacket packet) {
-    queues_[packet.is_ipv6() ? kIpv6Index : kIpv4Index].packets.push_back(packet);
-    ++pending_count_;
+    packets_.push_back(packet);
+    unsent_ipv6_count_ += packet.is_ipv6() ? 1 : 0;
   }
 
   /// Sends the queued packets. Returns false if some remain.
@@ -57,14 +57,7 @@ class ServiceLink {
 
   /// Removes and returns the packet of `reply`, unless its attempt was cancelled.
   std::optional<PendingPacket> take_deferred_packet(const DeferredReply& reply) {
-    const auto found = deferred_packets_.find(make_deferred_key(reply.batch_id, reply.index));
-    if (found == deferred_packets_.end()) {
-      return std::nullopt;
-    }
-    const PendingPacket packet = found->second;
-    deferred_packets_.erase(found);
-    --pending_count_;
-    return packet;
+    return deferred_packets_.take_packet(reply.batch_id + reply.index);
   }
 
   /// Removes the packets that `filter` takes; replies to them are ignored from then on.
@@ -80,42 +73,40 @@ class ServiceLink {
   bool process_tick(Context& context, TimePoint now);
 
  private:
-  /// In the order of a kRequests message.
-  static constexpr std::size_t kIpv6Index = 0;
-  static constexpr std::size_t kIpv4Index = 1;
-  using BatchCounts = std::array<std::uint16_t, 2>;
+  struct BatchCounts {
+    std::uint16_t packet_count;
+    std::uint16_t ipv6_count;
 
-  /// The packets of one address family, of which the first `sent_count` await a kReplies.
-  struct Queue {
-    Fifo<PendingPacket> packets;
-    std::size_t sent_count = 0;
-
-    std::span<PendingPacket> get_unsent() { return packets.get_values().subspan(sent_count); }
+    /// A batch's id is the attempt number of its first request. An empty batch uses one number.
+    std::uint32_t get_id_count() const { return std::max<std::uint32_t>(packet_count, 1); }
   };
 
-  static std::uint64_t make_deferred_key(std::uint32_t batch_id, std::size_t index) {
-    return std::uint64_t{batch_id} << 16U | index;
+  bool has_unsent_packets() const { return packets_.get_size() != sent_count_; }
+  std::span<PendingPacket> get_unsent_packets() {
+    return packets_.get_values().subspan(sent_count_);
   }
-
-  bool has_unsent_packets() const;
   bool send_batch(Context& context, TimePoint now);
-  void defer_packet(std::uint64_t key, PendingPacket packet);
   void update_congestion(Duration max_hold, TimePoint now);
 
-  std::size_t pending_count_ = 0;
+  /// The first `sent_count_` await a kReplies. Both families share the queue and are told apart
+  /// without branches, since a batch is often too short for its loops to be predicted.
+  Fifo<PendingPacket> packets_;
+  std::uint32_t unsent_ipv6_count_ = 0;
+  std::uint32_t sent_count_ = 0;
+  std::uint32_t cancelled_count_ = 0;
   Congestion congestion_ = Congestion::kNone;
   bool is_suspended_ = false;
   /// The sink refused a batch. The next attempt follows a reply or a tick.
   bool is_blocked_ = false;
   std::uint32_t silent_tick_count_ = 0;
-  std::array<Queue, 2> queues_;
   Fifo<BatchCounts> batches_;
   std::uint32_t oldest_batch_id_ = 0;
+  std::uint32_t next_batch_id_ = 0;
   NodeId node_id_;
   PeerClock clock_;
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint backlog_start_time_ = TimePoint::max();
-  boost::unordered_flat_map<std::uint64_t, PendingPacket> deferred_packets_;
+  DeferredPackets deferred_packets_;
 };
 
 template <typename Handler>
@@ -125,31 +116,29 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
     return false;
   }
   const BatchCounts counts = batches_.get_values().front();
-  if (verdicts.size() != std::size_t{counts[0]} + counts[1]) {
+  if (verdicts.size() != counts.packet_count) {
     return false;
   }
-  std::size_t reply_index = 0;
-  std::size_t answered_count = verdicts.size();
-  for (std::size_t family_index = 0; family_index < queues_.size(); ++family_index) {
-    Queue& queue = queues_[family_index];
-    for (const PendingPacket& packet : queue.packets.get_values().first(counts[family_index])) {
-      const Verdict verdict = verdicts[reply_index];
-      if (packet.is_cancelled()) [[unlikely]] {
-        --answered_count;
-      } else if (verdict == kDeferredReply) [[unlikely]] {
-        --answered_count;
-        defer_packet(make_deferred_key(oldest_batch_id_, reply_index), packet);
-      } else {
-        handle_reply(packet, verdict);
-      }
-      ++reply_index;
+  std::size_t ipv6_index = 0;
+  std::size_t ipv4_index = counts.ipv6_count;
+  for (const PendingPacket& packet : packets_.get_values().first(counts.packet_count)) {
+    const auto is_ipv6 = static_cast<std::size_t>(packet.is_ipv6());
+    const std::size_t reply_index = ipv4_index + is_ipv6 * (ipv6_index - ipv4_index);
+    ipv6_index += is_ipv6;
+    ipv4_index += 1 - is_ipv6;
+    const Verdict verdict = verdicts[reply_index];
+    if (packet.is_cancelled()) [[unlikely]] {
+      --cancelled_count_;
+    } else if (verdict == kDeferredReply) [[unlikely]] {
+      deferred_packets_.insert_packet(oldest_batch_id_ + reply_index, packet);
+    } else {
+      handle_reply(packet, verdict);
     }
-    queue.packets.pop_front(counts[family_index]);
-    queue.sent_count -= counts[family_index];
   }
-  pending_count_ -= answered_count;
+  packets_.pop_front(counts.packet_count);
+  sent_count_ -= counts.packet_count;
   batches_.pop_front(1);
-  ++oldest_batch_id_;
+  oldest_batch_id_ += counts.get_id_count();
   is_blocked_ = false;
   return true;
 }
