@@ -1,4 +1,6 @@
 // Any text either throws PolicyError or compiles to a classifier that equals linear evaluation.
+#include <algorithm>
+
 #include "base/check.h"
 #include "unit/policy/linear_evaluation.h"
 #include "unit/policy/synthetic_policy.h"

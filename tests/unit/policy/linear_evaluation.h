@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+
 #include "policy/address_value.h"
 #include "policy/policy.h"
 #include "policy/ruleset.h"
