@@ -128,7 +128,7 @@ bool PacketRouter::has_room_for_chunk() const {
 }
 
 bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
-  const bool is_opening = kind == PacketKind::kTcpSyn;
+  const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
   const std::size_t limit =
       context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
   if (steering_table_[partition] == kNoLink) {

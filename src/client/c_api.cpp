@@ -1,0 +1,124 @@
+#include <cstddef>
+#include <exception>
+#include <stdexcept>
+#include <string>
+
+#include "flowring/client.h"
+#include "flowring/flowring.h"
+
+struct flowring_client : flowring::Client {  // NOLINT(readability-identifier-naming)
+  using Client::Client;
+};
+
+namespace flowring {
+namespace {
+
+template <typename CDescriptor, typename CppDescriptor>
+constexpr bool kHasSameLayout =
+    sizeof(CDescriptor) == sizeof(CppDescriptor) &&
+    offsetof(CDescriptor, fields.source_port) == offsetof(CppDescriptor, source_port) &&
+    offsetof(CDescriptor, fields.kind) == offsetof(CppDescriptor, kind) &&
+    offsetof(CDescriptor, fields.sequence) == offsetof(CppDescriptor, sequence);
+
+static_assert(kHasSameLayout<flowring_ipv4_descriptor, Ipv4Descriptor>);
+static_assert(kHasSameLayout<flowring_ipv6_descriptor, Ipv6Descriptor>);
+static_assert(sizeof(flowring_result) == sizeof(PacketResult));
+static_assert(offsetof(flowring_result, verdict) == offsetof(PacketResult, verdict));
+static_assert(FLOWRING_SKIP == static_cast<int>(Action::kSkip));
+static_assert(FLOWRING_TCP_RST_ACK == static_cast<int>(PacketKind::kTcpRstAck));
+
+std::string& get_last_error() {
+  thread_local std::string last_error;
+  return last_error;
+}
+
+/// Returns the result of `function`, or `failure_result` if it throws.
+template <typename Result = std::ptrdiff_t, typename Function>
+Result catch_exceptions(const Function& function, Result failure_result = -1) {
+  try {
+    return static_cast<Result>(function());
+  } catch (const std::exception& error) {
+    get_last_error() = error.what();
+    return failure_result;
+  }
+}
+
+template <typename Address>
+std::ptrdiff_t submit_descriptors(Client& client, std::size_t ingress_index,
+                                  const void* descriptors, std::size_t count,
+                                  std::uint64_t first_packet_id) {
+  const std::span values(static_cast<const Descriptor<Address>*>(descriptors), count);
+  return catch_exceptions([&] { return client.submit(ingress_index, values, first_packet_id); });
+}
+
+}  // namespace
+}  // namespace flowring
+
+const char* flowring_get_error() { return flowring::get_last_error().c_str(); }
+
+flowring_client* flowring_open_client(const char* cluster_directory, uint32_t connect_timeout_ms) {
+  const auto open_client = [&] {
+    if (cluster_directory == nullptr) {
+      throw std::invalid_argument("cluster_directory must not be NULL");
+    }
+    return new flowring_client(cluster_directory,
+                               {.connect_timeout = std::chrono::milliseconds(connect_timeout_ms)});
+  };
+  return flowring::catch_exceptions<flowring_client*>(open_client, nullptr);
+}
+
+void flowring_close_client(flowring_client* client) { delete client; }
+
+size_t flowring_get_ingress_count(const flowring_client* client) {
+  return client->get_ingress_count();
+}
+
+size_t flowring_get_pending_count(const flowring_client* client) {
+  return client->get_pending_count();
+}
+
+ptrdiff_t flowring_submit_ipv4(flowring_client* client, size_t ingress_index,
+                               const flowring_ipv4_descriptor* descriptors, size_t count,
+                               uint64_t first_packet_id) {
+  return flowring::submit_descriptors<flowring::Ipv4Address>(*client, ingress_index, descriptors,
+                                                             count, first_packet_id);
+}
+
+ptrdiff_t flowring_submit_ipv6(flowring_client* client, size_t ingress_index,
+                               const flowring_ipv6_descriptor* descriptors, size_t count,
+                               uint64_t first_packet_id) {
+  return flowring::submit_descriptors<flowring::Ipv6Address>(*client, ingress_index, descriptors,
+                                                             count, first_packet_id);
+}
+
+ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
+                                const flowring_frame* frame, uint64_t packet_id) {
+  const flowring::RawFrame raw_frame{
+      .bytes = {static_cast<const std::byte*>(frame->bytes), frame->length},
+      .original_length = frame->original_length,
+      .link_type = frame->link_type,
+      .zone = frame->zone,
+      .is_routed = frame->is_routed != 0};
+  return flowring::catch_exceptions(
+      [&] { return client->submit(ingress_index, raw_frame, packet_id); });
+}
+
+ptrdiff_t flowring_poll_results(flowring_client* client, flowring_result* results, size_t capacity,
+                                int64_t timeout_ns) {
+  const std::span values(reinterpret_cast<flowring::PacketResult*>(results), capacity);
+  return flowring::catch_exceptions(
+      [&] { return client->wait(values, std::chrono::nanoseconds(timeout_ns)); });
+}
+
+flowring_action flowring_get_action(uint8_t verdict) {
+  return static_cast<flowring_action>(flowring::get_action(flowring::Verdict{verdict}));
+}
+
+// to_string() returns views of whole string literals, which end with a null character.
+const char* flowring_get_action_name(uint8_t verdict) {
+  return flowring::to_string(flowring::get_action(flowring::Verdict{verdict})).data();
+}
+
+const char* flowring_get_reason_name(uint8_t verdict) {
+  return flowring::to_string(flowring::get_reason(flowring::Verdict{verdict})).data();
+}

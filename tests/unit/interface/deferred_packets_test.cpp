@@ -1,0 +1,37 @@
+#include "interface/deferred_packets.h"
+
+#include <random>
+#include <set>
+
+#include <gtest/gtest.h>
+
+namespace flowring {
+namespace {
+
+TEST(DeferredPacketsTest, matches_a_set_through_eviction_resizing_and_wraparound) {
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+  SCOPED_TRACE(testing::UnitTest::GetInstance()->random_seed());
+  DeferredPackets packets;
+  std::set<std::uint32_t> expected_numbers;
+  const auto get_number = [](PendingPacket packet) {
+    return static_cast<std::uint32_t>(packet.get_arrival_time().time_since_epoch().count());
+  };
+  for (std::uint32_t number = UINT32_MAX - 50'000; number != 50'000; ++number) {
+    packets.insert_packet(number, PendingPacket(TimePoint(Duration(number)), {}));
+    expected_numbers.insert(number);
+
+    const std::uint32_t answered_number = number - random() % (1U << random() % 16);
+    const auto packet = packets.take_packet(answered_number);
+    ASSERT_EQ(packet.has_value(), expected_numbers.erase(answered_number) == 1);
+    ASSERT_TRUE(!packet.has_value() || get_number(*packet) == answered_number);
+
+    if (random() % 20'000 == 0) {
+      packets.take_packets([&](PendingPacket other) { return get_number(other) % 64 != 0; });
+      std::erase_if(expected_numbers, [](std::uint32_t other) { return other % 64 != 0; });
+    }
+    ASSERT_EQ(packets.get_count(), expected_numbers.size());
+  }
+}
+
+}  // namespace
+}  // namespace flowring
