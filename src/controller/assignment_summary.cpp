@@ -2,9 +2,18 @@
 
 #include <algorithm>
 
-#include "cluster/partition_step.h"
-
 namespace flowring {
+namespace {
+
+std::ptrdiff_t count_usable_copies(const Assignment& assignment, const ClusterState& state) {
+  const auto is_usable = [&](const Copy& copy) {
+    return copy.is_complete && state.is_reachable(copy.holder);
+  };
+  return (is_usable(assignment.owner) ? 1 : 0) +
+         std::count_if(assignment.replicas.begin(), assignment.replicas.end(), is_usable);
+}
+
+}  // namespace
 
 AssignmentSummary summarize_assignments(const ClusterState& state) {
   AssignmentSummary summary;
@@ -22,7 +31,7 @@ AssignmentSummary summarize_assignments(const ClusterState& state) {
     for (const RetiredCopy& retired : assignment.retired_copies) {
       usage[retired.copy.holder].retired_owner_count += retired.was_owner ? count : 0;
     }
-    summary.degraded_partition_count += count_complete_copies(assignment) < 2 ? count : 0;
+    summary.degraded_partition_count += count_usable_copies(assignment, state) < 2 ? count : 0;
   }
   return summary;
 }

@@ -20,6 +20,7 @@ struct CardUsage {
 struct AssignmentSummary {
   /// Has exactly the nodes that hold a live or retired copy.
   boost::unordered_flat_map<NodeId, CardUsage> usage_by_node;
+  /// Partitions without two complete copies on reachable cards.
   std::uint32_t degraded_partition_count = 0;
 };
 

@@ -111,24 +111,36 @@ void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
     }
   }
 
-  Suspicions suspicions;
-  const double heard_fraction = compute_heard_fraction(builder.get_members(), now);
-  if (heard_fraction >= kMinHeardFractionForSilence) {
-    find_missing_heartbeats(builder.get_members(), now, suspicions);
-  }
-  if (heard_fraction >= kMinHeardFractionForReports && !links_.empty()) {
-    find_unanswered_probes(builder.get_members(), now, suspicions);
-    find_failed_links(builder.get_members(), suspicions);
-  }
-  if (heard_fraction < kMinHeardFractionForSilence) {
-    observation_time_ = now;  // When a cut heals, the cards are not all heard at the same instant.
-  }
-  for (auto& [node, reason] : suspicions) {
+  for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
     member.is_suspected = true;
     member.failure_reason = std::move(reason);
     builder.update_member(std::move(member));
   }
+}
+
+FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& members,
+                                                             TimePoint now) {
+  // When a cut heals, the cards are not all heard at once, and the old probes are still unanswered.
+  const double heard_fraction = compute_heard_fraction(members, now);
+  if (heard_fraction < kMinHeardFractionForSilence) {
+    observation_time_ = now;
+  }
+  if (heard_fraction < kMinHeardFractionForReports) {
+    isolation_time_ = isolation_time_.value_or(now);
+    report_acceptance_time_ =
+        now + std::min(now - *isolation_time_, state_.get_settings().heartbeat_timeout / 2);
+    return {};
+  }
+  isolation_time_.reset();
+
+  Suspicions suspicions;
+  find_missing_heartbeats(members, now, suspicions);
+  if (now >= report_acceptance_time_ && !links_.empty()) {
+    find_unanswered_probes(members, now, suspicions);
+    find_failed_links(members, suspicions);
+  }
+  return suspicions;
 }
 
 void FailureDetector::update_answer_times(TimePoint now) {

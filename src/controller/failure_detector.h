@@ -62,6 +62,7 @@ class FailureDetector {
   void update_answer_times(TimePoint now);
   void track_suspicion(const Member& member, TimePoint now);
   bool can_rejoin(const Member& member, TimePoint now);
+  Suspicions find_suspicions(const MemberTable& members, TimePoint now);
   double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
@@ -74,6 +75,10 @@ class FailureDetector {
   ControlChannel& channel_;
   /// Since this time the controller has led without a long stall.
   TimePoint observation_time_;
+  /// Since this time the controller has heard too few cards to act on reports.
+  std::optional<TimePoint> isolation_time_;
+  /// After an isolation, reports cause no suspicion before this time.
+  TimePoint report_acceptance_time_ = TimePoint::min();
   std::map<NodeId, History> histories_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;
