@@ -1,0 +1,54 @@
+#include "traffic/generator/options.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <map>
+#include <stdexcept>
+
+namespace flowring::generator {
+namespace {
+
+void check_range(std::string_view option_name, double value, double minimum, double maximum) {
+  const bool is_in_range = value >= minimum && value <= maximum;  // False for NaN.
+  if (!is_in_range) {
+    throw std::invalid_argument(
+        fmt::format("{}={} must be between {} and {}", option_name, value, minimum, maximum));
+  }
+}
+
+}  // namespace
+
+double parse_count(std::string_view option_name, std::string_view text) {
+  const std::map<std::string_view, double> multipliers = {{"", 1},    {"k", 1e3}, {"K", 1e3},
+                                                          {"m", 1e6}, {"M", 1e6}, {"G", 1e9}};
+  double value = 0;
+  const char* text_end = text.data() + text.size();
+  const auto [suffix, error] = std::from_chars(text.data(), text_end, value);
+  const auto multiplier = multipliers.find(std::string_view(suffix, text_end));
+  if (error != std::errc() || multiplier == multipliers.end()) {
+    throw std::invalid_argument(
+        fmt::format("{}={} must be a number such as 2000, 500k or 1.5M", option_name, text));
+  }
+  value *= multiplier->second;
+  check_range(option_name, value, 0, 1e12);
+  return value;
+}
+
+void validate_options(const GeneratorOptions& options) {
+  constexpr double kMaxSeconds = 1e7;
+  check_range("--connections", static_cast<double>(options.connection_count), 0, 2e9);
+  check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
+  check_range("--flood-ipv6-fraction", options.flood_ipv6_fraction, 0, 1);
+  check_range("--warm-up", options.warm_up_s, 0, kMaxSeconds);
+  check_range("--duration", options.duration_s, 0, kMaxSeconds);
+  check_range("--udp-timeout", options.udp_timeout_s, 1, kMaxSeconds);
+  check_range("--tcp-timeout", options.tcp_timeout_s, 1, kMaxSeconds);
+  check_range("--workers", options.worker_count, 0, 256);
+  check_range("--window", options.window_size, 0, 1 << 24);
+  check_range("--burst", options.burst_size, 1, 1 << 16);
+  check_range("--timeline-interval", options.timeline_interval_s, 0.001, kMaxSeconds);
+  check_range("--history-sample", options.history_sample_period, 1, 1e9);
+}
+
+}  // namespace flowring::generator

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace flowring::generator {
+
+enum class Profile : std::uint8_t {
+  kMobile,
+  kUniform,       ///< As kMobile, with data packets spread evenly over all open connections.
+  kMisses,        ///< Only TCP segments that have no record.
+  kFirstPackets,  ///< Only first packets, never answered.
+  kShortTcp,      ///< Only TCP connections of six packets.
+};
+
+enum class FloodKind : std::uint8_t {
+  kSpoofed,     ///< SYNs, each from a new source.
+  kFewSources,  ///< SYNs from 16 addresses.
+  kUdp,         ///< Datagrams, each from a new spoofed subscriber endpoint.
+};
+
+/// The packet rate of a closed loop.
+inline constexpr double kMaxRate = std::numeric_limits<double>::infinity();
+
+/// The options of `flowring generate`; see docs/generator.md. Counts and rates are totals over all
+/// workers, and rates are per second.
+struct GeneratorOptions {
+  Profile profile = Profile::kMobile;
+  std::uint64_t connection_count = 100'000;
+  double packet_rate = 1e6;
+  std::optional<double> connection_rate;
+  double ipv6_fraction = 0.7;
+
+  double flood_rate = 0;
+  FloodKind flood_kind = FloodKind::kSpoofed;
+  double flood_ipv6_fraction = 0;
+
+  double warm_up_s = 0;
+  double duration_s = 10;
+  /// Ends the load early once it has started this many connections.
+  std::optional<std::uint64_t> max_new_connection_count;
+  /// The cluster's idle timeouts of replied UDP and established TCP connections.
+  double udp_timeout_s = 120;
+  double tcp_timeout_s = 7440;
+
+  std::uint64_t seed = 1;
+  /// Selects the tuples, together with `seed`.
+  std::uint32_t run_id = 0;
+
+  /// 0 selects a count from the load and the available CPUs.
+  std::uint32_t worker_count = 0;
+  /// The most packets that one worker has in flight. 0 selects a default.
+  std::uint32_t window_size = 0;
+  /// The most consecutive packets of one family that a worker sends to one interface card.
+  std::uint32_t burst_size = 512;
+
+  double timeline_interval_s = 1;
+  std::string history_path;
+  /// The history holds one connection in this many.
+  std::uint32_t history_sample_period = 1;
+
+  bool has_data_packets() const {
+    return profile == Profile::kMobile || profile == Profile::kUniform;
+  }
+};
+
+inline constexpr double kDefaultPacketsPerConnection = 150;
+
+/// Parses a non-negative number with an optional suffix k, M or G, such as "1.5M".
+/// Throws std::invalid_argument that names `option_name`.
+double parse_count(std::string_view option_name, std::string_view text);
+
+/// Throws std::invalid_argument that names the first option that is out of range.
+void validate_options(const GeneratorOptions& options);
+
+}  // namespace flowring::generator

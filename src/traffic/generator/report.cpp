@@ -1,0 +1,201 @@
+#include "traffic/generator/report.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace flowring::generator {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kActions = {Action::kAccept, Action::kDrop, Action::kRefused,
+                                 Action::kTimeout};
+constexpr std::array kActionCountNames = {"accepted_packet_count", "dropped_packet_count",
+                                          "refused_packet_count", "timeout_packet_count"};
+
+double to_microseconds(std::uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e3; }
+
+double get_measured_rate(const Statistics& statistics, Counters::Index index) {
+  const double seconds = to_seconds(statistics.measured_duration);
+  const auto count = static_cast<double>(statistics.get_counters(Phase::kMeasuring)[index]);
+  return seconds > 0 ? count / seconds : 0;
+}
+
+Json convert_latency(const Histogram& histogram) {
+  return {{"p50", to_microseconds(histogram.get_quantile(0.5))},
+          {"p99", to_microseconds(histogram.get_quantile(0.99))},
+          {"p999", to_microseconds(histogram.get_quantile(0.999))},
+          {"max", to_microseconds(histogram.get_max())}};
+}
+
+Json convert_counters(const Counters& counters) {
+  Json json;
+  for (std::size_t index = 0; index < Counters::kIndexCount; ++index) {
+    json[Counters::kNames[index]] = counters.values[index];
+  }
+  for (std::size_t index = 0; index < kActions.size(); ++index) {
+    json[kActionCountNames[index]] = counters.get_action_count(kActions[index]);
+  }
+  json["unanswered_packet_count"] = counters.get_unanswered_count();
+  return json;
+}
+
+Json convert_verdict_counts(const Counters& counters) {
+  Json json = Json::object();
+  for (std::size_t index = 0; index < counters.verdict_counts.size(); ++index) {
+    const auto verdict = static_cast<Verdict>(index);
+    if (counters.verdict_counts[index] > 0) {
+      json[fmt::format("{}/{}", to_string(get_action(verdict)), to_string(get_reason(verdict)))] =
+          counters.verdict_counts[index];
+    }
+  }
+  return json;
+}
+
+Json convert_timeline(const Report& report) {
+  const auto& timeline = report.statistics->timeline;
+  std::size_t interval_count = timeline.size();
+  while (interval_count > 0 && timeline[interval_count - 1].verdict_count == 0) {
+    --interval_count;
+  }
+  Json json = Json::array();
+  for (std::size_t index = 0; index < interval_count; ++index) {
+    const TimelineInterval& interval = timeline[index];
+    json.push_back(
+        {{"start_s", to_seconds(to_duration(report.options.timeline_interval_s) * index)},
+         {"verdict_count", interval.verdict_count},
+         {"max_saved_latency_us", to_microseconds(interval.max_saved_latency_ns)},
+         {"max_first_packet_latency_us", to_microseconds(interval.max_first_packet_latency_ns)}});
+  }
+  return json;
+}
+
+Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+std::optional<double> get_requested_packet_rate(const GeneratorOptions& options) {
+  return options.packet_rate == kMaxRate ? std::nullopt : std::optional(options.packet_rate);
+}
+
+std::optional<double> get_requested_connection_rate(const GeneratorOptions& options) {
+  if (options.connection_rate || options.packet_rate == kMaxRate || !options.has_data_packets()) {
+    return options.connection_rate;
+  }
+  return options.packet_rate / kDefaultPacketsPerConnection;
+}
+
+/// Formats an object as "key value, key value".
+std::string format_members(const Json& object) {
+  std::string text;
+  for (const auto& member : object.items()) {
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", member.key(), member.value().dump());
+  }
+  return text;
+}
+
+std::string_view describe_outcome(const Statistics& statistics) {
+  const int exit_code = get_exit_code(statistics);
+  if (exit_code == kWrongVerdictExitCode) {
+    return "FAILED: wrong verdicts";
+  }
+  if (statistics.is_aborted) {
+    return "FAILED: the cluster stopped answering";
+  }
+  if (exit_code == kUnansweredExitCode) {
+    return "FAILED: unanswered packets";
+  }
+  return statistics.compute_totals().get_action_count(Action::kRefused) > 0
+             ? "no wrong verdict, but packets were refused"
+             : "every verdict is correct";
+}
+
+}  // namespace
+
+int get_exit_code(const Statistics& statistics) {
+  const Counters totals = statistics.compute_totals();
+  if (totals[Counters::kWrongVerdict] > 0) {
+    return kWrongVerdictExitCode;
+  }
+  return totals.get_unanswered_count() > 0 || statistics.is_aborted ? kUnansweredExitCode : 0;
+}
+
+std::string format_json_report(const Report& report) {
+  const Statistics& statistics = *report.statistics;
+  const GeneratorOptions& options = report.options;
+  Json json = {
+      {"packets_per_second", get_measured_rate(statistics, Counters::kCorrect)},
+      {"saved_connections_per_second", get_measured_rate(statistics, Counters::kSavedConnection)},
+      {"flood_packets_per_second", get_measured_rate(statistics, Counters::kAcceptedFlood) +
+                                       get_measured_rate(statistics, Counters::kRefusedFlood)},
+      {"requested_packet_rate", convert_optional(get_requested_packet_rate(options))},
+      {"requested_connection_rate", convert_optional(get_requested_connection_rate(options))},
+      {"requested_flood_rate", options.flood_rate},
+      {"unsent_packet_count", statistics.unsent_packet_count},
+      {"saved_latency_us", convert_latency(statistics.saved_latency_ns)},
+      {"first_packet_latency_us", convert_latency(statistics.first_packet_latency_ns)},
+      {"card_cpu_seconds", convert_optional(report.card_cpu_seconds)},
+      {"generator_cpu_seconds", statistics.measured_cpu_seconds},
+      {"duration_s", to_seconds(statistics.measured_duration)},
+      {"opening_duration_s", to_seconds(report.opening_duration)},
+      {"measurement_start_ns", report.measurement_start.time_since_epoch().count()},
+      {"seed", options.seed},
+      {"run_id", options.run_id},
+      {"worker_count", options.worker_count},
+      {"idle_limit_exceeded", statistics.has_exceeded_idle_limit},
+      {"aborted", statistics.is_aborted}};
+  const Counters totals = statistics.compute_totals();
+  json.update(convert_counters(totals));
+  json["verdict_counts"] = convert_verdict_counts(totals);
+  for (std::size_t index = 0; index < kPhaseNames.size(); ++index) {
+    json["phases"][kPhaseNames[index]] = convert_counters(statistics.phases[index]);
+  }
+  json["timeline"] = convert_timeline(report);
+  return json.dump(2) + '\n';
+}
+
+std::string format_text_report(const Report& report) {
+  const Statistics& statistics = *report.statistics;
+  const Counters totals = statistics.compute_totals();
+  std::string text;
+  const auto append_row = [&](std::string_view label, std::string_view value) {
+    text += fmt::format("{:<27}{}\n", label, value);
+  };
+  const auto format_rate = [&](Counters::Index index) {
+    return format_count(get_measured_rate(statistics, index));
+  };
+  const std::optional<double> requested_rate = get_requested_packet_rate(report.options);
+  append_row("packets/s", fmt::format("{} (requested: {})", format_rate(Counters::kCorrect),
+                                      requested_rate ? format_count(*requested_rate) : "max"));
+  append_row("saved connections/s", format_rate(Counters::kSavedConnection));
+  if (report.options.flood_rate > 0) {
+    append_row("flood packets/s",
+               fmt::format("{} accepted, {} refused", format_rate(Counters::kAcceptedFlood),
+                           format_rate(Counters::kRefusedFlood)));
+  }
+  append_row("saved latency (us)", format_members(convert_latency(statistics.saved_latency_ns)));
+  append_row("first packet latency (us)",
+             format_members(convert_latency(statistics.first_packet_latency_ns)));
+  append_row("sent packets", std::to_string(totals[Counters::kSent]));
+  append_row("verdicts", format_members(convert_verdict_counts(totals)));
+  append_row("refused", fmt::format("{} packets of saved connections, {} new connections",
+                                    totals[Counters::kRefusedSavedPacket],
+                                    totals[Counters::kRefusedConnection]));
+  append_row("probed connections", std::to_string(totals[Counters::kProbedSession]));
+  append_row("wrong verdicts", std::to_string(totals[Counters::kWrongVerdict]));
+  append_row("lost connections", std::to_string(totals[Counters::kLostConnection]));
+  append_row("unanswered packets", std::to_string(totals.get_unanswered_count()));
+  append_row("result", describe_outcome(statistics));
+  return text;
+}
+
+std::string format_count(double count) {
+  for (const char* suffix : {"", "k", "M"}) {
+    if (count < 999.5) {
+      return fmt::format("{:.3g}{}", count, suffix);
+    }
+    count /= 1000;
+  }
+  return fmt::format("{:.3g}G", count);
+}
+
+}  // namespace flowring::generator

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "traffic/generator/packet_schedule.h"
+#include "traffic/generator/verdict_checker.h"
+#include "traffic/generator/workload.h"
+
+namespace flowring::generator {
+
+/// Sends the packets of one workload when they are due, in bursts that rotate over the interface
+/// cards. It never waits to fill a burst. The referenced arguments of the constructor must outlive
+/// it, and it must not move while packets are pending. Not thread-safe.
+class Stream {
+ public:
+  Stream(const StreamConfig& config, const GeneratorOptions& options, const TupleSpace& tuples,
+         PendingBatches& batches, VerdictChecker& checker, Environment& environment);
+
+  void start_phase(Phase phase, TimePoint now);
+
+  /// Sends the due packets, up to this stream's fraction of `burst_size`, to the next interface card.
+  /// Returns the number of packets generated.
+  std::uint32_t send_burst(std::uint32_t burst_size, TimePoint now);
+
+  const Workload& get_workload() const { return workload_; }
+  const PacketSchedule& get_schedule() const { return schedule_; }
+
+ private:
+  void advance_ingress();
+  std::uint32_t send_batch(std::uint32_t due_count, TimePoint now);
+  /// Submits the rest of `unsubmitted_batch_`, and resets it unless there is back-pressure.
+  void submit_batch();
+  template <typename Address>
+  std::size_t submit_descriptors(const PendingBatch& batch);
+
+  StreamConfig config_;
+  const TupleSpace& tuples_;
+  PendingBatches& batches_;
+  VerdictChecker& checker_;
+  Environment& environment_;
+  PacketSchedule schedule_;
+  std::size_t ingress_index_;
+  unsigned side_ = 0;
+  double burst_credit_ = 0;
+  TimePoint next_keepalive_check_;
+  PendingBatch* unsubmitted_batch_ = nullptr;
+  std::size_t submitted_count_ = 0;
+  Workload workload_;
+};
+
+}  // namespace flowring::generator

@@ -1,0 +1,87 @@
+#include "traffic/generator/stream_config.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "traffic/generator/random.h"
+
+namespace flowring::generator {
+namespace {
+
+std::optional<ConnectionClass> get_exclusive_class(Profile profile) {
+  switch (profile) {
+    case Profile::kMisses:
+      return ConnectionClass::kUnknown;
+    case Profile::kFirstPackets:
+      return ConnectionClass::kUnanswered;
+    case Profile::kShortTcp:
+      return ConnectionClass::kShortTcp;
+    default:
+      return std::nullopt;
+  }
+}
+
+double get_family_fraction(double ipv6_fraction, bool is_ipv6) {
+  return is_ipv6 ? ipv6_fraction : 1 - ipv6_fraction;
+}
+
+StreamConfig plan_legitimate_stream(const GeneratorOptions& options, std::uint32_t worker_index,
+                                    bool is_ipv6) {
+  const bool needs_session = options.has_data_packets() && options.packet_rate > 0;
+  const std::uint64_t total_count =
+      std::max<std::uint64_t>(options.connection_count, needs_session ? 1 : 0);
+  const std::uint64_t ipv6_count =
+      std::llround(static_cast<double>(total_count) * options.ipv6_fraction);
+  const std::uint64_t family_count = is_ipv6 ? ipv6_count : total_count - ipv6_count;
+
+  StreamConfig config;
+  config.is_ipv6 = is_ipv6;
+  config.exclusive_class = get_exclusive_class(options.profile);
+  config.session_count =
+      static_cast<std::uint32_t>((family_count + worker_index) / options.worker_count);
+  const double share =
+      needs_session ? config.session_count / static_cast<double>(total_count)
+                    : get_family_fraction(options.ipv6_fraction, is_ipv6) / options.worker_count;
+  config.packet_rate = share > 0 ? options.packet_rate * share : 0;
+  config.burst_fraction = get_family_fraction(options.ipv6_fraction, is_ipv6) /
+                          std::max(options.ipv6_fraction, 1 - options.ipv6_fraction);
+  if (options.connection_rate) {
+    config.connection_rate = *options.connection_rate * share;
+  }
+  if (options.profile == Profile::kMobile && share > 0) {
+    // The streams interleave their ranks into one Zipf distribution, the larger family first.
+    const bool is_larger_family = is_ipv6 == (options.ipv6_fraction >= 0.5);
+    config.hot_count = (config.session_count + 99) / 100;
+    config.rank_offset = (1 + worker_index + (is_larger_family ? 0 : options.worker_count)) * share;
+  }
+  return config;
+}
+
+StreamConfig plan_flood_stream(const GeneratorOptions& options, bool is_ipv6) {
+  StreamConfig config;
+  config.is_ipv6 = is_ipv6;
+  config.exclusive_class = ConnectionClass::kFlood;
+  config.packet_rate = options.flood_rate *
+                       get_family_fraction(options.flood_ipv6_fraction, is_ipv6) /
+                       options.worker_count;
+  return config;
+}
+
+}  // namespace
+
+std::vector<StreamConfig> plan_streams(const GeneratorOptions& options,
+                                       std::uint32_t worker_index) {
+  std::vector configs = {plan_legitimate_stream(options, worker_index, false),
+                         plan_legitimate_stream(options, worker_index, true),
+                         plan_flood_stream(options, false), plan_flood_stream(options, true)};
+  Random random(derive_seed(options.seed, worker_index));
+  for (StreamConfig& config : configs) {
+    config.seed = random.draw_bits();
+  }
+  std::erase_if(configs, [](const StreamConfig& config) {
+    return config.session_count == 0 && config.packet_rate == 0;
+  });
+  return configs;
+}
+
+}  // namespace flowring::generator

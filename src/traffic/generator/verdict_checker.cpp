@@ -1,0 +1,212 @@
+#include "traffic/generator/verdict_checker.h"
+
+#include <bit>
+
+#include "traffic/generator/history.h"
+#include "traffic/generator/workload.h"
+
+namespace flowring::generator {
+namespace {
+
+constexpr std::uint64_t kMaxReportedVerdictCount = 10;
+constexpr std::size_t kHistoryBufferBytes = std::size_t{64} << 10U;
+
+/// Returns whether `verdict` shows that the packet found no record.
+bool is_miss(Verdict verdict) {
+  const Reason reason = get_reason(verdict);
+  return reason == Reason::kUnknown || reason == Reason::kNew || reason == Reason::kPolicy;
+}
+
+}  // namespace
+
+VerdictChecker::VerdictChecker(const GeneratorOptions& options, const TupleSpace& tuples,
+                               PendingBatches& batches, Environment& environment,
+                               Statistics& statistics)
+    : options_(options),
+      tuples_(tuples),
+      batches_(batches),
+      environment_(environment),
+      statistics_(statistics),
+      counters_(&statistics.get_counters(Phase::kOpening)),
+      timeline_interval_(to_duration(options.timeline_interval_s)) {}
+
+void VerdictChecker::start_phase(Phase phase, TimePoint now) {
+  counters_ = &statistics_.get_counters(phase);
+  if (phase == Phase::kMeasuring) {
+    measurement_start_ = now;
+  }
+  is_timing_ = phase == Phase::kMeasuring || (is_timing_ && phase == Phase::kDraining);
+}
+
+void VerdictChecker::expect_verdicts(PendingBatch& batch) {
+  const std::uint32_t packet_count = batch.packets.packet_count;
+  batch.pending_mask = UINT64_MAX >> (PacketBatch::kCapacity - packet_count);
+  pending_count_ += packet_count;
+  (*counters_)[Counters::kSent] += packet_count;
+}
+
+inline void VerdictChecker::finish_packet(PendingBatch& batch, std::uint32_t offset) {
+  batch.pending_mask ^= std::uint64_t{1} << offset;
+  if (batch.pending_mask == 0) [[unlikely]] {
+    batch.workload->finish_batch(batch.packets);
+    batches_.release_batch(batch);
+  }
+}
+
+void VerdictChecker::check_results(std::span<const PacketResult> results, TimePoint now) {
+  latest_results_ = {.verdict_count = results.size()};
+  const bool has_history = !options_.history_path.empty();
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    index += has_history ? 0 : check_data_results(results.subspan(index), now);
+    if (index < results.size()) {
+      check_result(results[index], now);
+    }
+  }
+  if (is_timing_) {
+    const auto index = static_cast<std::size_t>((now - measurement_start_) / timeline_interval_);
+    statistics_.timeline[std::min(index, Statistics::kMaxIntervalCount - 1)].merge_from(
+        latest_results_);
+  }
+}
+
+std::size_t VerdictChecker::check_data_results(std::span<const PacketResult> results,
+                                               TimePoint now) {
+  Histogram* const histogram = is_timing_ ? &statistics_.saved_latency_ns : nullptr;
+  std::uint64_t max_latency_ns = latest_results_.max_saved_latency_ns;
+  std::size_t count = 0;
+  for (const PacketResult& result : results) {
+    PendingBatch* batch = batches_.find_batch(result.packet_id);
+    const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
+    if (batch == nullptr || offset < batch->packets.control_count ||
+        result.verdict != kEstablishedVerdict) [[unlikely]] {
+      break;
+    }
+    if (histogram != nullptr) [[likely]] {
+      const std::uint64_t latency_ns = (now - batch->get_due_time(offset)).count();
+      histogram->record_value(latency_ns);
+      max_latency_ns = std::max(max_latency_ns, latency_ns);
+    }
+    finish_packet(*batch, offset);
+    ++count;
+  }
+  latest_results_.max_saved_latency_ns = max_latency_ns;
+  pending_count_ -= count;
+  (*counters_)[Counters::kCorrect] += count;
+  counters_->verdict_counts[static_cast<std::size_t>(kEstablishedVerdict)] += count;
+  return count;
+}
+
+void VerdictChecker::check_result(PacketResult result, TimePoint now) {
+  PendingBatch* batch = batches_.find_batch(result.packet_id);
+  if (batch == nullptr) {
+    ++(*counters_)[Counters::kDuplicateVerdict];
+    if (count_wrong_verdict()) {
+      environment_.report_wrong_verdict("packet_id=" + std::to_string(result.packet_id) +
+                                        " already has a verdict or was never sent");
+    }
+    return;
+  }
+  const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
+  const Packet packet = batch->packets.get_packet(offset);
+  const Action action = get_action(result.verdict);
+  if (result.verdict == get_expected_verdict(packet)) {
+    handle_correct_verdict(packet, *batch->workload);
+  } else if (action == Action::kRefused || action == Action::kTimeout) {
+    handle_undecided_packet(packet, action, *batch->workload);
+  } else {
+    handle_wrong_verdict(*batch, offset, result.verdict);
+  }
+  ++counters_->verdict_counts[static_cast<std::size_t>(result.verdict)];
+  record_latency(packet, now - batch->get_due_time(offset));
+  record_history(*batch, offset, result.verdict, now);
+  finish_packet(*batch, offset);
+  --pending_count_;
+}
+
+void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload) {
+  Counters& counters = *counters_;
+  if (packet.connection_class == ConnectionClass::kFlood) {
+    ++counters[Counters::kAcceptedFlood];
+    return;
+  }
+  ++counters[Counters::kCorrect];
+  const bool is_new = get_reason(get_expected_verdict(packet)) == Reason::kNew;
+  counters[Counters::kSavedConnection] += is_new ? 1 : 0;
+  counters[Counters::kProbedSession] += packet.step == Step::kProbe ? 1 : 0;
+  counters[Counters::kOpenedSession] += workload.continue_connection(packet) ? 1 : 0;
+}
+
+void VerdictChecker::handle_undecided_packet(Packet packet, Action action, Workload& workload) {
+  if (action == Action::kRefused) {
+    if (packet.connection_class == ConnectionClass::kFlood) {
+      ++(*counters_)[Counters::kRefusedFlood];
+    } else if (packet.step == Step::kFirst) {
+      ++(*counters_)[Counters::kRefusedConnection];
+    } else {
+      ++(*counters_)[Counters::kRefusedSavedPacket];
+    }
+  }
+  // A data packet changes no state, so its session must survive whether or not it was applied.
+  // After any other packet, the record's state or its idle time is no longer known.
+  if (packet.step != Step::kData) {
+    workload.abandon_connection(packet);
+  }
+}
+
+void VerdictChecker::handle_wrong_verdict(const PendingBatch& batch, std::uint32_t offset,
+                                          Verdict verdict) {
+  if (count_wrong_verdict()) {
+    environment_.report_wrong_verdict(describe_wrong_verdict(tuples_, batch, offset, verdict));
+  }
+  const Packet packet = batch.packets.get_packet(offset);
+  if (batch.workload->abandon_connection(packet) && packet.step != Step::kFirst &&
+      is_miss(verdict)) {
+    ++(*counters_)[Counters::kLostConnection];
+  }
+}
+
+bool VerdictChecker::count_wrong_verdict() {
+  ++(*counters_)[Counters::kWrongVerdict];
+  return ++wrong_verdict_count_ <= kMaxReportedVerdictCount;
+}
+
+void VerdictChecker::record_latency(Packet packet, Duration latency) {
+  if (!is_timing_ || packet.connection_class == ConnectionClass::kFlood) {
+    return;
+  }
+  const std::uint64_t latency_ns = latency.count();
+  if (packet.step == Step::kFirst) {
+    statistics_.first_packet_latency_ns.record_value(latency_ns);
+    latest_results_.merge_from({.max_first_packet_latency_ns = latency_ns});
+  } else {
+    statistics_.saved_latency_ns.record_value(latency_ns);
+    latest_results_.merge_from({.max_saved_latency_ns = latency_ns});
+  }
+}
+
+void VerdictChecker::record_history(const PendingBatch& batch, std::uint32_t offset,
+                                    std::optional<Verdict> verdict, TimePoint now) {
+  if (options_.history_path.empty() ||
+      !is_sampled(batch.packets.get_packet(offset), options_.history_sample_period)) {
+    return;
+  }
+  append_history_line(tuples_, batch, offset, verdict, now, history_lines_);
+  if (history_lines_.size() >= kHistoryBufferBytes) {
+    environment_.write_history(history_lines_);
+    history_lines_.clear();
+  }
+}
+
+void VerdictChecker::finish_run(TimePoint now) {
+  for (const auto& batch : batches_.get_batches()) {
+    for (std::uint64_t mask = batch->pending_mask; mask != 0; mask &= mask - 1) {
+      ++(*counters_)[Counters::kMissingVerdict];
+      record_history(*batch, std::countr_zero(mask), std::nullopt, now);
+    }
+  }
+  if (!history_lines_.empty()) {
+    environment_.write_history(history_lines_);
+  }
+}
+
+}  // namespace flowring::generator

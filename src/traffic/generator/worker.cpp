@@ -1,0 +1,216 @@
+#include "traffic/generator/worker.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "traffic/generator/stream.h"
+
+namespace flowring::generator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
+constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
+constexpr Duration kProgressInterval = 50ms;
+constexpr Duration kMaxWait = 1ms;
+/// A phase without a fixed duration is abandoned if the cluster decides no packet for this long.
+constexpr Duration kStallTimeout = 15s;
+
+std::uint32_t get_window_size(const GeneratorOptions& options, std::uint32_t default_size) {
+  return options.window_size != 0 ? options.window_size : default_size;
+}
+
+class Worker {
+ public:
+  Worker(const GeneratorOptions& options, std::uint32_t worker_index, Environment& environment,
+         Statistics& statistics)
+      : options_(options),
+        environment_(environment),
+        statistics_(statistics),
+        tuples_(options, worker_index),
+        checker_(options, tuples_, batches_, environment, statistics),
+        results_(std::max<std::size_t>(std::size_t{4} * options.burst_size, 1024)) {
+    for (const StreamConfig& config : plan_streams(options, worker_index)) {
+      streams_.push_back(
+          std::make_unique<Stream>(config, options, tuples_, batches_, checker_, environment));
+    }
+    now_ = environment.get_time();
+  }
+
+  void run_phases() {
+    statistics_.is_aborted = !complete_phase(Phase::kOpening);
+    if (!statistics_.is_aborted) {
+      run_load();
+      statistics_.is_aborted =
+          !complete_phase(Phase::kDraining) || !complete_phase(Phase::kProbing);
+    }
+    checker_.finish_run(now_);
+    for (const auto& stream : streams_) {
+      statistics_.has_exceeded_idle_limit |= stream->get_workload().has_exceeded_idle_limit();
+    }
+  }
+
+ private:
+  void start_phase(Phase phase, TimePoint start) {
+    checker_.start_phase(phase, start);
+    for (const auto& stream : streams_) {
+      stream->start_phase(phase, start);
+    }
+    const bool is_load = phase == Phase::kWarmUp || phase == Phase::kMeasuring;
+    window_size_ =
+        is_load ? get_load_window_size(options_) : get_window_size(options_, kClosedLoopWindowSize);
+    if (phase == Phase::kOpening) {
+      // Half-open connections stay a small part of the table, as they do in real traffic.
+      const std::uint64_t session_count = options_.connection_count / options_.worker_count;
+      window_size_ = std::min(window_size_, session_count / 32 + PacketBatch::kCapacity);
+    }
+    burst_size_ = static_cast<std::uint32_t>(
+        std::clamp<std::uint64_t>(window_size_ / 8, 1, options_.burst_size));
+  }
+
+  /// Runs a phase that ends with its work. Returns false if the cluster stalls first.
+  bool complete_phase(Phase phase) {
+    start_phase(phase, now_);
+    last_decision_time_ = now_;
+    const auto has_remaining_work = [](const auto& stream) {
+      return stream->get_workload().has_remaining_work();
+    };
+    while (std::any_of(streams_.begin(), streams_.end(), has_remaining_work) ||
+           (phase != Phase::kOpening && checker_.get_pending_count() > 0)) {
+      if (now_ - last_decision_time_ > kStallTimeout) {
+        return false;
+      }
+      if (phase == Phase::kOpening && is_stop_requested_) {
+        break;
+      }
+      run_duty_cycle();
+    }
+    return true;
+  }
+
+  void run_load() {
+    std::optional<TimePoint> start = environment_.poll_load_start();
+    for (; !start || now_ < *start; start = environment_.poll_load_start()) {
+      run_duty_cycle(/*can_wait=*/!start);
+    }
+    start_phase(Phase::kWarmUp, *start);
+    const TimePoint measurement_start = run_load_until(*start + to_duration(options_.warm_up_s));
+
+    start_phase(Phase::kMeasuring, measurement_start);
+    const double start_cpu_seconds = environment_.get_cpu_seconds();
+    run_load_until(measurement_start + to_duration(options_.duration_s));
+    statistics_.measured_duration = now_ - measurement_start;
+    statistics_.measured_cpu_seconds = environment_.get_cpu_seconds() - start_cpu_seconds;
+    for (const auto& stream : streams_) {
+      const PacketSchedule& schedule = stream->get_schedule();
+      statistics_.unsent_packet_count +=
+          schedule.is_closed_loop() ? 0 : schedule.get_due_count(now_);
+    }
+  }
+
+  /// Returns `deadline`, or the current time if the load ends earlier.
+  TimePoint run_load_until(TimePoint deadline) {
+    while (now_ < deadline && !is_stop_requested_ && !has_reached_connection_limit()) {
+      run_duty_cycle();
+    }
+    return std::min(now_, deadline);
+  }
+
+  bool has_reached_connection_limit() const {
+    if (!options_.max_new_connection_count) {
+      return false;
+    }
+    std::uint64_t count = 0;
+    for (const auto& stream : streams_) {
+      count += stream->get_workload().get_new_connection_count();
+    }
+    return count * options_.worker_count >= *options_.max_new_connection_count;
+  }
+
+  void run_duty_cycle(bool can_wait = true) {
+    const bool is_idle = send_bursts() == 0 && can_wait;
+    const std::size_t result_count =
+        environment_.receive_results(results_, is_idle ? get_max_wait() : Duration::zero());
+    now_ = environment_.get_time();
+    if (result_count > 0) {
+      checker_.check_results(std::span(results_).first(result_count), now_);
+    }
+    if (now_ >= next_progress_time_) {
+      update_progress();
+    }
+  }
+
+  bool can_send_burst() const {
+    return checker_.get_pending_count() + burst_size_ <= window_size_ && batches_.has_capacity();
+  }
+
+  /// Serves the streams in round-robin order, which a full window interrupts but does not reset.
+  std::uint32_t send_bursts() {
+    std::uint32_t sent_count = 0;
+    for (std::size_t turn = 0; turn < streams_.size() && can_send_burst(); ++turn) {
+      sent_count += streams_[next_stream_index_]->send_burst(burst_size_, now_);
+      next_stream_index_ = next_stream_index_ + 1 < streams_.size() ? next_stream_index_ + 1 : 0;
+    }
+    return sent_count;
+  }
+
+  Duration get_max_wait() const {
+    if (!can_send_burst()) {
+      return kMaxWait;
+    }
+    TimePoint deadline = now_ + kMaxWait;
+    for (const auto& stream : streams_) {
+      deadline = stream->get_workload().has_queued_packets()
+                     ? now_
+                     : stream->get_schedule().get_due_time(0, deadline);
+    }
+    return std::max(deadline - now_, Duration(1));
+  }
+
+  void update_progress() {
+    const Counters totals = statistics_.compute_totals();
+    const std::uint64_t decided_count = totals.get_action_count(Action::kAccept) +
+                                        totals.get_action_count(Action::kDrop) +
+                                        totals.get_action_count(Action::kRefused);
+    if (decided_count != decided_count_) {
+      decided_count_ = decided_count;
+      last_decision_time_ = now_;
+    }
+    environment_.publish_progress(totals);
+    is_stop_requested_ = environment_.is_stop_requested();
+    next_progress_time_ = now_ + kProgressInterval;
+  }
+
+  const GeneratorOptions& options_;
+  Environment& environment_;
+  Statistics& statistics_;
+  TupleSpace tuples_;
+  PendingBatches batches_;
+  VerdictChecker checker_;
+  std::vector<std::unique_ptr<Stream>> streams_;
+  std::vector<PacketResult> results_;
+  std::size_t next_stream_index_ = 0;
+  std::uint64_t window_size_ = 0;
+  std::uint32_t burst_size_ = 0;
+  TimePoint now_;
+  TimePoint next_progress_time_;
+  TimePoint last_decision_time_;
+  std::uint64_t decided_count_ = 0;
+  bool is_stop_requested_ = false;
+};
+
+}  // namespace
+
+std::uint32_t get_load_window_size(const GeneratorOptions& options) {
+  return get_window_size(
+      options, options.packet_rate == kMaxRate ? kClosedLoopWindowSize : kOpenLoopWindowSize);
+}
+
+void run_worker(const GeneratorOptions& options, std::uint32_t worker_index,
+                Environment& environment, Statistics& statistics) {
+  Worker(options, worker_index, environment, statistics).run_phases();
+}
+
+}  // namespace flowring::generator

@@ -1,0 +1,155 @@
+#include "traffic/generator/worker_process.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <ctime>
+#include <system_error>
+
+#include "flowring/client.h"
+#include "traffic/generator/packet.h"
+#include "traffic/generator/worker.h"
+
+namespace flowring::generator {
+namespace {
+
+/// A sleep may last this much longer than requested, so the worker polls for the rest of a wait.
+constexpr Duration kWakeUpMargin = std::chrono::microseconds(200);
+
+void check_system_call(bool has_succeeded, const char* description) {
+  if (!has_succeeded) {
+    throw std::system_error(errno, std::generic_category(), description);
+  }
+}
+
+class ProcessEnvironment final : public Environment {
+ public:
+  ProcessEnvironment(const GeneratorOptions& options, const WorkerConfig& config,
+                     const RunControl& control, WorkerOutput& output)
+      : config_(config),
+        control_(control),
+        output_(output),
+        client_(config.cluster_directory, {.max_pending_packet_count = get_load_window_size(options) +
+                                                                       PacketBatch::kCapacity}) {}
+
+  TimePoint get_time() override { return Clock::now(); }
+  double get_cpu_seconds() override { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+  std::size_t get_ingress_count() override { return client_.get_ingress_count(); }
+
+  std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
+                     std::uint64_t first_packet_id) override {
+    return client_.submit(ingress_index, descriptors, first_packet_id);
+  }
+  std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
+                     std::uint64_t first_packet_id) override {
+    return client_.submit(ingress_index, descriptors, first_packet_id);
+  }
+
+  std::size_t receive_results(std::span<PacketResult> results, Duration max_wait) override {
+    if (max_wait > kWakeUpMargin) {
+      return client_.wait(results, max_wait - kWakeUpMargin);
+    }
+    const std::size_t result_count = client_.poll(results);
+    if (result_count == 0 && config_.cpus.empty()) {
+      sched_yield();
+    }
+    return result_count;
+  }
+
+  std::optional<TimePoint> poll_load_start() override {
+    output_.has_opened_sessions = true;
+    const TimePoint start = control_.load_start;
+    return start == TimePoint() ? std::nullopt : std::optional(start);
+  }
+
+  bool is_stop_requested() override { return control_.is_stop_requested; }
+
+  void publish_progress(const Counters& totals) override {
+    std::copy(totals.values.begin(), totals.values.end(), output_.totals.begin());
+    output_.timeout_count = totals.get_action_count(Action::kTimeout);
+  }
+
+  void report_wrong_verdict(std::string_view description) override {
+    fmt::print(stderr, "wrong verdict: {}\n", description);
+  }
+
+  void write_history(std::string_view lines) override {
+    while (!lines.empty()) {
+      const ssize_t byte_count = write(config_.history_descriptor, lines.data(), lines.size());
+      check_system_call(byte_count >= 0, "cannot write the --history file");
+      lines.remove_prefix(byte_count);
+    }
+  }
+
+ private:
+  const WorkerConfig& config_;
+  const RunControl& control_;
+  WorkerOutput& output_;
+  Client client_;
+};
+
+void configure_process(const std::vector<int>& cpus, pid_t parent_pid) {
+  // The parent turns these signals into a stop request.
+  std::signal(SIGINT, SIG_IGN);
+  std::signal(SIGTERM, SIG_IGN);
+  check_system_call(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid,
+                    "cannot bind the worker's lifetime to its parent");
+  if (!cpus.empty()) {
+    cpu_set_t cpu_set{};
+    for (const int cpu : cpus) {
+      CPU_SET(cpu, &cpu_set);
+    }
+    check_system_call(sched_setaffinity(0, sizeof(cpu_set), &cpu_set) == 0,
+                      "cannot pin a worker to client_cpus of client.toml");
+  }
+}
+
+}  // namespace
+
+WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig& config,
+                             const RunControl& control, WorkerOutput& output)
+    : output_(output) {
+  const pid_t parent_pid = getpid();
+  pid_ = fork();
+  check_system_call(pid_ >= 0, "cannot start a worker process");
+  if (pid_ > 0) {
+    return;
+  }
+  try {
+    configure_process(config.cpus, parent_pid);
+    ProcessEnvironment environment(options, config, control, output);
+    run_worker(options, config.worker_index, environment, output.statistics);
+  } catch (const std::exception& error) {
+    std::string_view(error.what()).copy(output.error_message.data(), output.error_message.size() - 1);
+    _exit(EXIT_FAILURE);
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+WorkerProcess::~WorkerProcess() {
+  if (pid_ > 0) {
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+}
+
+bool WorkerProcess::has_finished() {
+  int status = 0;
+  if (pid_ > 0 && waitpid(pid_, &status, WNOHANG) == 0) {
+    return false;
+  }
+  pid_ = 0;
+  if (WIFSIGNALED(status)) {
+    throw std::runtime_error(fmt::format("a worker was terminated by signal {}", WTERMSIG(status)));
+  }
+  if (output_.error_message.front() != '\0') {
+    throw std::runtime_error(output_.error_message.data());
+  }
+  return true;
+}
+
+}  // namespace flowring::generator

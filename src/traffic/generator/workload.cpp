@@ -1,0 +1,244 @@
+#include "traffic/generator/workload.h"
+
+#include <algorithm>
+
+namespace flowring::generator {
+namespace {
+
+constexpr std::uint64_t kPacketsPerUnknownPacket = 10'000;
+constexpr std::uint64_t kClosesPerReset = 5;
+constexpr std::uint32_t kMaxCloseCredit = 256;
+/// No connection starts while the other side has this many packets queued.
+constexpr std::size_t kMaxQueueLength = 512;
+/// How often the data packets that fall on failed sessions are drawn again.
+constexpr int kMaxDrawAttemptCount = 8;
+
+std::optional<Step> get_next_step(Packet packet) {
+  const bool is_session = packet.connection_class == ConnectionClass::kSession;
+  const bool is_short_tcp = packet.connection_class == ConnectionClass::kShortTcp;
+  const auto select_step = [](bool condition, Step step) {
+    return condition ? std::optional(step) : std::nullopt;
+  };
+  switch (packet.step) {
+    case Step::kFirst:
+      return select_step(
+          is_session || is_short_tcp || packet.connection_class == ConnectionClass::kDns,
+          Step::kFirstReply);
+    case Step::kFirstReply:
+      return select_step(is_short_tcp || (is_session && is_tcp_session(packet.connection_index)),
+                         Step::kHandshakeAck);
+    case Step::kHandshakeAck:
+      return select_step(is_short_tcp, Step::kFin);
+    case Step::kFin:
+      return Step::kFinReply;
+    case Step::kFinReply:
+      return Step::kLastAck;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool is_session_handshake(Packet packet) {
+  return packet.connection_class == ConnectionClass::kSession && packet.step <= Step::kHandshakeAck;
+}
+
+}  // namespace
+
+Workload::Workload(const StreamConfig& config, const GeneratorOptions& options, TimePoint now)
+    : config_(config),
+      random_(config.seed),
+      sessions_(config.session_count, config.hot_count),
+      sweeps_{KeepaliveSweep(false, options.udp_timeout_s, now),
+              KeepaliveSweep(true, options.tcp_timeout_s, now)},
+      sampler_(config.session_count, config.hot_count, config.rank_offset) {}
+
+void Workload::start_phase(Phase phase, TimePoint now) {
+  phase_ = phase;
+  if (phase == Phase::kWarmUp) {
+    load_start_ = now;
+  } else if (phase == Phase::kDraining) {
+    close_credit_ = UINT32_MAX;
+  }
+}
+
+void Workload::fill_batch(PacketBatch& batch, unsigned side, std::uint32_t due_count,
+                          TimePoint now) {
+  batch.packet_count = 0;
+  batch.control_count = 0;
+  batch.side = static_cast<std::uint8_t>(side);
+  for (auto& queue = queues_[side]; !queue.empty() && !batch.is_full(); queue.pop_front()) {
+    batch.append_control_packet(queue.front());
+  }
+  for (KeepaliveSweep& sweep : sweeps_) {
+    // The last verdicts of a phase could otherwise be awaited forever.
+    if (phase_ < Phase::kDraining || has_remaining_work()) {
+      sweep.append_due_packets(sessions_, now, batch);
+    }
+  }
+  switch (phase_) {
+    case Phase::kOpening:
+      while (sessions_.get_started_count() < config_.session_count && has_room(batch, due_count)) {
+        start_connection(ConnectionClass::kSession, batch);
+      }
+      break;
+    case Phase::kWarmUp:
+    case Phase::kMeasuring:
+      append_load(batch, due_count, now);
+      break;
+    case Phase::kDraining:
+      append_closes(batch, due_count);
+      break;
+    case Phase::kProbing:
+      append_probes(batch, due_count);
+      break;
+  }
+  if (batch.packet_count > 0) {
+    batch.epoch = sessions_.acquire_epoch();
+  }
+}
+
+bool Workload::continue_connection(Packet packet) {
+  if (const std::optional<Step> next_step = get_next_step(packet)) {
+    packet.step = *next_step;
+    queues_[get_side(packet)].push_back(packet);
+    return false;
+  }
+  if (!is_session_handshake(packet)) {
+    return false;
+  }
+  sessions_.finish_opening(packet.connection_index);
+  return true;
+}
+
+bool Workload::abandon_connection(Packet packet) {
+  if (is_session_handshake(packet)) {
+    sessions_.finish_opening(packet.connection_index);
+  }
+  const bool is_in_window =
+      packet.connection_class == ConnectionClass::kSession && packet.step < Step::kFin;
+  return !is_in_window || sessions_.mark_failed(packet.connection_index);
+}
+
+bool Workload::has_remaining_work() const {
+  switch (phase_) {
+    case Phase::kOpening:
+      return sessions_.get_open_end() < config_.session_count;
+    case Phase::kProbing:
+      return has_queued_packets() || sessions_.get_index(probe_rank_) < sessions_.get_open_end();
+    default:
+      return has_queued_packets() || sessions_.has_retired_sessions();
+  }
+}
+
+bool Workload::has_exceeded_idle_limit() const {
+  return config_.session_count > 0 &&
+         (sweeps_[0].has_exceeded_idle_limit() || sweeps_[1].has_exceeded_idle_limit());
+}
+
+std::uint64_t Workload::get_new_connection_count() const {
+  return config_.exclusive_class == ConnectionClass::kFlood ? 0 : new_connection_count_;
+}
+
+bool Workload::has_room(const PacketBatch& batch, std::uint32_t due_count) const {
+  return batch.packet_count < due_count && queues_[batch.side ^ 1U].size() < kMaxQueueLength;
+}
+
+void Workload::route_packet(Packet packet, PacketBatch& batch) {
+  if (get_side(packet) == batch.side) {
+    batch.append_control_packet(packet);
+  } else {
+    queues_[get_side(packet)].push_back(packet);
+  }
+}
+
+void Workload::start_connection(ConnectionClass connection_class, PacketBatch& batch) {
+  const std::uint32_t index = connection_class == ConnectionClass::kSession
+                                  ? sessions_.start_opening()
+                                  : next_indices_[static_cast<std::size_t>(connection_class)]++;
+  route_packet({index, connection_class, Step::kFirst}, batch);
+}
+
+ConnectionClass Workload::draw_connection_class() {
+  if (config_.exclusive_class) {
+    return *config_.exclusive_class;
+  }
+  if (random_.draw_below(100) == 0) {
+    return ConnectionClass::kDenied;
+  }
+  return random_.draw_below(100) < 30 ? ConnectionClass::kDns : ConnectionClass::kSession;
+}
+
+void Workload::append_load(PacketBatch& batch, std::uint32_t due_count, TimePoint now) {
+  append_closes(batch, due_count);
+  append_new_connections(batch, due_count, now);
+  if (config_.exclusive_class) {
+    return;
+  }
+  if (unknown_packet_count_ < load_packet_count_ / kPacketsPerUnknownPacket &&
+      has_room(batch, due_count)) {
+    ++unknown_packet_count_;
+    start_connection(ConnectionClass::kUnknown, batch);
+  }
+  append_data_packets(batch, due_count);
+  load_packet_count_ += batch.packet_count;
+}
+
+void Workload::append_new_connections(PacketBatch& batch, std::uint32_t due_count, TimePoint now) {
+  std::uint64_t due_connection_count = UINT64_MAX;
+  if (config_.connection_rate) {
+    due_connection_count =
+        static_cast<std::uint64_t>(to_seconds(now - load_start_) * *config_.connection_rate);
+  } else if (!config_.exclusive_class) {
+    due_connection_count =
+        load_packet_count_ / static_cast<std::uint64_t>(kDefaultPacketsPerConnection);
+  }
+  while (new_connection_count_ < due_connection_count && has_room(batch, due_count)) {
+    start_connection(draw_connection_class(), batch);
+    ++new_connection_count_;
+    // 69% of the connections are sessions, so closes can run 1.4 times as fast as opens.
+    close_credit_ = std::min(close_credit_ + 1, kMaxCloseCredit);
+  }
+}
+
+void Workload::append_closes(PacketBatch& batch, std::uint32_t due_count) {
+  while (sessions_.has_retired_sessions() && close_credit_ > 0 && has_room(batch, due_count)) {
+    const std::optional<std::uint32_t> index = sessions_.take_closable_session();
+    if (!index) {
+      return;
+    }
+    --close_credit_;
+    if (is_tcp_session(*index)) {  // A QUIC session ends by its idle timeout.
+      const Step step = random_.draw_below(kClosesPerReset) == 0 ? Step::kReset : Step::kFin;
+      route_packet({*index, ConnectionClass::kSession, step}, batch);
+    }
+  }
+}
+
+void Workload::append_data_packets(PacketBatch& batch, std::uint32_t due_count) {
+  Random random = random_;  // A local copy stays in a register.
+  std::uint32_t* const indices = batch.connection_indices.data();
+  for (int attempt = 0; attempt < kMaxDrawAttemptCount && batch.packet_count < due_count;
+       ++attempt) {
+    std::uint32_t* const begin = indices + batch.packet_count;
+    std::uint32_t* end = indices + due_count;
+    std::generate(begin, end, [&] { return sessions_.get_index(sampler_.draw_rank(random)); });
+    if (sessions_.has_failures()) {
+      end = std::remove_if(begin, end,
+                           [&](std::uint32_t index) { return sessions_.is_failed(index); });
+    }
+    batch.packet_count = static_cast<std::uint32_t>(end - indices);
+  }
+  random_ = random;
+}
+
+void Workload::append_probes(PacketBatch& batch, std::uint32_t due_count) {
+  while (sessions_.get_index(probe_rank_) < sessions_.get_open_end() &&
+         has_room(batch, due_count)) {
+    const std::uint32_t index = sessions_.get_index(probe_rank_++);
+    if (!sessions_.is_failed(index)) {
+      route_packet({index, ConnectionClass::kSession, Step::kProbe}, batch);
+    }
+  }
+}
+
+}  // namespace flowring::generator
