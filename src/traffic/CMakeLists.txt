@@ -1,1 +1,2 @@
-flowring_add_module(traffic flowring_client)
+find_package(nlohmann_json REQUIRED)
+flowring_add_module(traffic flowring_client flowring_conntrack nlohmann_json::nlohmann_json)

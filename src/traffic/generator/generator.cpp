@@ -8,7 +8,6 @@
 #include <cmath>
 #include <list>
 #include <span>
-#include <system_error>
 #include <thread>
 
 #include "client/client_config.h"
@@ -54,11 +53,10 @@ std::uint32_t select_worker_count(const GeneratorOptions& options, const ClientC
 }
 
 FileDescriptor create_history_file(const std::string& path) {
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666);
-  FileDescriptor file(descriptor);
-  if (descriptor < 0 || write(descriptor, kHistoryHeader.data(), kHistoryHeader.size()) < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write --history=" + path);
-  }
+  const std::string operation = "cannot write --history=" + path;
+  FileDescriptor file(check_system_call(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666), operation));
+  check_system_call(write(file.get(), kHistoryHeader.data(), kHistoryHeader.size()), operation);
   return file;
 }
 

@@ -8,23 +8,17 @@
 
 #include <csignal>
 #include <ctime>
-#include <system_error>
 
 #include "flowring/client.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
+#include "transport/file_descriptor.h"
 
 namespace flowring::generator {
 namespace {
 
 /// A sleep may last this much longer than requested, so the worker polls for the rest of a wait.
 constexpr Duration kWakeUpMargin = std::chrono::microseconds(200);
-
-void check_system_call(bool has_succeeded, const char* description) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category(), description);
-  }
-}
 
 class ProcessEnvironment final : public Environment {
  public:
@@ -80,7 +74,7 @@ class ProcessEnvironment final : public Environment {
   void write_history(std::string_view lines) override {
     while (!lines.empty()) {
       const ssize_t byte_count = write(config_.history_descriptor, lines.data(), lines.size());
-      check_system_call(byte_count >= 0, "cannot write the --history file");
+      check_system_call(byte_count, "cannot write the --history file");
       lines.remove_prefix(byte_count);
     }
   }
@@ -96,14 +90,16 @@ void configure_process(const std::vector<int>& cpus, pid_t parent_pid) {
   // The parent turns these signals into a stop request.
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
-  check_system_call(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid,
-                    "cannot bind the worker's lifetime to its parent");
+  check_system_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "prctl(PR_SET_PDEATHSIG)");
+  if (getppid() != parent_pid) {
+    _exit(EXIT_FAILURE);  // The parent exited before prctl().
+  }
   if (!cpus.empty()) {
     cpu_set_t cpu_set{};
     for (const int cpu : cpus) {
       CPU_SET(cpu, &cpu_set);
     }
-    check_system_call(sched_setaffinity(0, sizeof(cpu_set), &cpu_set) == 0,
+    check_system_call(sched_setaffinity(0, sizeof(cpu_set), &cpu_set),
                       "cannot pin a worker to client_cpus of client.toml");
   }
 }
