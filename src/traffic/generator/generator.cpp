@@ -30,7 +30,8 @@ template <typename Value>
 std::shared_ptr<Value> allocate_shared_values(std::size_t count) {
   static_assert(std::is_trivially_destructible_v<Value>);
   const std::size_t byte_count = count * sizeof(Value);
-  void* memory = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* memory =
+      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) {
     throw std::bad_alloc();
   }
@@ -47,7 +48,8 @@ std::uint32_t select_worker_count(const GeneratorOptions& options, const ClientC
                          static_cast<double>(options.connection_count) / kConnectionsPerWorker));
   const std::size_t cpu_count = config.client_cpus.empty() ? std::thread::hardware_concurrency() / 8
                                                            : config.client_cpus.size();
-  const std::size_t max_count = std::min({cpu_count, config.interface_cards.size(), kMaxWorkerCount});
+  const std::size_t max_count =
+      std::min({cpu_count, config.interface_cards.size(), kMaxWorkerCount});
   return static_cast<std::uint32_t>(
       std::max(1.0, std::min(required_count, static_cast<double>(max_count))));
 }
@@ -133,15 +135,17 @@ class Supervisor {
       timeout_count += output.timeout_count;
     }
     const TimePoint now = Clock::now();
-    const double packet_rate = static_cast<double>(totals[Counters::kCorrect] - last_correct_count_) /
-                               to_seconds(now - last_progress_time_);
-    fmt::print(stderr,
-               "{:5.0f} s {}: {} packets/s, opened {}, probed {}, refused {}, timeouts {}, wrong {}\n",
-               to_seconds(now - start_), phase_name, format_count(packet_rate),
-               format_count(static_cast<double>(totals[Counters::kOpenedSession])),
-               format_count(static_cast<double>(totals[Counters::kProbedSession])),
-               totals[Counters::kRefusedSavedPacket] + totals[Counters::kRefusedConnection],
-               timeout_count, totals[Counters::kWrongVerdict]);
+    const double packet_rate =
+        static_cast<double>(totals[Counters::kCorrect] - last_correct_count_) /
+        to_seconds(now - last_progress_time_);
+    fmt::print(
+        stderr,
+        "{:5.0f} s {}: {} packets/s, opened {}, probed {}, refused {}, timeouts {}, wrong {}\n",
+        to_seconds(now - start_), phase_name, format_count(packet_rate),
+        format_count(static_cast<double>(totals[Counters::kOpenedSession])),
+        format_count(static_cast<double>(totals[Counters::kProbedSession])),
+        totals[Counters::kRefusedSavedPacket] + totals[Counters::kRefusedConnection], timeout_count,
+        totals[Counters::kWrongVerdict]);
     last_progress_time_ = now;
     last_correct_count_ = totals[Counters::kCorrect];
   }
@@ -175,13 +179,15 @@ Report run_generator(GeneratorOptions options, const std::filesystem::path& clus
   fmt::print(stderr, "opening {} connections (--workers {} --seed {} --run-id {})\n",
              options.connection_count, options.worker_count, options.seed, options.run_id);
   Supervisor supervisor(options, callbacks);
-  supervisor.start_workers(
-      {.cluster_directory = cluster_directory, .cpus = {}, .history_descriptor = history_file.get()},
-      client_config.client_cpus);
+  supervisor.start_workers({.cluster_directory = cluster_directory,
+                            .cpus = {},
+                            .history_descriptor = history_file.get()},
+                           client_config.client_cpus);
   Report report = supervisor.run_phases();
   if (report.statistics->has_exceeded_idle_limit) {
-    fmt::print(stderr, "warning: keepalives were late, so connections idled for more than half of "
-                       "--udp-timeout or --tcp-timeout and may have expired\n");
+    fmt::print(stderr,
+               "warning: keepalives were late, so connections idled for more than half of "
+               "--udp-timeout or --tcp-timeout and may have expired\n");
   }
   return report;
 }

@@ -19,6 +19,13 @@ void check_range(std::string_view option_name, double value, double minimum, dou
 
 }  // namespace
 
+std::optional<double> get_requested_connection_rate(const GeneratorOptions& options) {
+  if (options.connection_rate || options.packet_rate == kMaxRate || !options.has_data_packets()) {
+    return options.connection_rate;
+  }
+  return options.packet_rate / kDefaultPacketsPerConnection;
+}
+
 double parse_count(std::string_view option_name, std::string_view text) {
   const std::map<std::string_view, double> multipliers = {{"", 1},    {"k", 1e3}, {"K", 1e3},
                                                           {"m", 1e6}, {"M", 1e6}, {"G", 1e9}};

@@ -30,7 +30,8 @@ RankSampler::RankSampler(std::uint32_t rank_count, std::uint32_t hot_count, doub
   const auto fill_intervals = [](std::span<Interval> intervals, const auto& get_quantile) {
     std::uint64_t begin = 0;
     for (std::size_t index = 0; index < intervals.size(); ++index) {
-      const double fraction = static_cast<double>(index + 1) / static_cast<double>(intervals.size());
+      const double fraction =
+          static_cast<double>(index + 1) / static_cast<double>(intervals.size());
       const auto end = static_cast<std::uint64_t>(std::ldexp(get_quantile(fraction), 32));
       intervals[index] = {begin, end - begin};
       begin = end;

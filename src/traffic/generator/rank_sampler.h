@@ -20,7 +20,8 @@ class RankSampler {
   std::uint32_t draw_rank(Random& random) const {
     const std::uint64_t bits = random.draw_bits();
     const Interval& interval = intervals_[(bits & 0xFFFFFFFFU) * kIntervalCount >> 32U];
-    return static_cast<std::uint32_t>((interval.begin + multiply_high(interval.width, bits)) >> 32U);
+    return static_cast<std::uint32_t>((interval.begin + multiply_high(interval.width, bits)) >>
+                                      32U);
   }
 
  private:

@@ -77,13 +77,6 @@ std::optional<double> get_requested_packet_rate(const GeneratorOptions& options)
   return options.packet_rate == kMaxRate ? std::nullopt : std::optional(options.packet_rate);
 }
 
-std::optional<double> get_requested_connection_rate(const GeneratorOptions& options) {
-  if (options.connection_rate || options.packet_rate == kMaxRate || !options.has_data_packets()) {
-    return options.connection_rate;
-  }
-  return options.packet_rate / kDefaultPacketsPerConnection;
-}
-
 /// Formats an object as "key value, key value".
 std::string format_members(const Json& object) {
   std::string text;

@@ -16,8 +16,8 @@ class Stream {
 
   void start_phase(Phase phase, TimePoint now);
 
-  /// Sends the due packets, up to this stream's fraction of `burst_size`, to the next interface card.
-  /// Returns the number of packets generated.
+  /// Sends the due packets, up to this stream's fraction of `burst_size`, to the next interface
+  /// card. Returns the number of packets generated.
   std::uint32_t send_burst(std::uint32_t burst_size, TimePoint now);
 
   const Workload& get_workload() const { return workload_; }

@@ -45,8 +45,8 @@ StreamConfig plan_legitimate_stream(const GeneratorOptions& options, std::uint32
   config.packet_rate = share > 0 ? options.packet_rate * share : 0;
   config.burst_fraction = get_family_fraction(options.ipv6_fraction, is_ipv6) /
                           std::max(options.ipv6_fraction, 1 - options.ipv6_fraction);
-  if (options.connection_rate) {
-    config.connection_rate = *options.connection_rate * share;
+  if (const std::optional<double> rate = get_requested_connection_rate(options)) {
+    config.connection_rate = *rate * share;
   }
   if (options.profile == Profile::kMobile && share > 0) {
     // The streams interleave their ranks into one Zipf distribution, the larger family first.

@@ -15,7 +15,7 @@ constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
 constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kMaxWait = 1ms;
-/// A phase without a fixed duration is abandoned if the cluster decides no packet for this long.
+/// A phase without a fixed duration is abandoned if the cluster decides no packet, or leaves one without a result, for this long.
 constexpr Duration kStallTimeout = 15s;
 
 std::uint32_t get_window_size(const GeneratorOptions& options, std::uint32_t default_size) {
@@ -79,7 +79,7 @@ class Worker {
     };
     while (std::any_of(streams_.begin(), streams_.end(), has_remaining_work) ||
            (phase != Phase::kOpening && checker_.get_pending_count() > 0)) {
-      if (now_ - last_decision_time_ > kStallTimeout) {
+      if (has_stalled()) {
         return false;
       }
       if (phase == Phase::kOpening && is_stop_requested_) {
@@ -88,6 +88,18 @@ class Worker {
       run_duty_cycle();
     }
     return true;
+  }
+
+  bool has_stalled() {
+    if (now_ < next_stall_check_) {
+      return false;
+    }
+    next_stall_check_ = now_ + 1s;
+    const auto& batches = batches_.get_batches();
+    return now_ - last_decision_time_ > kStallTimeout ||
+           std::any_of(batches.begin(), batches.end(), [&](const auto& batch) {
+             return batch->pending_mask != 0 && now_ - batch->send_time > kStallTimeout;
+           });
   }
 
   void run_load() {
@@ -197,6 +209,7 @@ class Worker {
   TimePoint now_;
   TimePoint next_progress_time_;
   TimePoint last_decision_time_;
+TimePoint next_stall_check_;
   std::uint64_t decided_count_ = 0;
   bool is_stop_requested_ = false;
 };

@@ -27,8 +27,9 @@ class ProcessEnvironment final : public Environment {
       : config_(config),
         control_(control),
         output_(output),
-        client_(config.cluster_directory, {.max_pending_packet_count = get_load_window_size(options) +
-                                                                       PacketBatch::kCapacity}) {}
+        client_(config.cluster_directory,
+                {.max_pending_packet_count = get_load_window_size(options) + PacketBatch::kCapacity,
+                 .has_dedicated_core = !config.cpus.empty()}) {}
 
   TimePoint get_time() override { return Clock::now(); }
   double get_cpu_seconds() override { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
@@ -111,7 +112,7 @@ WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig
     : output_(output) {
   const pid_t parent_pid = getpid();
   pid_ = fork();
-  check_system_call(pid_ >= 0, "cannot start a worker process");
+  check_system_call(pid_, "cannot start a worker process");
   if (pid_ > 0) {
     return;
   }
@@ -120,7 +121,8 @@ WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig
     ProcessEnvironment environment(options, config, control, output);
     run_worker(options, config.worker_index, environment, output.statistics);
   } catch (const std::exception& error) {
-    std::string_view(error.what()).copy(output.error_message.data(), output.error_message.size() - 1);
+    std::string_view(error.what())
+        .copy(output.error_message.data(), output.error_message.size() - 1);
     _exit(EXIT_FAILURE);
   }
   _exit(EXIT_SUCCESS);

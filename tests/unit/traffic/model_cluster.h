@@ -43,7 +43,8 @@ class ModelCluster final : public Environment {
     const TimePoint next_event = events_.empty() ? TimePoint::max() : events_.begin()->first;
     now = std::max(now + kPollDuration, std::min(now + max_wait, next_event));
     results.clear();
-    while (!events_.empty() && events_.begin()->first <= now && results.size() + 1 < output.size()) {
+    while (!events_.empty() && events_.begin()->first <= now &&
+           results.size() + 1 < output.size()) {
       events_.extract(events_.begin()).mapped()();
     }
     std::copy(results.begin(), results.end(), output.begin());
@@ -120,7 +121,8 @@ class ModelCluster final : public Environment {
 
   template <typename Address>
   Verdict decide_request(const Request<Address>& request, std::size_t ingress_index) {
-    const std::string key(reinterpret_cast<const char*>(&request.key), sizeof(request.key));
+    const std::string key(reinterpret_cast<const char*>(&request.key),
+                          offsetof(FlowKey<Address>, flags));
     auto entry = records.find(key);
     const bool has_record = entry != records.end();
     if (const std::optional<Verdict> verdict = intercept_packet(has_record)) {
@@ -131,9 +133,11 @@ class ModelCluster final : public Environment {
     if (decision.change == RecordChange::kDelete) {
       records.erase(entry);
     } else if (decision.change != RecordChange::kNone) {
-      const Record initial = {decision.value, std::is_same_v<Address, Ipv6Address>,
+      const Record initial = {decision.value,
+                              std::is_same_v<Address, Ipv6Address>,
                               request.key.protocol,
-                              request.key.low_port == 53 || request.key.high_port == 53, {}};
+                              request.key.low_port == 53 || request.key.high_port == 53,
+                              {}};
       Record& record = records.try_emplace(key, initial).first->second;
       max_idle_ms = std::max(max_idle_ms, to_tick_ms(now) - record.value.last_seen_ms);
       record.value = decision.value;
