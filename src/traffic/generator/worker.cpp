@@ -15,7 +15,8 @@ constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
 constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kMaxWait = 1ms;
-/// A phase without a fixed duration is abandoned if the cluster decides no packet, or leaves one without a result, for this long.
+/// A phase without a fixed duration is abandoned if the cluster decides no packet, or leaves one
+/// without a result, for this long.
 constexpr Duration kStallTimeout = 15s;
 
 std::uint32_t get_window_size(const GeneratorOptions& options, std::uint32_t default_size) {
@@ -209,7 +210,7 @@ class Worker {
   TimePoint now_;
   TimePoint next_progress_time_;
   TimePoint last_decision_time_;
-TimePoint next_stall_check_;
+  TimePoint next_stall_check_;
   std::uint64_t decided_count_ = 0;
   bool is_stop_requested_ = false;
 };
