@@ -1,7 +1,6 @@
 #include "cluster/log_codec.h"
 
 #include <algorithm>
-#include <cmath>
 #include <iterator>
 #include <limits>
 #include <tuple>
@@ -77,7 +76,11 @@ Member decode_member(const proto::Member& message) {
   check_log_field(message.role() <= static_cast<std::uint32_t>(MemberRole::kController), "role");
   check_log_field(message.state() <= static_cast<std::uint32_t>(MemberState::kDead), "state");
   check_log_field(message.port() <= std::numeric_limits<std::uint16_t>::max(), "port");
-  check_log_field(std::isfinite(message.weight()) && message.weight() > 0, "weight");
+  try {
+    check_weight(message.weight());
+  } catch (const std::invalid_argument& error) {
+    throw LogError(error.what());
+  }
   return {
       .node_id = message.node_id(),
       .card_id = message.card_id(),

@@ -70,25 +70,30 @@ void LogReplicator::synchronize_peers() {
 
 void LogReplicator::publish_last_entry(TimePoint now) {
   std::vector<const Member*> recipients;
-  std::vector<NodeId> new_cards;
+  std::vector<const Member*> new_cards;
   for (const Member& member : state_.get_members()) {
     if (member.state == MemberState::kDead || member.node_id == self_) {
       continue;
     }
     if (member.joined_version == state_.get_version() && member.role != MemberRole::kController) {
-      new_cards.push_back(member.node_id);
+      new_cards.push_back(&member);
+      record_response(member.node_id, now);
     } else {
       recipients.push_back(&member);
     }
   }
-  proto::ControlMessage message = make_entries_message(recent_entries_.empty() ? 0 : 1);
+  broadcast_message(recipients, make_entries_message(recent_entries_.empty() ? 0 : 1));
+  if (!new_cards.empty()) {
+    broadcast_message(new_cards, make_snapshot_message());
+  }
+}
+
+void LogReplicator::broadcast_message(const std::vector<const Member*>& recipients,
+                                      proto::ControlMessage message) {
   for (const RelayGroup& group : make_relay_groups(recipients)) {
     message.mutable_log_data()->mutable_relay_targets()->Assign(group.targets.begin(),
                                                                 group.targets.end());
     channel_.send_message(group.relays, message);
-  }
-  if (!new_cards.empty()) {
-    send_snapshot(new_cards, now);
   }
 }
 
@@ -106,6 +111,10 @@ void LogReplicator::handle_message(NodeId sender, proto::ControlMessage& message
 
 void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now) {
   proto::LogData& data = *message.mutable_log_data();
+  // A new card needs the snapshot's member list to relay it.
+  if (!data.snapshot().empty() && data.last_version() > state_.get_version()) {
+    apply_snapshot(data.snapshot(), now);
+  }
   if (!data.relay_targets().empty()) {
     std::vector<NodeId> targets(data.relay_targets().begin(), data.relay_targets().end());
     std::erase_if(targets, [&](NodeId target) { return !peers_.contains(target); });
@@ -116,9 +125,7 @@ void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& messag
     return;
   }
   const std::int64_t missing_count = data.last_version() - state_.get_version();
-  if (!data.snapshot().empty()) {
-    apply_snapshot(data.snapshot(), now);
-  } else if (missing_count > data.entries_size()) {
+  if (missing_count > data.entries_size()) {
     note_peer_version(sender, data.last_version(), now);
   } else {
     for (auto entry = data.mutable_entries()->end() - missing_count;
@@ -137,22 +144,21 @@ void LogReplicator::send_missing_entries(NodeId peer, RingVersion peer_version, 
     return;
   }
   const std::size_t missing_count = state_.get_version() - peer_version;
-  if (peer_version == 0 || missing_count > recent_entries_.size()) {
-    send_snapshot({&peer, 1}, now);
-    return;
-  }
-  proto::ControlMessage message = make_entries_message(missing_count);
+  const bool needs_snapshot = peer_version == 0 || missing_count > recent_entries_.size();
+  proto::ControlMessage message =
+      needs_snapshot ? make_snapshot_message() : make_entries_message(missing_count);
   channel_.send_message(peer, message);
+  record_response(peer, now);
+}
+
+void LogReplicator::record_response(NodeId peer, TimePoint now) {
   responses_[peer] = {state_.get_version(), now + state_.get_settings().heartbeat_timeout};
 }
 
-void LogReplicator::send_snapshot(std::span<const NodeId> peers, TimePoint now) {
+proto::ControlMessage LogReplicator::make_snapshot_message() const {
   proto::ControlMessage message = make_entries_message(0);
   message.mutable_log_data()->set_snapshot(state_.serialize_snapshot());
-  channel_.send_message(peers, message);
-  for (const NodeId peer : peers) {
-    responses_[peer] = {state_.get_version(), now + state_.get_settings().heartbeat_timeout};
-  }
+  return message;
 }
 
 proto::ControlMessage LogReplicator::make_entries_message(std::size_t entry_count) const {

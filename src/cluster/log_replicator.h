@@ -65,7 +65,10 @@ class LogReplicator {
   void synchronize_peers();
   void handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now);
   void send_missing_entries(NodeId peer, RingVersion peer_version, TimePoint now);
-  void send_snapshot(std::span<const NodeId> peers, TimePoint now);
+  void record_response(NodeId peer, TimePoint now);
+  void broadcast_message(const std::vector<const Member*>& recipients,
+                         proto::ControlMessage message);
+  proto::ControlMessage make_snapshot_message() const;
   proto::ControlMessage make_entries_message(std::size_t entry_count) const;
 
   NodeId self_;

@@ -1,8 +1,20 @@
 #include "cluster/member.h"
 
+#include <cmath>
+#include <stdexcept>
+
 #include <fmt/core.h>
 
 namespace flowring {
+
+void check_weight(double weight) {
+  constexpr double kMinWeight = 0.001;
+  constexpr double kMaxWeight = 1000;
+  if (std::isnan(weight) || weight < kMinWeight || weight > kMaxWeight) {
+    throw std::invalid_argument(
+        fmt::format("weight={} must be from {} to {}", weight, kMinWeight, kMaxWeight));
+  }
+}
 
 std::string_view to_string(MemberRole role) {
   switch (role) {

@@ -43,6 +43,9 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+/// Throws std::invalid_argument unless `weight` is in the supported range.
+void check_weight(double weight);
+
 /// Returns "service card", "interface card" or "controller".
 std::string_view to_string(MemberRole role);
 

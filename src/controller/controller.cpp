@@ -116,7 +116,7 @@ class Controller::Implementation {
     try {
       peers_.record_message(sender, message, now);
     } catch (const LogError& error) {
-      send_heartbeat_reply(sender, fmt::format("the join request is malformed: {}", error.what()),
+      send_heartbeat_reply(sender, fmt::format("the join request is invalid: {}", error.what()),
                            now);
       return;
     }

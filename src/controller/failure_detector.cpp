@@ -95,27 +95,48 @@ TimePoint FailureDetector::get_next_deadline(TimePoint now) const {
 void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times(now);
-  for (Member member : state_.get_members()) {
-    if (member.state == MemberState::kDead || member.node_id == self_) {
-      continue;
-    }
-    track_suspicion(member, now);
-    if (peers_.get_record(member.node_id).has_exited) {
-      member.state = MemberState::kDead;
-      member.failure_reason = "its process exited";
-      builder.update_member(std::move(member));
-    } else if (member.is_suspected && can_rejoin(member, now)) {
-      member.is_suspected = false;
-      member.failure_reason.clear();
-      builder.update_member(std::move(member));
-    }
-  }
-
+  add_deaths(builder);
   for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
     member.is_suspected = true;
     member.failure_reason = std::move(reason);
     builder.update_member(std::move(member));
+  }
+  add_rejoins(builder, now);
+}
+
+void FailureDetector::add_deaths(EntryBuilder& builder) const {
+  for (const Member& member : state_.get_members()) {
+    if (member.state != MemberState::kDead && member.node_id != self_ &&
+        peers_.get_record(member.node_id).has_exited) {
+      Member dead_member = member;
+      dead_member.state = MemberState::kDead;
+      dead_member.failure_reason = "its process exited";
+      builder.update_member(std::move(dead_member));
+    }
+  }
+}
+
+void FailureDetector::add_rejoins(EntryBuilder& builder, TimePoint now) {
+  const std::vector<Member>& members = builder.get_members().get_members();
+  const bool lacks_replica =
+      std::count_if(members.begin(), members.end(), [](const Member& member) {
+        return member.role == MemberRole::kServiceCard && member.is_reachable();
+      }) < 2;
+  for (const Member& member : state_.get_members()) {
+    if (member.state == MemberState::kDead) {
+      continue;
+    }
+    track_suspicion(member, now);
+    // A back-off is not worth refusing every new connection.
+    const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;
+    if (member.is_suspected && has_recovered(member, now) &&
+        (is_needed || has_backoff_elapsed(member, now))) {
+      Member rejoined_member = member;
+      rejoined_member.is_suspected = false;
+      rejoined_member.failure_reason.clear();
+      builder.update_member(std::move(rejoined_member));
+    }
   }
 }
 
@@ -188,13 +209,16 @@ void FailureDetector::track_suspicion(const Member& member, TimePoint now) {
   history.transition_version = state_.get_version();
 }
 
-bool FailureDetector::can_rejoin(const Member& member, TimePoint now) {
-  const History& history = get_history(member.node_id, now);
+bool FailureDetector::has_recovered(const Member& member, TimePoint now) {
   const PeerRecord& record = peers_.get_record(member.node_id);
-  const Duration delay = state_.get_settings().rejoin_delay;
   return peers_.is_heard(member.node_id, now) && !record.is_seeking_leader &&
-         record.heartbeat_version >= history.transition_version &&
-         history.overdue_report_time < now - delay &&
+         record.heartbeat_version >= get_history(member.node_id, now).transition_version;
+}
+
+bool FailureDetector::has_backoff_elapsed(const Member& member, TimePoint now) {
+  const History& history = get_history(member.node_id, now);
+  const Duration delay = state_.get_settings().rejoin_delay;
+  return history.overdue_report_time < now - delay &&
          now - history.transition_time >= delay * (1 << history.backoff_exponent);
 }
 

@@ -61,7 +61,10 @@ class FailureDetector {
   void remove_stale_evidence(TimePoint now);
   void update_answer_times(TimePoint now);
   void track_suspicion(const Member& member, TimePoint now);
-  bool can_rejoin(const Member& member, TimePoint now);
+  bool has_recovered(const Member& member, TimePoint now);
+  bool has_backoff_elapsed(const Member& member, TimePoint now);
+  void add_deaths(EntryBuilder& builder) const;
+  void add_rejoins(EntryBuilder& builder, TimePoint now);
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
   double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
   void find_unanswered_probes(const MemberTable& members, TimePoint now,

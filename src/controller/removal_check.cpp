@@ -8,8 +8,6 @@ namespace flowring {
 namespace {
 
 constexpr std::size_t kMinServiceCardCount = 3;
-constexpr double kMinWeight = 0.01;
-constexpr double kMaxWeight = 100;
 
 std::vector<Member> list_available_members(const ClusterState& state, MemberRole role) {
   std::vector<Member> members = state.get_members();
@@ -68,10 +66,7 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
 
 void check_weight_change(NodeId node, double weight, const ClusterState& state,
                          const PeerTable& peers) {
-  if (!(weight >= kMinWeight && weight <= kMaxWeight)) {
-    throw std::invalid_argument(
-        fmt::format("weight={} must be from {} to {}", weight, kMinWeight, kMaxWeight));
-  }
+  check_weight(weight);
   std::vector<Member> cards = list_available_members(state, MemberRole::kServiceCard);
   for (Member& card : cards) {
     card.weight = card.node_id == node ? weight : card.weight;

@@ -187,6 +187,17 @@ TEST_F(AdminTest, second_process_with_a_card_id_in_use_is_refused) {
   EXPECT_TRUE(get_state().is_reachable(original_node));
 }
 
+TEST_F(AdminTest, join_with_an_invalid_weight_is_refused) {
+  start_cluster(3);
+  MemberConfig config = get_card(1).get_agent().get_config();
+  config.card_id = config.address.port = 4;
+  config.weight = 1e-9;
+  FakeCard card(network_, config, false);
+  network_.run_for(1s);
+  EXPECT_THAT(card.get_agent().get_removal_reason(), HasSubstr("weight=1e-09 must be"));
+  EXPECT_EQ(get_state().find_card(4), nullptr);
+}
+
 TEST_F(AdminTest, delayed_join_request_does_not_replace_a_later_incarnation) {
   start_cluster(3);
   FakeCard& earlier = start_card(4);

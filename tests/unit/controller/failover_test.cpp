@@ -157,6 +157,21 @@ TEST_F(FailoverTest, repeated_failures_double_the_rejoin_delay) {
   }
 }
 
+TEST_F(FailoverTest, backoff_is_waived_when_no_other_card_can_be_the_replica) {
+  config_.initial_settings.rejoin_delay = 30s;
+  start_cluster(3);
+  get_card(1).set_paused(true);
+  measure_failover({1});
+  get_card(1).set_paused(false);
+  network_.run_for(1s);
+  ASSERT_THAT(list_suspected_cards(), ElementsAre(1));
+  get_card(2).crash_process(true);
+  measure_failover({2});
+  for (const AssignmentRun& run : get_state().get_assignments().get_runs()) {
+    EXPECT_EQ(run.assignment.replicas.size(), 1);
+  }
+}
+
 TEST_F(FailoverTest, double_crash_declares_exactly_the_shared_partitions_lost) {
   start_cluster(5);
   const std::set<NodeId> nodes{get_card(1).get_node_id(), get_card(2).get_node_id()};
