@@ -1,0 +1,56 @@
+# Policy classifier
+
+## Problem
+
+A first packet should cost about the same under 10,000 rules as under 10. Each of 48 cards holds a
+copy of the classifier, and the simulator compiles a small policy many times per seed. Linear
+evaluation (the tests' unoptimized reference) takes 127 ns for 10 rules and 102,000 ns for 10,000.
+
+All times are from `bench/policy_lookup` on a loaded, shared AMD EPYC (1 MiB L2), with new seeds in
+each run. They vary by a factor of two between runs and are only indications. Queries are spread
+evenly over all rules, which is harder on the cache than real traffic.
+
+## Options
+
+Not built: tuple space search needs ranges and negated sets expanded into prefixes, and one probe per
+combination of prefix lengths. Decision trees replicate wildcard rules, so their memory has no useful
+bound.
+
+1. **Bit vectors.** Each field maps a value to the rules that match it, through a SIMD B+ tree. The
+   vectors are split into blocks of 512 rules, each distinct block is stored once, and a 64-bit
+   summary skips blocks that are empty in any field. Rules are grouped by their selective field. Sets
+   and negation need no special case, and the worst case is bounded.
+2. **Option 1, plus box indexes.** Rules that overlap at most four deep in one field are sorted by
+   that field. One search gives four candidates, which are compared without branches. Up to six such
+   indexes are built greedily, and the remaining rules go into the bit vectors.
+3. **Option 2, with the box indexes searched level by level** instead of one after another.
+
+Nanoseconds per lookup at 10,000 rules, three alternating runs. Ten rules took 28–74 ns.
+
+| Rules | 1 | 2 | 3 | Memory, 1 | Memory, 2 and 3 |
+|---|---|---|---|---|---|
+| Realistic, IPv4 | 225, 159, 277 | 158, 282, 141 | 185, 239, 211 | 2.1 MB | 0.5 MB |
+| Realistic, IPv6 | 155, 253, 381 | 293, 455, 270 | 317, 395, 186 | 2.4 MB | 1.3 MB |
+| Overlapping, IPv4 | 724, 545, 832 | 178, 324, 160 | 225, 154, 135 | 5.5 MB | 0.5 MB |
+| Overlapping, IPv6 | 684, 801, 786 | 330, 379, 314 | 246, 234, 227 | 5.8 MB | 1.2 MB |
+| Worst case, IPv4 | 722, 865, 653 | 1163, 759, 755 | 671, 489, 542 | 4.6 MB | 4.6 MB |
+
+The last row uses only bit vectors in every option, so it shows the noise. An earlier comparison of
+options 2 and 3 on realistic IPv4 rules gave 148, 308, 274 against 112, 210, 212.
+
+## Decision
+
+Option 3. Box indexes make overlapping rules 2 to 4 times as fast and the memory 2 to 10 times
+smaller. On realistic rules their effect on time is within the noise. Interleaving gains about a
+quarter on overlapping IPv6 rules and is within the noise elsewhere. Grouping rules by selective
+field was not measured alone. The 7-rule default policy compiles in 33–53 µs.
+
+## Wrong guesses and what is left
+
+- Option 1 was expected to take 50–70 ns. A tree, an offset, a row and a bitmap are four dependent
+  loads per field, and the structure exceeds L2.
+- The first realistic generator gave every rule its own server address, which would have flattered
+  box indexes. Servers now repeat, and some rules have port sets.
+- **The goal is missed: 10,000 rules cost about 3 to 5 times as much as 10.** At one first packet
+  per 150, the difference is 1–2 ns per packet. The next steps would be a batched `evaluate`, which
+  overlaps the searches of several packets, and 64-bit tree keys for IPv6.
