@@ -46,6 +46,19 @@ constexpr std::uint32_t get_queue_entry_size(std::size_t message_size) {
   return (sizeof(QueueEntryHeader) + message_size + kQueueLineSize - 1) & ~(kQueueLineSize - 1);
 }
 
+/// Copies `input` to cache lines that another core has read, and returns the end of the output.
+inline std::byte* copy_to_queue(ByteSpan input, std::byte* output) {
+  constexpr std::size_t kMinStringCopySize = 1024;
+  if (input.size() < kMinStringCopySize) {
+    return std::copy(input.begin(), input.end(), output);
+  }
+  // Faster for such lines than the vector stores of memcpy() (journal/shared-memory-link.md).
+  const std::byte* source = input.data();
+  std::size_t size = input.size();
+  asm volatile("rep movsb" : "+D"(output), "+S"(source), "+c"(size) : : "memory");
+  return output;
+}
+
 class QueueWriter {
  public:
   QueueWriter(QueueMemory& memory, QueueReleaseCount& release_count)
@@ -74,12 +87,13 @@ class QueueWriter {
     }
     std::byte* output = &memory_->bytes[offset_ + sizeof(QueueEntryHeader)];
     for (const ByteSpan part : parts) {
-      output = std::copy(part.begin(), part.end(), output);
+      output = copy_to_queue(part, output);
     }
     memory_->get_header(offset_).store({sequence_++, static_cast<std::uint16_t>(size),
                                         static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
                                        std::memory_order_release);
     offset_ = next_offset;
+    prefetch_next_entry(size);
     return true;
   }
 
@@ -90,6 +104,16 @@ class QueueWriter {
   static constexpr std::uint32_t kMaxUsedSize =
       kQueueBlockSize - get_queue_entry_size(kMaxMessageSize);
   static constexpr std::uint32_t kBacklogBlockCount = 4;
+
+  /// Takes ownership of the lines for another message of `size` bytes, except the first line, which
+  /// the reader polls.
+  void prefetch_next_entry(std::size_t size) const {
+    constexpr std::size_t kMaxPrefetchSize = 2048;
+    const std::size_t prefetch_size = std::min(size, kMaxPrefetchSize);
+    for (std::size_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
+      asm volatile("prefetchw %0" : : "m"(memory_->bytes[offset_ + line]));
+    }
+  }
 
   void reclaim_blocks() {
     // Pairs with the release store in QueueReader::read_messages().

@@ -16,8 +16,20 @@ using namespace std::chrono_literals;
 constexpr Duration kReviewInterval = 1ms;
 /// How long a link stays polled after its last message on the data channel.
 constexpr Duration kPollingTimeout = 40ms;
+/// With more polled links than this, polling a rarely used one costs more than its notifications.
+constexpr std::size_t kPreferredPolledLinkCount = 96;
+constexpr Duration kShortPollingTimeout = 2ms;
+/// After sending data, a sleeping node wakes at these times to see whether a peer has exited.
+constexpr std::array<Duration, 2> kExitCheckDelays{2ms, 10ms};
 constexpr int kMaxEventCount = 64;
 constexpr int kMaxAcceptCount = 8;
+
+/// Grows the process's descriptor table now. Once a process has threads, each doubling of the table
+/// blocks for an RCU grace period, which is longer than the suspicion timeout on a busy host.
+void reserve_descriptor_table(const FileDescriptor& any_descriptor) {
+  const auto table_size = static_cast<int>(std::min(::sysconf(_SC_OPEN_MAX), 4096L));
+  const FileDescriptor duplicate(::fcntl(any_descriptor.get(), F_DUPFD_CLOEXEC, table_size - 1));
+}
 
 }  // namespace
 
@@ -26,8 +38,9 @@ SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
       epoll_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       wakeup_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       status_file_(create_memory_file<NodeStatus>("flowring-status")),
-      status_(map_memory_file<NodeStatus>(status_file_)),
-      liveness_lock_(*status_) {
+      status_(map_memory_file<NodeStatus>(status_file_)) {
+  reserve_descriptor_table(epoll_);
+  liveness_lock_.emplace(*status_);
   watch_descriptor(wakeup_event_, EPOLLIN | EPOLLET);  // Edge-triggered, so it needs no read().
   if (context.config.uses_shared_memory) {
     listener_ = listen_for_local_peers(context.config.cluster_key, context.config.node_id);
@@ -107,10 +120,12 @@ void SharedMemoryEndpoint::notify_peers() {
 }
 
 TimePoint SharedMemoryEndpoint::get_deadline() const {
-  // A node that may be waiting for a reply checks at doubling intervals.
-  const Duration idle_time = context_.now - data_send_time_;
-  return idle_time > kPollingTimeout ? TimePoint::max()
-                                     : context_.now + std::max(idle_time, 2 * kReviewInterval);
+  for (const Duration delay : kExitCheckDelays) {
+    if (context_.now < data_send_time_ + delay) {
+      return data_send_time_ + delay;
+    }
+  }
+  return TimePoint::max();
 }
 
 bool SharedMemoryEndpoint::begin_sleep() {
@@ -258,8 +273,10 @@ void SharedMemoryEndpoint::review_polled_links(std::vector<InboundMessage>& mess
       ++index;
     }
   }
-  std::erase_if(polled_links_, [now = context_.now](SharedMemoryLink* link) {
-    return now - link->update_data_traffic_time(now) > kPollingTimeout && link->try_stop_polling();
+  const Duration timeout =
+      polled_links_.size() > kPreferredPolledLinkCount ? kShortPollingTimeout : kPollingTimeout;
+  std::erase_if(polled_links_, [timeout, now = context_.now](SharedMemoryLink* link) {
+    return now - link->update_data_traffic_time(now) > timeout && link->try_stop_polling();
   });
 }
 

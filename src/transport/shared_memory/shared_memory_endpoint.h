@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "transport/link.h"
@@ -78,7 +79,7 @@ class SharedMemoryEndpoint {
   FileDescriptor status_file_;
   SharedMapping<NodeStatus> status_;
   /// Last, so that peers see the exit before the sockets close.
-  LivenessLock liveness_lock_;
+  std::optional<LivenessLock> liveness_lock_;
 };
 
 }  // namespace flowring
