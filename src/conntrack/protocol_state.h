@@ -22,8 +22,8 @@ enum class TransitionResult : std::uint8_t {
 };
 
 /// Apply one packet to `value`. The caller maintains kReplySeenFlag and the idle timer.
-TransitionResult apply_tcp_packet(RecordValue& value, PacketEvent event);
-TransitionResult apply_sctp_packet(RecordValue& value, PacketEvent event);
+TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event);
+TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event);
 
 /// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
 /// it remains only to give a re-sent RST the same verdict (protocol rule 4).

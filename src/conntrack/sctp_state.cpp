@@ -3,7 +3,7 @@
 namespace flowring {
 
 // `max_ack` holds the verification tag of each direction, or 0, which is never a tag, if unknown.
-TransitionResult apply_sctp_packet(RecordValue& value, PacketEvent event) {
+TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event) {
   const bool is_peer_tag = event.kind == PacketKind::kSctpInit ||
                            event.kind == PacketKind::kSctpInitAck ||
                            event.kind == PacketKind::kSctpReflected;

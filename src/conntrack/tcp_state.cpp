@@ -7,7 +7,7 @@ namespace {
 /// How far an RST that follows its sender's data may be ahead of the peer's acknowledgements.
 constexpr std::uint32_t kMaxUnacknowledgedBytes = 65535;
 
-bool is_reply(const RecordValue& value, PacketEvent event) {
+bool is_reply(const RecordValue& value, const PacketEvent& event) {
   return event.is_reversed != value.is_origin_reversed();
 }
 
@@ -26,7 +26,7 @@ TransitionResult finish_transition(RecordValue& value, std::uint8_t last_packet_
   return TransitionResult::kValid;
 }
 
-TransitionResult apply_syn(RecordValue& value, PacketEvent event) {
+TransitionResult apply_syn(RecordValue& value, const PacketEvent& event) {
   if (is_opening(value)) {
     if (is_reply(value, event)) {
       value.state = RecordState::kSynSent2;
@@ -49,7 +49,7 @@ TransitionResult apply_syn(RecordValue& value, PacketEvent event) {
   return finish_transition(value, tcp_flags::kLastWasIgnoredSyn);
 }
 
-TransitionResult apply_syn_ack(RecordValue& value, PacketEvent event) {
+TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
   if (!is_reply(value, event)) {
     if (value.state != RecordState::kSynSent2 && value.state != RecordState::kSynReceived) {
       return TransitionResult::kInvalid;
@@ -66,7 +66,7 @@ TransitionResult apply_syn_ack(RecordValue& value, PacketEvent event) {
   return finish_transition(value);
 }
 
-TransitionResult apply_fin(RecordValue& value, PacketEvent event) {
+TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   if (is_opening(value)) {
     return TransitionResult::kInvalid;
   }
@@ -83,7 +83,7 @@ TransitionResult apply_fin(RecordValue& value, PacketEvent event) {
   return finish_transition(value);
 }
 
-RecordState get_state_after_data(const RecordValue& value, PacketEvent event) {
+RecordState get_state_after_data(const RecordValue& value, const PacketEvent& event) {
   switch (value.state) {
     case RecordState::kSynReceived:
       return is_reply(value, event) && !has_shared_flag(value, tcp_flags::kSimultaneousOpen)
@@ -107,7 +107,7 @@ RecordState get_state_after_data(const RecordValue& value, PacketEvent event) {
   }
 }
 
-TransitionResult apply_data(RecordValue& value, PacketEvent event) {
+TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
   if (is_opening(value)) {
     // A server that still has an earlier connection answers a SYN with a challenge ACK.
     return is_reply(value, event) ? finish_transition(value) : TransitionResult::kInvalid;
@@ -128,7 +128,7 @@ enum class ResetClass : std::uint8_t {
   kStale,      ///< Behind data that the receiver has acknowledged.
 };
 
-ResetClass classify_reset(const RecordValue& value, PacketEvent event) {
+ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
   const bool is_established = value.state == RecordState::kEstablished;
   const bool is_ack_known =
       (value.local_flags & select_direction_bit(tcp_flags::kAckKnownPair, !event.is_reversed)) != 0;
@@ -152,7 +152,7 @@ ResetClass classify_reset(const RecordValue& value, PacketEvent event) {
                                                               : ResetClass::kAhead;
 }
 
-TransitionResult apply_reset(RecordValue& value, PacketEvent event) {
+TransitionResult apply_reset(RecordValue& value, const PacketEvent& event) {
   switch (classify_reset(value, event)) {
     case ResetClass::kStale:
       return TransitionResult::kInvalid;
@@ -170,7 +170,7 @@ TransitionResult apply_reset(RecordValue& value, PacketEvent event) {
 
 }  // namespace
 
-TransitionResult apply_tcp_packet(RecordValue& value, PacketEvent event) {
+TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) {
   const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck;
   if (is_aborted(value)) {
     return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;

@@ -83,7 +83,7 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
   header.destination_address = packet.read_raw<Ipv6Address>(24);
 
   while (header.fragment_offset == 0 && header.header_length <= packet.get_captured_length()) {
-    const PacketView extension = packet.get_suffix(header.header_length);
+    PacketView extension = packet.get_suffix(header.header_length);
     const std::size_t extension_length = get_extension_length(header.protocol, extension);
     if (extension_length == 0) {
       break;

@@ -4,7 +4,7 @@
 
 #include "packet/fragment_extent.h"
 #include "packet/ip_header.h"
-#include "packet/transport_header.h"
+#include "packet/tcp_udp_header.h"
 
 namespace flowring {
 namespace {
@@ -16,6 +16,10 @@ struct LinkHeader {
   std::size_t length;
   std::uint16_t ether_type;
 };
+
+PacketView get_frame_view(const CapturedFrame& frame) {
+  return {frame.bytes, std::max<std::size_t>(frame.original_length, frame.bytes.size())};
+}
 
 std::uint16_t get_raw_ether_type(PacketView packet) {
   switch (packet.read_uint8(0) >> 4U) {
@@ -113,7 +117,7 @@ Descriptor<Address> make_fragment_descriptor(IpHeader<Address> header, PacketKin
 /// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.
 template <typename Address>
 PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quoted_packet) {
-  const auto header = read_ip_header<Address>(quoted_packet);
+  auto header = read_ip_header<Address>(quoted_packet);
   const std::optional<PortPair> ports = read_flow_ports(get_segment(header, quoted_packet));
   // An error must travel to the sender of the quoted packet. Otherwise, quoting any known flow
   // would carry a payload to any host.
@@ -128,11 +132,24 @@ PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quot
   return steps;
 }
 
-/// Parses a packet that is unfragmented or a first fragment.
+/// Parses any packet with a valid IP header. It reads that header again, so that the caller's copy
+/// can stay in registers.
 template <typename Address>
-ParsedPacket parse_datagram(const IpHeader<Address>& header, PacketView packet,
-                            const CapturedFrame& frame) {
-  const TransportSegment segment = get_segment(header, packet);
+[[gnu::noinline]] ParsedPacket parse_general_packet(const CapturedFrame& frame,
+                                                    std::size_t link_header_length) {
+  PacketView packet = get_frame_view(frame).get_suffix(link_header_length);
+  auto header = read_ip_header<Address>(packet);
+  packet = packet.get_prefix(header.total_length);
+  // This fragment could overwrite the TCP flags of an accepted first fragment (RFC 1858).
+  if (header.protocol == ip_protocol::kTcp && header.fragment_offset == 8) {
+    return kMalformedVerdict;
+  }
+  if (header.fragment_offset != 0) {
+    return PacketSteps<Address>(
+        make_fragment_descriptor(header, PacketKind::kLaterFragment, frame.zone));
+  }
+
+  TransportSegment segment = get_segment(header, packet);
   TransportHeader transport = {{}, PacketKind::kTruncated};
   if (header.header_length <= packet.get_captured_length()) {
     transport = parse_transport_header(segment);
@@ -141,41 +158,44 @@ ParsedPacket parse_datagram(const IpHeader<Address>& header, PacketView packet,
     transport.kind = PacketKind::kInvalid;
   }
   const Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
-  ParsedPacket result(std::in_place_type<PacketSteps<Address>>, descriptor);
-  auto& steps = std::get<PacketSteps<Address>>(result);
+  PacketSteps<Address> steps(descriptor);
   if (transport.kind == PacketKind::kRelated) {
     steps = make_error_steps(descriptor, segment.bytes.get_suffix(kIcmpHeaderLength));
   }
   if (header.has_more_fragments) {
     steps.append_step(make_fragment_descriptor(header, PacketKind::kFragmentVerdict, frame.zone));
   }
-  return result;
+  return steps;
 }
 
+/// Handles unfragmented TCP and UDP inline. Its structs are not const, so GCC splits them into
+/// registers.
 template <typename Address>
-ParsedPacket parse_ip_packet(PacketView packet, const CapturedFrame& frame) {
-  const auto header = read_ip_header<Address>(packet);
-  if (std::min({packet.get_captured_length(), header.header_length, header.total_length}) <
-          header.kFixedLength ||
+ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header_length) {
+  PacketView packet = get_frame_view(frame).get_suffix(link_header_length);
+  auto header = read_ip_header<Address>(packet);
+  if (packet.get_captured_length() < header.kFixedLength ||
+      header.header_length < header.kFixedLength || header.total_length < header.kFixedLength ||
       header.total_length > packet.get_length()) {
     return kMalformedVerdict;
   }
-  if (header.fragment_offset == 0) {
-    return parse_datagram(header, packet.get_prefix(header.total_length), frame);
+  TransportSegment segment = get_segment(header, packet.get_prefix(header.total_length));
+  const bool is_tcp = header.protocol == ip_protocol::kTcp;
+  if ((is_tcp || header.protocol == ip_protocol::kUdp) && header.fragment_offset == 0 &&
+      !header.has_more_fragments && header.hop_limit > 1 &&
+      segment.bytes.get_captured_length() >= kPortsLength) [[likely]] {
+    const TransportHeader transport =
+        is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment);
+    return ParsedPacket(std::in_place_type<PacketSteps<Address>>,
+                        make_descriptor(header, transport, frame.zone));
   }
-  // This fragment could overwrite the TCP flags of an accepted first fragment (RFC 1858).
-  if (header.protocol == ip_protocol::kTcp && header.fragment_offset == 8) {
-    return kMalformedVerdict;
-  }
-  return PacketSteps<Address>(
-      make_fragment_descriptor(header, PacketKind::kLaterFragment, frame.zone));
+  return parse_general_packet<Address>(frame, link_header_length);
 }
 
 }  // namespace
 
-ParsedPacket parse_packet(const CapturedFrame& frame) {
-  const PacketView bytes(frame.bytes,
-                         std::max<std::size_t>(frame.original_length, frame.bytes.size()));
+[[gnu::flatten]] ParsedPacket parse_packet(const CapturedFrame& frame) {
+  PacketView bytes = get_frame_view(frame);
   const std::optional<LinkHeader> tagged_header = read_link_header(frame.link_type, bytes);
   if (!tagged_header) {
     return kNotIpVerdict;
@@ -184,12 +204,12 @@ ParsedPacket parse_packet(const CapturedFrame& frame) {
   if (ether_type != kIpv4EtherType && ether_type != kIpv6EtherType) {
     return kNotIpVerdict;
   }
-  const PacketView packet = bytes.get_suffix(header_length);
+  PacketView packet = bytes.get_suffix(header_length);
   if (ether_type != get_raw_ether_type(packet)) {
     return kMalformedVerdict;
   }
-  return ether_type == kIpv4EtherType ? parse_ip_packet<Ipv4Address>(packet, frame)
-                                      : parse_ip_packet<Ipv6Address>(packet, frame);
+  return ether_type == kIpv4EtherType ? parse_ip_packet<Ipv4Address>(frame, header_length)
+                                      : parse_ip_packet<Ipv6Address>(frame, header_length);
 }
 
 bool is_supported_link_type(std::uint32_t link_type) {

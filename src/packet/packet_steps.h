@@ -20,7 +20,20 @@ template <typename Address>
 class PacketSteps {
  public:
   /// Leaves the unused descriptors uninitialized: the parser constructs one object per packet.
-  explicit PacketSteps(const Descriptor<Address>& first_step) { descriptors_[0] = first_step; }
+  explicit PacketSteps(const Descriptor<Address>& first_step) {
+    // A copy of the whole struct would stall on the parser's narrow stores
+    // (journal/packet_parser.md).
+    Descriptor<Address>& step = descriptors_[0];
+    step.source_address = first_step.source_address;
+    step.destination_address = first_step.destination_address;
+    step.source_port = first_step.source_port;
+    step.destination_port = first_step.destination_port;
+    step.zone = first_step.zone;
+    step.protocol = first_step.protocol;
+    step.kind = first_step.kind;
+    step.sequence = first_step.sequence;
+    step.request_id = first_step.request_id;
+  }
 
   void append_step(const Descriptor<Address>& descriptor) {
     descriptors_.at(step_count_++) = descriptor;

@@ -1,11 +1,11 @@
 #include "packet/transport_header.h"
 
 #include "packet/ip_protocol.h"
+#include "packet/tcp_udp_header.h"
 
 namespace flowring {
 namespace {
 
-constexpr std::size_t kPortsLength = 4;
 constexpr TransportHeader kTruncatedHeader = {{}, PacketKind::kTruncated};
 
 /// False for ICMPv4 over IPv6 and the converse, which are invalid.
@@ -95,56 +95,6 @@ std::optional<PortPair> read_icmp_ports(const TransportSegment& segment) {
   const bool is_query =
       header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
   return is_icmp(segment) && is_query ? std::optional(header.ports) : std::nullopt;
-}
-
-PacketKind classify_tcp_flags(std::uint8_t flags) {
-  constexpr unsigned kFin = 0x01;
-  constexpr unsigned kSyn = 0x02;
-  constexpr unsigned kRst = 0x04;
-  constexpr unsigned kAck = 0x10;
-  constexpr unsigned kUrg = 0x20;
-  switch (flags & (kFin | kSyn | kRst | kAck | kUrg)) {
-    case kAck:
-    case kAck | kUrg:
-      return PacketKind::kData;
-    case kSyn:
-    case kSyn | kUrg:
-      return PacketKind::kTcpSyn;
-    case kSyn | kAck:
-      return PacketKind::kTcpSynAck;
-    case kFin | kAck:
-    case kFin | kAck | kUrg:
-      return PacketKind::kTcpFin;
-    case kRst:
-      return PacketKind::kTcpRst;
-    case kRst | kAck:
-      return PacketKind::kTcpRstAck;
-    default:
-      return PacketKind::kInvalid;
-  }
-}
-
-TransportHeader parse_tcp_header(const TransportSegment& segment, PortPair ports) {
-  constexpr std::size_t kFlagsOffset = 13;
-  constexpr std::size_t kFixedLength = 20;
-  const PacketView& bytes = segment.bytes;
-  const std::size_t header_length = std::size_t{4} * (bytes.read_uint8(12) >> 4U);
-  if (header_length < kFixedLength ||
-      (header_length > bytes.get_length() && !segment.is_fragment)) {
-    return {ports, PacketKind::kInvalid};
-  }
-  // Flags that are missing from the capture or from the first fragment read as 0, which is invalid.
-  const PacketKind kind = classify_tcp_flags(bytes.read_uint8(kFlagsOffset));
-  const bool is_reset = kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAck;
-  return {ports, kind, bytes.read_uint32(is_reset ? 4 : 8)};
-}
-
-TransportHeader parse_udp_header(const TransportSegment& segment, PortPair ports) {
-  constexpr std::size_t kHeaderLength = 8;
-  const std::size_t length = segment.bytes.read_uint16(4);
-  const bool is_valid =
-      length >= kHeaderLength && (length <= segment.bytes.get_length() || segment.is_fragment);
-  return {ports, is_valid ? PacketKind::kData : PacketKind::kInvalid};
 }
 
 enum SctpChunkType : std::uint8_t {
@@ -238,7 +188,7 @@ std::optional<PortPair> read_flow_ports(const TransportSegment& segment) {
       if (segment.bytes.get_captured_length() < kPortsLength) {
         return std::nullopt;
       }
-      return PortPair{segment.bytes.read_uint16(0), segment.bytes.read_uint16(2)};
+      return read_port_pair(segment.bytes);
     case ip_protocol::kGre:
       return read_gre_ports(segment.bytes);
     case ip_protocol::kNoNextHeader:
@@ -261,9 +211,9 @@ TransportHeader parse_transport_header(const TransportSegment& segment) {
   }
   switch (segment.protocol) {
     case ip_protocol::kTcp:
-      return parse_tcp_header(segment, *ports);
+      return parse_tcp_header(segment);
     case ip_protocol::kUdp:
-      return parse_udp_header(segment, *ports);
+      return parse_udp_header(segment);
     case ip_protocol::kSctp:
       return parse_sctp_header(segment, *ports);
     default:

@@ -1,0 +1,43 @@
+# The keyed flow hash
+
+## Problem
+
+The interface card orders the endpoints of every packet and hashes them. The hash picks the card and
+the table slot, so it must be a pseudorandom function of the whole key under the cluster secret, and
+equal on every CPU. The budget for the whole packet path is about 100 ns; the goal here was 2 to 3 ns.
+
+## Options
+
+`experiments/hash_variants.cpp`: random directions, batches of 256, best of 50 passes, GCC 12, AMD
+EPYC with AVX-512. The machine was shared with other work, so the figures are indications.
+
+| Hash | Endpoint ordering | IPv4 | IPv6 |
+|---|---|---|---|
+| SipHash-1-3 | none | 10.6 ns | 19.5 ns |
+| SipHash-1-3 | scalar compare and swap | 27.9 ns | 39.6 ns |
+| AES-128 CBC-MAC, AES-NI | scalar compare and swap | 29.0 ns | 46.2 ns |
+| AES-128 CBC-MAC, AES-NI | vector, branch-free | 2.6 ns | 13.1 ns |
+| AES-128 CBC-MAC, VAES, 4 per vector | vector, branch-free | 1.1 ns | 4.7 ns |
+
+Each change by itself:
+
+- Vector ordering saves 26 ns (IPv4) and 33 ns (IPv6). It is the largest gain.
+- AES in place of SipHash saves at least 8 ns and 6 ns, but only once ordering is branch-free.
+- VAES saves 1.5 ns and 8.4 ns.
+
+Wrong guess: that the hash function would dominate. With scalar ordering AES is slower than SipHash.
+The probable cause is that the mispredicted direction and the 16-byte load of freshly swapped fields
+keep consecutive packets from overlapping, which exposes the latency of 10 or 30 dependent rounds.
+
+## Decision
+
+Full 10-round AES-128 in CBC-MAC mode, with one derived key for each address family, because CBC-MAC
+is pseudorandom only at a fixed length. VAES is selected at run time. A unit test pins the values to
+OpenSSL's, and another compares the wide and the narrow code on every batch length.
+
+The canonical order compares addresses as little-endian integers. Any total order serves, and this
+one needs no byte reversal.
+
+IPv6 misses the goal. Not built: four-round AES as a universal hash for its first two blocks. It would
+cut 30 rounds to 18, about 2 ns by extrapolation, but replaces a standard construction with one that
+needs its own argument.
