@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace flowring {
 
@@ -17,6 +18,8 @@ class Histogram {
     max_value_ = std::max(max_value_, value);
   }
 
+  /// Returns the largest of `values`, or 0.
+  std::uint64_t record_values(std::span<const std::uint64_t> values);
   void merge_from(const Histogram& other);
 
   std::uint64_t get_count() const;

@@ -44,7 +44,9 @@ struct Packet {
 };
 
 /// Returns true for 9 of 14 indices, evenly spread.
-constexpr bool is_tcp_session(std::uint32_t connection_index) {
+/// `Index` is std::uint32_t or Lanes.
+template <typename Index>
+constexpr auto is_tcp_session(Index connection_index) {
   return connection_index * 0x9E3779B1U < static_cast<std::uint32_t>((9ULL << 32U) / 14);
 }
 
@@ -55,10 +57,6 @@ constexpr bool is_reply_step(Step step) {
 /// Returns the side on which `packet` must enter. kData and kKeepalive may enter on either.
 constexpr unsigned get_side(Packet packet) {
   return (packet.connection_index & 1U) ^ static_cast<unsigned>(is_reply_step(packet.step));
-}
-
-constexpr bool is_reply(std::uint32_t connection_index, unsigned side) {
-  return ((connection_index ^ side) & 1U) != 0;
 }
 
 inline constexpr Verdict kEstablishedVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
@@ -100,7 +98,8 @@ struct PacketBatch {
   std::uint8_t side = 0;
   /// See SessionWindow::acquire_epoch().
   std::uint8_t epoch = 0;
-  std::array<std::uint32_t, kCapacity> connection_indices{};
+  /// The padding lets a group of 8 start at any offset.
+  std::array<std::uint32_t, kCapacity + 7> connection_indices{};
   std::array<ConnectionClass, kCapacity> connection_classes{};
   std::array<Step, kCapacity> steps{};
 };

@@ -1,48 +1,34 @@
 #include "traffic/generator/rank_sampler.h"
 
-#include <algorithm>
 #include <cmath>
-#include <span>
+
+#include "traffic/generator/random.h"
 
 namespace flowring::generator {
-namespace {
 
-constexpr double kZipfExponent = 0.8;
-
-/// Inverts the cumulative weight. Rank 0 has its exact weight; the sum over the other ranks is
-/// approximated by the midpoint rule, whose integral has a closed inverse.
-double get_zipf_quantile(double fraction, double hot_count, double rank_offset) {
-  constexpr double kPower = 1 - kZipfExponent;
-  const double first_weight = std::pow(rank_offset, -kZipfExponent);
-  const double origin = std::pow(rank_offset + 0.5, kPower);
-  const double tail_weight = (std::pow(hot_count + rank_offset - 0.5, kPower) - origin) / kPower;
-  const double weight = fraction * (first_weight + tail_weight);
-  if (weight <= first_weight) {
-    return weight / first_weight;
-  }
-  return std::min(hot_count, std::pow((weight - first_weight) * kPower + origin, 1 / kPower) -
-                                 rank_offset + 0.5);
-}
-
-}  // namespace
-
-RankSampler::RankSampler(std::uint32_t rank_count, std::uint32_t hot_count, double rank_offset) {
-  const auto fill_intervals = [](std::span<Interval> intervals, const auto& get_quantile) {
-    std::uint64_t begin = 0;
-    for (std::size_t index = 0; index < intervals.size(); ++index) {
-      const double fraction =
-          static_cast<double>(index + 1) / static_cast<double>(intervals.size());
-      const auto end = static_cast<std::uint64_t>(std::ldexp(get_quantile(fraction), 32));
-      intervals[index] = {begin, end - begin};
-      begin = end;
+RankSampler::RankSampler(std::uint32_t rank_count, std::uint32_t hot_count, double rank_offset,
+                         std::uint64_t seed)
+    : rank_count_(rank_count) {
+  Random random(seed);
+  for (Lanes& lanes : state_) {
+    for (std::uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      lanes[lane] = static_cast<std::uint32_t>(random.draw_bits());
     }
-  };
-  const std::size_t hot_interval_count = hot_count == 0 ? 0 : kIntervalCount * 6 / 10;
-  fill_intervals(std::span(intervals_).first(hot_interval_count), [&](double fraction) {
-    return get_zipf_quantile(fraction, hot_count, rank_offset);
-  });
-  fill_intervals(std::span(intervals_).subspan(hot_interval_count),
-                 [&](double fraction) { return fraction * rank_count; });
+  }
+  if (hot_count == 0) {
+    return;
+  }
+  constexpr double kHotLimit = 0.6 * (1U << 31U);
+  const double first_weight = std::pow(rank_offset, -0.8);
+  const double first_root = std::pow(rank_offset + 0.5, 0.2);
+  const double last_root = std::pow(hot_count + rank_offset - 0.5, 0.2);
+  const double total_weight = first_weight + 5 * (last_root - first_root);
+  max_hot_rank_ = hot_count - 1;
+  first_rank_limit_ = static_cast<float>(kHotLimit * first_weight / total_weight);
+  hot_limit_ = static_cast<float>(kHotLimit);
+  root_slope_ = static_cast<float>(total_weight / kHotLimit / 5);
+  root_intercept_ = static_cast<float>(first_root - first_weight / 5);
+  rank_shift_ = static_cast<float>(0.5 - rank_offset);
 }
 
 }  // namespace flowring::generator

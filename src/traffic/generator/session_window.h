@@ -25,8 +25,10 @@ class SessionWindow {
   /// Returns the index after the last open session.
   std::uint32_t get_open_end() const { return open_end_; }
 
-  std::uint32_t get_index(std::uint32_t rank) const {
-    return rank + (retired_count_ & -static_cast<std::uint32_t>(rank >= hot_count_));
+  /// `Rank` is std::uint32_t or Lanes.
+  template <typename Rank>
+  Rank get_index(Rank rank) const {
+    return rank >= hot_count_ ? rank + retired_count_ : rank;
   }
   /// Returns the first index from `index` that is neither closed nor retired.
   std::uint32_t skip_retired(std::uint32_t index) const {

@@ -1,170 +1,181 @@
 #include "traffic/generator/tuple_space.h"
 
-#include <bit>
 #include <cstddef>
-#include <cstring>
 
 #include "packet/ip_protocol.h"
+#include "traffic/generator/lanes.h"
 #include "traffic/generator/random.h"
 
 namespace flowring::generator {
 namespace {
 
-/// Builds addresses as little-endian words, which stay in registers.
+/// Builds addresses as 32-bit words in network byte order.
 template <typename Address>
 struct AddressPlan;
 
 template <>
 struct AddressPlan<Ipv4Address> {
-  using Words = std::array<std::uint32_t, 1>;
-  static Words make_address(std::uint32_t value) { return {__builtin_bswap32(value)}; }
+  using Words = std::array<Lanes, 1>;
   /// 100.64.0.0/10
-  static Words make_subscriber(std::uint32_t bits) {
-    return make_address(0x64400000U | (bits & 0x3FFFFFU));
+  static Words make_subscriber(Lanes bits) {
+    return {reverse_bytes(0x64400000U | (bits & 0x3FFFFFU))};
   }
   /// 16.0.0.0/4
-  static Words make_internet_host(std::uint32_t bits) {
-    return make_address(0x10000000U | (bits & 0xFFFFFFFU));
+  static Words make_internet_host(Lanes bits) {
+    return {reverse_bytes(0x10000000U | (bits & 0xFFFFFFFU))};
   }
   /// 198.51.100.0/28
-  static Words make_public_server(std::uint32_t bits) {
-    return make_address(0xC6336400U | (bits & 0xFU));
+  static Words make_public_server(Lanes bits) {
+    return {reverse_bytes(0xC6336400U | (bits & 0xFU))};
   }
 };
 
 template <>
 struct AddressPlan<Ipv6Address> {
-  using Words = std::array<std::uint64_t, 2>;
+  using Words = std::array<Lanes, 4>;
+  static Lanes get_prefix() { return broadcast_value(__builtin_bswap32(0x20010DB8U)); }
   /// The interface identifier is pseudorandom, as that of a temporary address.
-  static Words make_address(std::uint64_t prefix) {
-    return {__builtin_bswap64(prefix), prefix * 0x9E3779B97F4A7C15ULL};
+  static Words make_address(Lanes subnet) {
+    return {get_prefix(), reverse_bytes(subnet), subnet * 0x9E3779B9U, subnet * 0x7F4A7C15U};
   }
   /// 2001:db8:1000::/36
-  static Words make_subscriber(std::uint32_t bits) {
-    return make_address(0x20010DB810000000ULL | (bits & 0xFFFFFFFU));
+  static Words make_subscriber(Lanes bits) {
+    return make_address(0x10000000U | (bits & 0xFFFFFFFU));
   }
   /// 2001:db8:8000::/36
-  static Words make_internet_host(std::uint32_t bits) {
-    return make_address(0x20010DB880000000ULL | (bits & 0xFFFFFFFU));
+  static Words make_internet_host(Lanes bits) {
+    return make_address(0x80000000U | (bits & 0xFFFFFFFU));
   }
   /// 2001:db8:f000::/124
-  static Words make_public_server(std::uint32_t bits) {
-    return {__builtin_bswap64(0x20010DB8F0000000ULL), __builtin_bswap64(bits & 0xFU)};
+  static Words make_public_server(Lanes bits) {
+    return {get_prefix(), broadcast_value(__builtin_bswap32(0xF0000000U)), Lanes{},
+            reverse_bytes(bits & 0xFU)};
   }
+};
+
+/// The members of 8 values of Packet.
+struct PacketLanes {
+  auto has_class(ConnectionClass value) const { return classes == static_cast<unsigned>(value); }
+  auto has_step(Step value) const { return steps == static_cast<unsigned>(value); }
+
+  Lanes indices;
+  Lanes classes;
+  Lanes steps;
 };
 
 template <typename Address>
-struct Connection {
+struct ConnectionLanes {
   typename AddressPlan<Address>::Words client_address;
   typename AddressPlan<Address>::Words server_address;
-  std::uint32_t client_port;
-  std::uint32_t server_port;
-  bool is_tcp;
+  Lanes client_port;
+  Lanes server_port;
+  Lanes protocol;
   /// The client's next sequence number. The server's is its complement.
-  std::uint32_t client_sequence;
+  Lanes client_sequence;
 };
 
 /// A bijection: multiplication by an odd number and the shifted XOR are both invertible.
-std::uint32_t permute_index(std::uint32_t index) {
-  const std::uint32_t product = (index + 1) * 0x7FEB352DU;
+Lanes permute_bits(Lanes bits) {
+  const Lanes product = (bits + 1) * 0x7FEB352DU;
   return product ^ product >> 15U;
 }
 
 template <typename Address>
-void aim_at_public_server(Connection<Address>& connection, FloodKind kind, std::uint32_t bits) {
+void convert_to_flood(ConnectionLanes<Address>& connections, FloodKind kind, Lanes bits) {
   using Plan = AddressPlan<Address>;
-  connection.is_tcp = kind != FloodKind::kUdp;
-  if (kind == FloodKind::kSpoofed) {
-    connection.client_address = connection.server_address;
-  } else if (kind == FloodKind::kFewSources) {
-    connection.client_address = Plan::make_internet_host(1 + (bits >> 4U & 0xFU));
-    connection.client_port = 1024 + (bits >> 8U) % (65536 - 1024);
+  switch (kind) {
+    case FloodKind::kSpoofed:
+      connections.client_address = connections.server_address;
+      break;
+    case FloodKind::kFewSources:
+      connections.client_address = Plan::make_internet_host(1 + (bits >> 4U & 0xFU));
+      connections.client_port = 1024 + multiply_high(bits, 65536 - 1024);
+      break;
+    case FloodKind::kUdp:
+      connections.protocol = broadcast_value(ip_protocol::kUdp);
+      break;
   }
-  connection.server_address = Plan::make_public_server(bits);
+  connections.server_address = Plan::make_public_server(bits);
 }
 
 template <typename Address>
-[[gnu::always_inline]] inline Connection<Address> make_connection(Packet packet, std::uint32_t tag,
-                                                                  FloodKind flood_kind) {
+ConnectionLanes<Address> make_connections(const PacketLanes& packets, std::uint32_t tag,
+                                          FloodKind flood_kind) {
   using Plan = AddressPlan<Address>;
-  const std::uint32_t client_bits = permute_index(packet.connection_index);
-  const std::uint32_t hash = client_bits * 0x846CA68BU;
-  const std::uint32_t server_bits =
-      hash >> 4U ^ (tag << 3U | static_cast<std::uint32_t>(packet.connection_class));
-  Connection<Address> connection = {
+  const Lanes client_bits = permute_bits(packets.indices);
+  const Lanes hash = client_bits * 0x846CA68BU;
+  const Lanes server_bits = hash >> 4U ^ (tag << 3U | packets.classes);
+  const auto is_dns = packets.has_class(ConnectionClass::kDns);
+  const auto is_quic = (packets.has_class(ConnectionClass::kSession) |
+                        packets.has_class(ConnectionClass::kUnanswered)) &
+                       ~is_tcp_session(packets.indices);
+  const Lanes allowed_port = is_dns ? broadcast_value(53) : 443;
+  const Lanes blocked_port = (client_bits & 1U) != 0 ? broadcast_value(23) : 445;
+  ConnectionLanes<Address> connections = {
       .client_address = Plan::make_subscriber(client_bits),
       .server_address = Plan::make_internet_host(server_bits),
       .client_port = 0x8000U | (tag >> 25U & 0x1FU) << 10U | client_bits >> 22U,
-      .server_port = 443,
-      .is_tcp = true,
+      .server_port = packets.has_class(ConnectionClass::kDenied) ? blocked_port : allowed_port,
+      .protocol = (is_dns | is_quic) ? broadcast_value(ip_protocol::kUdp) : ip_protocol::kTcp,
       .client_sequence = hash};
-  switch (packet.connection_class) {
-    case ConnectionClass::kSession:
-    case ConnectionClass::kUnanswered:
-      connection.is_tcp = is_tcp_session(packet.connection_index);
-      break;
-    case ConnectionClass::kDns:
-      connection.is_tcp = false;
-      connection.server_port = 53;
-      break;
-    case ConnectionClass::kDenied:
-      connection.server_port = (client_bits & 1U) != 0 ? 23 : 445;
-      break;
-    case ConnectionClass::kFlood:
-      aim_at_public_server(connection, flood_kind, permute_index(server_bits));
-      break;
-    default:
-      break;
+  // The flood has its own streams, so one lane stands for all.
+  if (packets.has_class(ConnectionClass::kFlood)[0] != 0) {
+    convert_to_flood(connections, flood_kind, permute_bits(server_bits));
   }
-  return connection;
+  return connections;
 }
 
-constexpr PacketKind get_tcp_kind(Packet packet) {
-  switch (packet.step) {
-    case Step::kFirst:
-      return packet.connection_class == ConnectionClass::kUnknown ? PacketKind::kData
-                                                                  : PacketKind::kTcpSyn;
-    case Step::kFirstReply:
-      return PacketKind::kTcpSynAck;
-    case Step::kFin:
-    case Step::kFinReply:
-      return PacketKind::kTcpFin;
-    case Step::kReset:
-      return PacketKind::kTcpRst;
-    default:
-      return PacketKind::kData;
-  }
+Lanes broadcast_kind(PacketKind kind) { return broadcast_value(static_cast<unsigned>(kind)); }
+
+Lanes get_tcp_kinds(const PacketLanes& packets) {
+  const auto is_syn =
+      packets.has_step(Step::kFirst) & ~packets.has_class(ConnectionClass::kUnknown);
+  const auto is_fin = packets.has_step(Step::kFin) | packets.has_step(Step::kFinReply);
+  Lanes kinds = is_syn ? broadcast_kind(PacketKind::kTcpSyn) : broadcast_kind(PacketKind::kData);
+  kinds = packets.has_step(Step::kFirstReply) ? broadcast_kind(PacketKind::kTcpSynAck) : kinds;
+  kinds = is_fin ? broadcast_kind(PacketKind::kTcpFin) : kinds;
+  return packets.has_step(Step::kReset) ? broadcast_kind(PacketKind::kTcpRst) : kinds;
 }
 
-/// The direction and the protocol are unpredictable, so both select by mask and not by branch.
+/// Computes each 32-bit word of 8 descriptors in one register, then transposes the registers.
 template <typename Address>
-[[gnu::always_inline]] inline void write_descriptor(const Connection<Address>& connection,
-                                                    Packet packet, unsigned side,
-                                                    Descriptor<Address>& output) {
-  using Word = typename AddressPlan<Address>::Words::value_type;
-  const Word reply_mask = -static_cast<Word>(is_reply(packet.connection_index, side));
-  for (std::size_t index = 0; index < connection.client_address.size(); ++index) {
-    const Word difference =
-        (connection.client_address[index] ^ connection.server_address[index]) & reply_mask;
-    const Word source = connection.client_address[index] ^ difference;
-    const Word destination = connection.server_address[index] ^ difference;
-    std::memcpy(&output.source_address[index * sizeof(Word)], &source, sizeof(Word));
-    std::memcpy(&output.destination_address[index * sizeof(Word)], &destination, sizeof(Word));
+void write_descriptors(const PacketLanes& packets, const ConnectionLanes<Address>& connections,
+                       unsigned side, Descriptor<Address>* output) {
+  constexpr std::size_t kAddressWordCount = sizeof(Address) / 4;
+  static_assert(offsetof(Descriptor<Address>, kind) == 2 * sizeof(Address) + 7 &&
+                offsetof(Descriptor<Address>, sequence) == 2 * sizeof(Address) + 8);
+  const Lanes reply_mask = -((packets.indices ^ side) & 1U);
+  const auto order_endpoints = [&](Lanes client, Lanes server) {
+    const Lanes difference = (client ^ server) & reply_mask;
+    return std::array{client ^ difference, server ^ difference};
+  };
+
+  std::array<Lanes, 2 * kAddressWordCount + 4> words{};
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < kAddressWordCount; ++index) {
+    const auto [source, destination] =
+        order_endpoints(connections.client_address[index], connections.server_address[index]);
+    words[index] = source;
+    words[kAddressWordCount + index] = destination;
   }
-  const std::uint32_t ports = std::rotl(connection.client_port | connection.server_port << 16U,
-                                        static_cast<int>(reply_mask & 16U));
-  output.source_port = static_cast<std::uint16_t>(ports);
-  output.destination_port = static_cast<std::uint16_t>(ports >> 16U);
-  const std::uint32_t tcp_mask = -static_cast<std::uint32_t>(connection.is_tcp);
-  output.zone = 0;
-  output.protocol = ip_protocol::kUdp ^ ((ip_protocol::kUdp ^ ip_protocol::kTcp) & tcp_mask);
-  const PacketKind tcp_kind = get_tcp_kind(packet);
-  output.kind = connection.is_tcp ? tcp_kind : PacketKind::kData;
+  const auto [source_port, destination_port] =
+      order_endpoints(connections.client_port, connections.server_port);
+  const auto is_tcp = connections.protocol == ip_protocol::kTcp;
+  const Lanes kinds = is_tcp ? get_tcp_kinds(packets) : broadcast_kind(PacketKind::kData);
   // An RST carries its sender's sequence number, a SYN nothing, and the others the peer's.
-  const auto acknowledgement = static_cast<std::uint32_t>(~connection.client_sequence ^ reply_mask);
-  const std::uint32_t sequence = packet.step == Step::kReset ? ~acknowledgement : acknowledgement;
-  output.sequence = tcp_kind == PacketKind::kTcpSyn ? 0 : sequence & tcp_mask;
-  output.request_id = 0;
+  const Lanes own_sequence = connections.client_sequence ^ reply_mask;
+  const Lanes sequence = packets.has_step(Step::kReset) ? own_sequence : ~own_sequence;
+  words[2 * kAddressWordCount] = source_port | destination_port << 16U;
+  words[2 * kAddressWordCount + 1] = connections.protocol << 16U | kinds << 24U;
+  words[2 * kAddressWordCount + 2] =
+      (is_tcp & (kinds != broadcast_kind(PacketKind::kTcpSyn))) ? sequence : 0;
+
+#pragma GCC unroll 3
+  for (std::size_t index = 0; index < sizeof(*output) / 4; index += 4) {
+    const std::size_t first_word = std::min(index, words.size() - 4);
+    store_transposed(&words[first_word], reinterpret_cast<std::byte*>(output) + 4 * first_word,
+                     sizeof(*output));
+  }
 }
 
 }  // namespace
@@ -175,27 +186,32 @@ TupleSpace::TupleSpace(const GeneratorOptions& options, std::uint32_t worker_ind
 
 template <typename Address>
 Descriptor<Address> TupleSpace::make_descriptor(Packet packet, unsigned side) const {
-  Descriptor<Address> descriptor{};
-  write_descriptor(make_connection<Address>(packet, tag_, flood_kind_), packet, side, descriptor);
-  return descriptor;
+  PacketBatch batch;
+  batch.side = static_cast<std::uint8_t>(side);
+  batch.append_control_packet(packet);
+  std::array<Descriptor<Address>, kLaneCount> descriptors{};
+  make_descriptors(batch, descriptors.data());
+  return descriptors.front();
 }
 
 template <typename Address>
 void TupleSpace::make_descriptors(const PacketBatch& batch, Descriptor<Address>* output) const {
-  // Copies, because the stores to `output` may alias the originals.
-  const std::uint32_t tag = tag_;
-  const unsigned side = batch.side;
-  const std::size_t packet_count = batch.packet_count;
-  for (std::uint32_t offset = 0; offset < batch.control_count; ++offset) {
-    const Packet packet = batch.get_packet(offset);
-    write_descriptor(make_connection<Address>(packet, tag, flood_kind_), packet, side,
-                     output[offset]);
+  const auto write_group = [&](std::uint32_t offset, Lanes classes, Lanes steps) {
+    const PacketLanes packets = {load_lanes(&batch.connection_indices[offset]), classes, steps};
+    write_descriptors(packets, make_connections<Address>(packets, tag_, flood_kind_), batch.side,
+                      output + offset);
+  };
+  const Lanes data_class = broadcast_value(static_cast<unsigned>(ConnectionClass::kSession));
+  const Lanes data_step = broadcast_value(static_cast<unsigned>(Step::kData));
+  std::uint32_t offset = 0;
+  for (; offset < batch.control_count; offset += kLaneCount) {
+    const auto is_control = Lanes{0, 1, 2, 3, 4, 5, 6, 7} < batch.control_count - offset;
+    write_group(offset, is_control ? load_lanes(&batch.connection_classes[offset]) : data_class,
+                is_control ? load_lanes(&batch.steps[offset]) : data_step);
   }
-  // With a constant class and step, this loop has no branches.
-  for (std::size_t offset = batch.control_count; offset < packet_count; ++offset) {
-    const Packet packet = {batch.connection_indices[offset], ConnectionClass::kSession,
-                           Step::kData};
-    write_descriptor(make_connection<Address>(packet, tag, {}), packet, side, output[offset]);
+  // With a constant class and step, the compiler removes most of the work.
+  for (; offset < batch.packet_count; offset += kLaneCount) {
+    write_group(offset, data_class, data_step);
   }
 }
 

@@ -21,9 +21,11 @@ class TupleSpace {
   template <typename Address>
   Descriptor<Address> make_descriptor(Packet packet, unsigned side) const;
 
-  /// Writes `batch.packet_count` descriptors to `output`.
+  /// Writes `batch.packet_count` descriptors to `output`, and overwrites it up to the next multiple
+  /// of 8.
   template <typename Address>
-  void make_descriptors(const PacketBatch& batch, Descriptor<Address>* output) const;
+  [[gnu::flatten]] void make_descriptors(const PacketBatch& batch,
+                                         Descriptor<Address>* output) const;
 
  private:
   std::uint32_t tag_;

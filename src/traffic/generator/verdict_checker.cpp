@@ -71,25 +71,23 @@ void VerdictChecker::check_results(std::span<const PacketResult> results, TimePo
 
 std::size_t VerdictChecker::check_data_results(std::span<const PacketResult> results,
                                                TimePoint now) {
-  Histogram* const histogram = is_timing_ ? &statistics_.saved_latency_ns : nullptr;
-  std::uint64_t max_latency_ns = latest_results_.max_saved_latency_ns;
+  std::array<std::uint64_t, 2048> latencies_ns;
   std::size_t count = 0;
-  for (const PacketResult& result : results) {
+  for (const PacketResult& result : results.first(std::min(results.size(), latencies_ns.size()))) {
     PendingBatch* batch = batches_.find_batch(result.packet_id);
     const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
     if (batch == nullptr || offset < batch->packets.control_count ||
         result.verdict != kEstablishedVerdict) [[unlikely]] {
       break;
     }
-    if (histogram != nullptr) [[likely]] {
-      const std::uint64_t latency_ns = (now - batch->get_due_time(offset)).count();
-      histogram->record_value(latency_ns);
-      max_latency_ns = std::max(max_latency_ns, latency_ns);
-    }
+    latencies_ns[count] = (now - batch->get_due_time(offset)).count();
     finish_packet(*batch, offset);
     ++count;
   }
-  latest_results_.max_saved_latency_ns = max_latency_ns;
+  if (is_timing_) {
+    latest_results_.merge_from({.max_saved_latency_ns = statistics_.saved_latency_ns.record_values(
+                                    std::span(latencies_ns).first(count))});
+  }
   pending_count_ -= count;
   (*counters_)[Counters::kCorrect] += count;
   counters_->verdict_counts[static_cast<std::size_t>(kEstablishedVerdict)] += count;

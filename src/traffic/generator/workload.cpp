@@ -50,7 +50,7 @@ Workload::Workload(const StreamConfig& config, const GeneratorOptions& options, 
       sessions_(config.session_count, config.hot_count),
       sweeps_{KeepaliveSweep(false, options.udp_timeout_s, now),
               KeepaliveSweep(true, options.tcp_timeout_s, now)},
-      sampler_(config.session_count, config.hot_count, config.rank_offset) {}
+      sampler_(config.session_count, config.hot_count, config.rank_offset, random_.draw_bits()) {}
 
 void Workload::start_phase(Phase phase, TimePoint now) {
   phase_ = phase;
@@ -215,20 +215,20 @@ void Workload::append_closes(PacketBatch& batch, std::uint32_t due_count) {
 }
 
 void Workload::append_data_packets(PacketBatch& batch, std::uint32_t due_count) {
-  Random random = random_;  // A local copy stays in a register.
   std::uint32_t* const indices = batch.connection_indices.data();
   for (int attempt = 0; attempt < kMaxDrawAttemptCount && batch.packet_count < due_count;
        ++attempt) {
     std::uint32_t* const begin = indices + batch.packet_count;
     std::uint32_t* end = indices + due_count;
-    std::generate(begin, end, [&] { return sessions_.get_index(sampler_.draw_rank(random)); });
+    for (std::uint32_t* group = begin; group < end; group += kLaneCount) {
+      store_lanes(sessions_.get_index(sampler_.draw_ranks()), group);
+    }
     if (sessions_.has_failures()) {
       end = std::remove_if(begin, end,
                            [&](std::uint32_t index) { return sessions_.is_failed(index); });
     }
     batch.packet_count = static_cast<std::uint32_t>(end - indices);
   }
-  random_ = random;
 }
 
 void Workload::append_probes(PacketBatch& batch, std::uint32_t due_count) {

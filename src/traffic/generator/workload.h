@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "traffic/generator/keepalive_sweep.h"
+#include "traffic/generator/random.h"
 #include "traffic/generator/rank_sampler.h"
 #include "traffic/generator/session_window.h"
 #include "traffic/generator/statistics.h"

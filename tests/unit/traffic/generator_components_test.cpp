@@ -33,11 +33,13 @@ TEST(RankSamplerTest, MatchesTheExactMixtureOfZipfAndUniform) {
   constexpr std::uint32_t kHotCount = 5000;
   constexpr int kDrawCount = 2'000'000;
   for (const double rank_offset : {1.0, 0.175}) {
-    const RankSampler sampler(kRankCount, kHotCount, rank_offset);
-    Random random(1);
+    RankSampler sampler(kRankCount, kHotCount, rank_offset, /*seed=*/1);
     std::vector<double> frequencies(kRankCount);
-    for (int draw = 0; draw < kDrawCount; ++draw) {
-      frequencies.at(sampler.draw_rank(random)) += 1.0 / kDrawCount;
+    for (int draw = 0; draw < kDrawCount; draw += kLaneCount) {
+      const Lanes ranks = sampler.draw_ranks();
+      for (std::uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        frequencies.at(ranks[lane]) += 1.0 / kDrawCount;
+      }
     }
     std::vector<double> weights(kRankCount);
     for (std::uint32_t rank = 0; rank < kHotCount; ++rank) {
@@ -87,8 +89,8 @@ TEST(SessionWindowTest, ClosesASessionOnlyAfterEarlierBatchesHaveFinished) {
   }
   const std::uint8_t epoch = window.acquire_epoch();
   window.finish_opening(window.start_opening());
-  EXPECT_EQ(window.get_index(0), 0U);
-  EXPECT_EQ(window.get_index(1), 2U);
+  EXPECT_EQ(window.get_index(0U), 0U);
+  EXPECT_EQ(window.get_index(1U), 2U);
   EXPECT_EQ(poll_closable_session(window), std::nullopt);
 
   window.release_epoch(epoch);
