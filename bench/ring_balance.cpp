@@ -131,6 +131,20 @@ void print_new_rings() {
   }
 }
 
+void print_small_rings() {
+  fmt::print("\n| Partitions, 3 to 8 cards | Plan microseconds, median |\n|---|---|\n");
+  for (const std::uint32_t partition_count : {4, 16, 64, 256}) {
+    RingScenario scenario(0, 3, {.partition_count = partition_count});
+    scenario.add_cards(3);
+    Samples durations_ms;
+    for (int step = 0; step < 1000; ++step) {
+      step % 10 < 5 ? scenario.add_cards(1) : scenario.remove_cards(1);
+      durations_ms.add_value(scenario.plan_ring().duration_ms);
+    }
+    fmt::print("| {} | {:.0f} |\n", partition_count, 1000 * durations_ms.get_median());
+  }
+}
+
 }  // namespace
 }  // namespace flowring
 
@@ -153,5 +167,6 @@ int main(int argc, char** argv) {
     run.print_row();
   }
   flowring::print_new_rings();
+  flowring::print_small_rings();
   return EXIT_SUCCESS;
 }

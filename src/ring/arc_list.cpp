@@ -10,6 +10,11 @@ ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens,
     : cards_(cards), partition_loads_(partition_loads), model_(model), card_arcs_(cards.size()) {
   link_arcs(tokens);
   assign_ownerless_arcs();
+  // Where the flag has no effect yet, set it, so that a single move can create a same-host replica.
+  for (Arc& arc : arcs_) {
+    arc.allows_same_host_replica |= cards_[arc.card].is_on_dominant_host &&
+                                    !cards_.is_same_host(arc.card, arcs_[arc.next].card);
+  }
   for (int pass = 0; pass < 2; ++pass) {
     for (ArcIndex index = size(); index-- > 0;) {
       arcs_[index] = derive_arc(arcs_[index]);

@@ -46,6 +46,7 @@ CardSet::CardSet(std::span<const RingCard> cards) {
   std::map<std::string_view, std::uint32_t> host_indexes;
   cards_.reserve(cards.size());
   for (const auto& [id, card] : cards_by_id) {
+    indexes_.emplace(id, size());
     cards_.push_back(
         {.id = id,
          .host_index = host_indexes.try_emplace(card->host, host_indexes.size()).first->second,
@@ -77,13 +78,6 @@ void CardSet::compute_held_shares() {
       card.held_share = card.owned_share / std::max(1 - max_excluded_share, card.owned_share);
     }
   }
-}
-
-CardIndex CardSet::find_index(CardId id) const {
-  const auto card = std::partition_point(cards_.begin(), cards_.end(),
-                                         [id](const CardShare& share) { return share.id < id; });
-  return card != cards_.end() && card->id == id ? static_cast<CardIndex>(card - cards_.begin())
-                                                : kNoCardIndex;
 }
 
 void validate_tokens(std::span<const Token> tokens, std::uint32_t partition_count) {

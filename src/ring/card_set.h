@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "ring/ring.h"
 
 namespace flowring::ring_internal {
@@ -36,7 +38,10 @@ class CardSet {
   const CardShare& operator[](CardIndex card) const { return cards_[card]; }
 
   /// Returns kNoCardIndex if `id` is absent.
-  CardIndex find_index(CardId id) const;
+  CardIndex find_index(CardId id) const {
+    const auto entry = indexes_.find(id);
+    return entry == indexes_.end() ? kNoCardIndex : entry->second;
+  }
 
   bool is_same_host(CardIndex first, CardIndex second) const {
     return cards_[first].host_index == cards_[second].host_index;
@@ -46,6 +51,7 @@ class CardSet {
   void compute_held_shares();
 
   std::vector<CardShare> cards_;
+  boost::unordered_flat_map<CardId, CardIndex> indexes_;
 };
 
 /// The nearest cards clockwise of an arc that can hold its replica.

@@ -6,18 +6,15 @@ namespace {
 // A card's penalty is excess^2 / target, so moving one unit of load between two cards whose
 // relative loads differ by d gains about 2d. The factors below are on that scale.
 
-/// Held load counts twice because its target is twice as large: equal relative errors then pull
-/// harder on held load, which has fewer moves that correct it.
-constexpr double kHeldPenaltyFactor = 1.0;
 /// Per unit of load whose owner differs from the original.
 constexpr double kOwnerMovePenalty = 0.02;
 /// Per unit of load whose replica is on a card that had no copy.
 constexpr double kReplicaMovePenalty = 0.004;
 /// Per unit of load with no copy on the dominant host. Each such unit forces another to have both
 /// copies there.
-constexpr double kMinorHostPairPenalty = 0.05;
+constexpr double kMinorHostPairPenalty = 0.15;
 /// Relative to an equal relative error in owned load.
-constexpr double kTokenPenaltyFactor = 0.005;
+constexpr double kTokenPenaltyFactor = 0.02;
 constexpr double kPairPenaltyFactor = 1.0;
 
 /// One failure may raise a card this far above the new mean before the pair is penalized.
@@ -28,6 +25,16 @@ constexpr double kForcedFailoverSlack = -0.02;
 constexpr double kPairTolerance = 0.035;
 /// No pair is limited to less than this load, which arcs of whole partitions could not meet.
 constexpr double kMinPairLimit = 3;
+
+/// The largest rise above the new mean after one failure that Tolerance::kRequired accepts.
+constexpr double kRequiredFailoverTolerance = 0.13;
+
+/// A card may exceed its target by the larger of a fraction and a number of partitions, and be
+/// below it by twice as much.
+constexpr double kPreferredFraction = 0.018;
+constexpr double kPreferredPartitionCount = 2.5;
+/// Tolerance::kRequired is this multiple of Tolerance::kPreferred.
+constexpr double kRequiredToleranceFactor = 2.2;
 
 double square_positive_part(double value) { return value > 0 ? value * value : 0; }
 
@@ -45,7 +52,7 @@ LoadModel::LoadModel(const CardSet& cards, std::span<const std::uint32_t> token_
     set_targets(card, 1, 1);
     CardLoad& load = loads_[card];
     load.owned.penalty_factor = 1 / load.owned.target;
-    load.held.penalty_factor = kHeldPenaltyFactor / load.held.target;
+    load.held.penalty_factor = 1 / load.held.target;
     load.token_count.penalty_factor = kTokenPenaltyFactor * load.owned.target /
                                       (load.token_count.target * load.token_count.target);
 
@@ -64,8 +71,9 @@ double LoadModel::account_arc(const ArcLoad& arc, double sign) {
   const double load = sign * arc.load;
   double penalty_change = loads_[owner].owned.add_amount(load) +
                           loads_[owner].held.add_amount(load) +
-                          loads_[replica].held.add_amount(load) +
-                          loads_[owner].token_count.add_amount(arc.has_token ? sign : 0);
+                          loads_[replica].held.add_amount(load);
+  penalty_change +=
+      scales_.token_count * loads_[owner].token_count.add_amount(arc.has_token ? sign : 0);
 
   float& pair_load = pair_loads_[get_pair_index(arc.holders)];
   const double pair_excess = pair_load - get_pair_limit(arc.holders);
@@ -74,7 +82,8 @@ double LoadModel::account_arc(const ArcLoad& arc, double sign) {
                     (square_positive_part(pair_excess + load) - square_positive_part(pair_excess));
 
   if (owner != arc.original_holders.owner) {
-    penalty_change += kOwnerMovePenalty * load;
+    moved_load_ += load;
+    penalty_change += scales_.owner_movement * kOwnerMovePenalty * load;
   }
   for (const CardIndex holder : {owner, replica}) {
     if (holder != arc.original_holders.owner && holder != arc.original_holders.replica) {
@@ -103,9 +112,29 @@ void LoadModel::set_join_progress(std::span<const CardIndex> joining_cards, doub
   }
 }
 
-bool LoadModel::is_pair_overloaded(Holders holders) const {
-  return pair_loads_[get_pair_index(holders)] >
-         get_pair_limit(holders) + kPairTolerance * loads_[holders.replica].owned.target;
+double LoadModel::get_deviation(CardIndex card, Tolerance tolerance) const {
+  const auto compute_deviation = [](const TargetedValue& value) {
+    // In a ring of few partitions, the tolerance shrinks to little more than the rounding error.
+    const double max_excess =
+        std::max(kPreferredFraction * value.target,
+                 std::clamp(value.target / 8, 0.75, kPreferredPartitionCount));
+    return std::max(value.get_excess(), -value.get_excess() / 2) / max_excess;
+  };
+  return std::max(compute_deviation(loads_[card].owned), compute_deviation(loads_[card].held)) /
+         (tolerance == Tolerance::kRequired ? kRequiredToleranceFactor : 1);
+}
+
+bool LoadModel::is_pair_overloaded(Holders holders, Tolerance tolerance) const {
+  const TargetedValue& replica_load = loads_[holders.replica].owned;
+  const double pair_load = pair_loads_[get_pair_index(holders)];
+  const double excess = pair_load - get_pair_limit(holders);
+  if (excess <= 0) {
+    return false;
+  }
+  const double failover_ratio = (replica_load.value + pair_load) *
+                                (1 - cards_[holders.owner].owned_share) / replica_load.target;
+  return failover_ratio > 1 + kRequiredFailoverTolerance ||
+         (tolerance == Tolerance::kPreferred && excess > kPairTolerance * replica_load.target);
 }
 
 void LoadModel::set_targets(CardIndex card, double load_scale, double token_scale) {

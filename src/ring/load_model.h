@@ -47,6 +47,19 @@ struct CardLoad {
   TargetedValue token_count;
 };
 
+/// Multiplies two terms of the penalty.
+struct PenaltyScales {
+  double owner_movement = 1;
+  double token_count = 1;
+};
+
+enum class Tolerance {
+  /// About 2%. Restored only while the plan is within its movement budget.
+  kPreferred,
+  /// About 4%. Restored whatever the movement.
+  kRequired,
+};
+
 /// The planner's objective function, maintained incrementally. The penalty sums each card's
 /// deviation in owned load, held load and token count, the load that one card would inherit from
 /// another's failure above a limit, and the load that has moved. journal/ring-planner.md gives the
@@ -62,10 +75,19 @@ class LoadModel {
   /// the remainder with the other cards.
   void set_join_progress(std::span<const CardIndex> joining_cards, double progress);
 
+  void set_penalty_scales(PenaltyScales scales) { scales_ = scales; }
+
   const CardLoad& get_load(CardIndex card) const { return loads_[card]; }
 
+  /// Returns the load whose owner differs from the original.
+  double get_moved_load() const { return moved_load_; }
+
+  /// Returns by how many times the owned or held load of `card` deviates from its target, in units
+  /// of the tolerance. Above 1, the card needs a repair.
+  double get_deviation(CardIndex card, Tolerance tolerance) const;
+
   /// Returns whether the owner's failure would promote too much load on the replica.
-  bool is_pair_overloaded(Holders holders) const;
+  bool is_pair_overloaded(Holders holders, Tolerance tolerance) const;
 
  private:
   void set_targets(CardIndex card, double load_scale, double token_scale);
@@ -77,6 +99,8 @@ class LoadModel {
   const CardSet& cards_;
   std::vector<std::uint32_t> token_counts_;
   double total_load_;
+  double moved_load_ = 0;
+  PenaltyScales scales_;
   bool has_dominant_host_ = false;
   std::vector<CardLoad> loads_;
   /// By owner: the load that it may replicate on one card, per unit of that card's owned share.

@@ -8,13 +8,13 @@
 namespace flowring::ring_internal {
 namespace {
 
-/// A card is repaired if it is above its target by both this fraction and this many partitions, or
-/// below it by twice as much.
-constexpr double kRelativeTolerance = 0.018;
-constexpr double kAbsoluteTolerance = 2.5;
-/// The tolerance is also this fraction of a card's mean arc: a joining card takes whole arcs' worth
-/// of load from some cards and none from the others, and repairing that would double the movement.
-constexpr double kArcTolerance = 0.6;
+/// The movement budget of a membership change, relative to the load that it has to move.
+constexpr double kMovementBudgetFactor = 1.03;
+/// A joining card gets further tokens while it lacks more than this fraction of its target.
+constexpr double kMaxJoinDeficit = 0.018;
+
+constexpr double kExpensiveMovementScale = 12;
+constexpr double kCheapScale = 0.1;
 
 constexpr std::uint32_t kMaxSampleCount = 96;
 constexpr std::uint32_t kMinSampleCount = 6;
@@ -23,9 +23,9 @@ constexpr std::uint32_t kMaxTournamentSize = 16;
 constexpr std::uint32_t kRedistributionPassCount = 6;
 constexpr std::uint32_t kMaxRepairRoundCount = 200;
 /// The repair stops after this many consecutive rounds without a move.
-constexpr std::uint32_t kMaxIdleRoundCount = 3;
+constexpr std::uint32_t kMaxIdleRoundCount = 6;
 /// Relative to the mean owned load.
-constexpr double kMinRelativeGain = 2e-6;
+constexpr double kMinRelativeGain = 2e-5;
 
 }  // namespace
 
@@ -43,14 +43,32 @@ RingOptimizer::RingOptimizer(const CardSet& cards, std::span<const Token> tokens
 
 std::vector<Token> RingOptimizer::balance_new_ring() {
   arcs_.clear_original_holders();
-  repair_violations();
+  repair_violations({});
   return arcs_.build_tokens();
 }
 
 std::vector<Token> RingOptimizer::rebalance_ring() {
-  insert_joining_cards();
+  std::vector<CardIndex> joining_cards;
+  double joining_load = 0;
+  for (CardIndex card = 0; card < cards_.size(); ++card) {
+    if (arcs_.get_card_arcs(card).empty()) {
+      joining_cards.push_back(card);
+      joining_load += model_.get_load(card).owned.target;
+    }
+  }
+  if (const double min_movement = std::max(joining_load, model_.get_moved_load());
+      min_movement > 0) {
+    movement_budget_ = kMovementBudgetFactor * min_movement;
+  }
+  insert_joining_cards(joining_cards);
   redistribute_moved_arcs();
-  repair_violations();
+  // Expensive movement and cheap tokens first: replicas are then redirected by inserting tokens of
+  // one partition, not by exchanging whole arcs.
+  repair_violations({.owner_movement = kExpensiveMovementScale, .token_count = kCheapScale});
+  repair_violations({});
+  // A remaining violation of the required tolerance outweighs both.
+  movement_budget_ = 0;
+  repair_violations({.owner_movement = kCheapScale, .token_count = kCheapScale});
   return arcs_.build_tokens();
 }
 
@@ -76,15 +94,11 @@ bool RingOptimizer::apply_best_move(std::uint32_t sample_count, double max_penal
 
 // The targets of the joining cards rise by one token's share per step. With the final targets from
 // the start, the first tokens would take the largest arcs, whoever owns or replicates them.
-void RingOptimizer::insert_joining_cards() {
-  std::vector<CardIndex> joining_cards;
+void RingOptimizer::insert_joining_cards(std::span<const CardIndex> joining_cards) {
   std::uint32_t step_count = 0;
-  for (CardIndex card = 0; card < cards_.size(); ++card) {
-    if (arcs_.get_card_arcs(card).empty()) {
-      joining_cards.push_back(card);
-      step_count = std::max(step_count,
-                            static_cast<std::uint32_t>(model_.get_load(card).token_count.target));
-    }
+  for (const CardIndex card : joining_cards) {
+    step_count =
+        std::max(step_count, static_cast<std::uint32_t>(model_.get_load(card).token_count.target));
   }
   const std::vector<ArcIndex> ownerless_arcs = find_moved_arcs();
   for (std::uint32_t step = 1; step <= step_count; ++step) {
@@ -97,7 +111,7 @@ void RingOptimizer::insert_joining_cards() {
   for (const CardIndex card : joining_cards) {
     const TargetedValue& owned = model_.get_load(card).owned;
     for (std::uint32_t step = 0;
-         step < step_count && -owned.get_excess() > kRelativeTolerance * owned.target; ++step) {
+         step < step_count && -owned.get_excess() > kMaxJoinDeficit * owned.target; ++step) {
       insert_token(card, ownerless_arcs);
     }
   }
@@ -145,43 +159,52 @@ void RingOptimizer::redistribute_moved_arcs() {
   }
 }
 
-void RingOptimizer::repair_violations() {
+void RingOptimizer::repair_violations(PenaltyScales scales) {
+  model_.set_penalty_scales(scales);
   std::uint32_t idle_round_count = 0;
   for (std::uint32_t round = 0;
        round < kMaxRepairRoundCount && idle_round_count < kMaxIdleRoundCount; ++round) {
-    bool has_violation = false;
-    bool has_moved = false;
-    for (CardIndex card = 0; card < cards_.size(); ++card) {
-      if (is_unbalanced(card)) {
-        has_violation = true;
-        has_moved |=
-            apply_best_move(sample_count_, -min_gain_, [&] { return draw_card_move(card); });
-      }
-    }
-    for (ArcIndex index = 0, arc_count = arcs_.size(); index < arc_count; ++index) {
-      if (model_.is_pair_overloaded(arcs_[index].get_holders())) {
-        has_violation = true;
-        has_moved |= apply_best_move(sample_count_ / 3, -min_gain_,
-                                     [&] { return draw_outgoing_move(index); });
-      }
-    }
-    if (!has_violation) {
+    RoundResult result;
+    repair_cards(result);
+    repair_pairs(result);
+    if (!result.has_violation) {
       return;
     }
-    idle_round_count = has_moved ? 0 : idle_round_count + 1;
+    idle_round_count = result.has_moved ? 0 : idle_round_count + 1;
   }
 }
 
-bool RingOptimizer::is_unbalanced(CardIndex card) const {
-  const CardLoad& load = model_.get_load(card);
-  const double relative_tolerance =
-      std::max(kRelativeTolerance, kArcTolerance / load.token_count.target);
-  const auto exceeds_tolerance = [&](const TargetedValue& value) {
-    const double tolerance =
-        std::max(relative_tolerance * value.target, std::min(kAbsoluteTolerance, value.target / 2));
-    return value.get_excess() > tolerance || -value.get_excess() > 2 * tolerance;
-  };
-  return exceeds_tolerance(load.owned) || exceeds_tolerance(load.held);
+void RingOptimizer::repair_cards(RoundResult& result) {
+  // The worst cards come first, because the movement budget may not suffice for all.
+  std::vector<std::pair<double, CardIndex>> violations;
+  for (CardIndex card = 0; card < cards_.size(); ++card) {
+    if (const double deviation = model_.get_deviation(card, get_tolerance()); deviation > 1) {
+      violations.emplace_back(deviation, card);
+    }
+  }
+  std::sort(violations.rbegin(), violations.rend());
+  for (const auto& violation : violations) {
+    const CardIndex card = violation.second;
+    if (model_.get_deviation(card, get_tolerance()) > 1) {
+      result.has_violation = true;
+      result.has_moved |=
+          apply_best_move(sample_count_, -min_gain_, [&] { return draw_card_move(card); });
+    }
+  }
+}
+
+void RingOptimizer::repair_pairs(RoundResult& result) {
+  for (ArcIndex index = 0, arc_count = arcs_.size(); index < arc_count; ++index) {
+    if (model_.is_pair_overloaded(arcs_[index].get_holders(), get_tolerance())) {
+      result.has_violation = true;
+      result.has_moved |=
+          apply_best_move(sample_count_ / 3, -min_gain_, [&] { return draw_outgoing_move(index); });
+    }
+  }
+}
+
+Tolerance RingOptimizer::get_tolerance() const {
+  return model_.get_moved_load() < movement_budget_ ? Tolerance::kPreferred : Tolerance::kRequired;
 }
 
 Move RingOptimizer::draw_card_move(CardIndex card) {

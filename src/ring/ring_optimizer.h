@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
+#include <vector>
 
 #include "ring/arc_list.h"
 #include "ring/sampler.h"
@@ -30,14 +32,22 @@ class RingOptimizer {
   /// The part of an arc that a move takes.
   enum class Alignment { kPrefix, kSuffix, kInterior };
 
-  void insert_joining_cards();
+  struct RoundResult {
+    bool has_violation = false;
+    bool has_moved = false;
+  };
+
+  void insert_joining_cards(std::span<const CardIndex> joining_cards);
   /// Gives `card` one arc that covers its deficit in owned load, as far as one arc can.
   void insert_token(CardIndex card, std::span<const ArcIndex> ownerless_arcs);
   /// Returns the arcs whose owner differs from the original.
   std::vector<ArcIndex> find_moved_arcs() const;
   void redistribute_moved_arcs();
-  void repair_violations();
-  bool is_unbalanced(CardIndex card) const;
+  void repair_violations(PenaltyScales scales);
+  /// Each tries one move per violation.
+  void repair_cards(RoundResult& result);
+  void repair_pairs(RoundResult& result);
+  Tolerance get_tolerance() const;
 
   /// Applies the best of `sample_count` results of `draw_move()` if it changes the penalty by less
   /// than `max_penalty_change`. Returns whether it did.
@@ -67,6 +77,8 @@ class RingOptimizer {
   std::uint32_t sample_count_;
   /// The smallest decrease of the penalty that justifies a move.
   double min_gain_;
+  /// The moved load up to which Tolerance::kPreferred applies.
+  double movement_budget_ = std::numeric_limits<double>::infinity();
 };
 
 }  // namespace flowring::ring_internal
