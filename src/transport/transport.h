@@ -18,10 +18,13 @@ namespace flowring {
 ///
 /// Not thread-safe, except for interrupt_wait(); it may move between threads. No call but
 /// wait_until() blocks. Peers on this host see its destruction as PeerEvent::Kind::kExited.
+/// Construct it before starting other threads, if possible: it grows the descriptor table, which
+/// otherwise takes tens of milliseconds.
 /// DutyCycle calls receive_input(), transmit_output() and wait_until().
 class Transport final : public MessageSink {
  public:
-  /// Valid until the next receive_input(), even if its senders are removed.
+  /// Valid until the next receive_input(), even if its senders are removed. At most one of the two
+  /// is non-empty.
   struct Input {
     std::span<const InboundMessage> messages;
     std::span<const PeerEvent> events;
