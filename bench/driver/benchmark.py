@@ -1,0 +1,104 @@
+"""Runs loads on new clusters of one layout, with the command line's overrides applied."""
+
+import json
+import math
+import shlex
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass, fields, replace
+from pathlib import Path
+from typing import Any
+
+from .layout import Layout, get_available_cpus, get_scale_factor
+from .local_cluster import start_cluster
+from .measurement import Measurement
+
+# flowring generate prints its report with these exit codes.
+REPORT_EXIT_CODES = (0, 2, 3)
+
+
+@dataclass(frozen=True)
+class Options:
+    """The command line. None selects the target's own value."""
+
+    rate: float | None
+    duration_s: float | None
+    warm_up_s: float | None
+    connection_count: float | None
+    capacity: float | None
+    service_card_count: int | None
+    interface_card_count: int | None
+    mtu: int
+    seed: int
+    is_full: bool
+    up_arguments: str
+    generate_arguments: str
+    build_directory: Path
+
+
+@dataclass(frozen=True)
+class Load:
+    rate: float = math.inf
+    duration_s: float = 10
+    warm_up_s: float = 2
+    # None selects the layout's count.
+    connection_count: float | None = None
+    generate_arguments: Sequence[str] = ()
+    # Pairs of name and value for flowring settings set.
+    settings: Sequence[tuple[str, str]] = ()
+
+
+def get_overrides(options: Options, defaults: Layout | Load) -> dict[str, Any]:
+    """Returns the options that are set and have the name of a field of `defaults`."""
+    values = {field.name: getattr(options, field.name, None) for field in fields(defaults)}
+    return {name: value for name, value in values.items() if value is not None}
+
+
+class Benchmark:
+    def __init__(self, options: Options, layout: Layout, link_arguments: Sequence[str] = ()):
+        self.options = options
+        self.link_arguments = link_arguments
+        self.scale_factor = get_scale_factor(layout)
+        overrides = {name: round(value) for name, value in get_overrides(options, layout).items()}
+        self.layout = replace(layout.scale_by(self.scale_factor), **overrides)
+        self.measurements: list[Measurement] = []
+        if self.scale_factor < 1:
+            print(f"scaled to {self.scale_factor:.0%} of the target's size, to fit this machine's "
+                  f"{len(get_available_cpus())} cores and its memory")
+        print(self.layout, flush=True)
+
+    def measure_main_load(self, load: Load) -> Measurement:
+        """Measures the load that gives the figure, and that the options override."""
+        return self.measure_load(replace(load, **get_overrides(self.options, load)))
+
+    def measure_load(self, load: Load) -> Measurement:
+        """Each load has a new cluster, because the generator leaves its connections open."""
+        options = self.options
+        up_arguments = [*self.link_arguments, *shlex.split(options.up_arguments)]
+        with start_cluster(options.build_directory / "flowring", self.layout,
+                           up_arguments) as cluster:
+            for setting in load.settings:
+                cluster.run_command("settings", "set", *setting)
+            output = cluster.run_command(
+                "generate", "--json",
+                f"--connections={load.connection_count or self.layout.connection_count}",
+                f"--packet-rate={'max' if math.isinf(load.rate) else round(load.rate)}",
+                f"--warm-up={load.warm_up_s}", f"--duration={load.duration_s}",
+                f"--seed={options.seed}", *load.generate_arguments,
+                *shlex.split(options.generate_arguments), accepted_exit_codes=REPORT_EXIT_CODES)
+            status = json.loads(cluster.run_command("status", "--json"))
+        measurement = Measurement({**json.loads(output), "status": status})
+        print(measurement.format_summary(), flush=True)
+        self.measurements.append(measurement)
+        return measurement
+
+    def print_echo_latency(self) -> None:
+        """Prints the latency of an empty echo between as many processes as the layout has."""
+        process = subprocess.run(
+            [str(self.options.build_directory / "bench/link_echo"), *self.link_arguments,
+             f"--relays={self.layout.interface_card_count}",
+             f"--servers={self.layout.service_card_count}",
+             f"--cpus={','.join(map(str, get_available_cpus()))}",
+             "--rate=50000", "--window=4096", "--duration=5"],
+            stdout=subprocess.PIPE, text=True, check=True)
+        print(f"empty echo: {process.stdout.strip()}", flush=True)

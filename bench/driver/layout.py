@@ -1,0 +1,47 @@
+"""The cluster sizes of the targets, and their scaling to a smaller machine."""
+
+import os
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+REFERENCE_CORE_COUNT = 32
+# Two IPv6 copies of 96 bytes, with room for one card's failure.
+BYTES_PER_CONNECTION = 220
+
+
+@dataclass(frozen=True)
+class Layout:
+    service_card_count: int
+    interface_card_count: int
+    connection_count: int
+    capacity: int
+
+    @property
+    def card_count(self) -> int:
+        return self.service_card_count + self.interface_card_count
+
+    def scale_by(self, factor: float) -> "Layout":
+        return Layout(
+            service_card_count=max(3, round(self.service_card_count * factor)),
+            interface_card_count=max(2, round(self.interface_card_count * factor)),
+            connection_count=round(self.connection_count * factor),
+            capacity=round(self.capacity * factor),
+        )
+
+
+CHASSIS = Layout(48, 12, 150_000_000, 350_000_000)
+DEDICATED = Layout(16, 12, 50_000_000, 120_000_000)
+DEDICATED_LARGE = Layout(16, 12, 50_000_000, 350_000_000)
+UDP = Layout(8, 4, 25_000_000, 60_000_000)
+
+
+def get_available_cpus() -> list[int]:
+    return sorted(os.sched_getaffinity(0))
+
+
+def get_scale_factor(layout: Layout) -> float:
+    """Returns the fraction of `layout` that this machine's cores and available memory allow."""
+    memory_kib = int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0])
+    return min(1.0, len(get_available_cpus()) / REFERENCE_CORE_COUNT,
+               memory_kib * 1024 / (layout.capacity * BYTES_PER_CONNECTION))

@@ -1,0 +1,86 @@
+"""The measurement of each target."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from . import layout
+from .benchmark import Benchmark, Load, Options
+from .measurement import Measurement
+
+
+@dataclass(frozen=True)
+class Result:
+    figure: float
+    unit: str
+    measurements: list[Measurement]
+
+
+def count_cores(process_count: int) -> int:
+    return min(process_count, len(layout.get_available_cpus()))
+
+
+def measure_dedicated(options: Options) -> Result:
+    """packets/s of the dedicated layout at a fixed rate, 84 M by default, and their latency"""
+    benchmark = Benchmark(options, layout.DEDICATED)
+    measurement = benchmark.measure_main_load(Load(rate=84e6 * benchmark.scale_factor))
+    if options.is_full:
+        benchmark.measure_load(Load(rate=1e6 * benchmark.scale_factor))
+        benchmark.print_echo_latency()
+    latency = measurement.report["saved_latency_us"]
+    unit = f"packets/s with p50 {latency['p50']:.1f} us and p99 {latency['p99']:.1f} us"
+    return Result(measurement.packet_rate, unit, benchmark.measurements)
+
+
+def measure_chassis(options: Options) -> Result:
+    """packets/s of the chassis in a closed loop"""
+    benchmark = Benchmark(options, layout.CHASSIS)
+    load = Load(duration_s=120, warm_up_s=130) if options.is_full else Load()
+    measurement = benchmark.measure_main_load(load)
+    if options.is_full:
+        benchmark.measure_load(Load(rate=0.8 * measurement.packet_rate, duration_s=20))
+        benchmark.print_echo_latency()
+    return Result(measurement.packet_rate, "packets/s", benchmark.measurements)
+
+
+def measure_table_growth(benchmark: Benchmark, profile: str) -> Measurement:
+    new_connection_count = 2 * benchmark.layout.connection_count
+    return benchmark.measure_main_load(Load(
+        duration_s=60, warm_up_s=0, settings=[("unconfirmed_quota_percent", "100")],
+        generate_arguments=[f"--profile={profile}",
+                            f"--max-new-connections={new_connection_count}"]))
+
+
+def measure_first_packets(options: Options) -> Result:
+    """first packets/s per card core, while the record count triples"""
+    benchmark = Benchmark(options, layout.DEDICATED_LARGE)
+    measurement = measure_table_growth(benchmark, "first-packets")
+    figure = measurement.connection_rate / count_cores(benchmark.layout.card_count)
+    return Result(figure, "first packets/s per card core", benchmark.measurements)
+
+
+def measure_tcp_connections(options: Options) -> Result:
+    """six-packet TCP connections/s, for twice as many as are open"""
+    benchmark = Benchmark(options, layout.DEDICATED_LARGE)
+    measurement = measure_table_growth(benchmark, "short-tcp")
+    return Result(measurement.connection_rate, "connections/s", benchmark.measurements)
+
+
+def measure_udp(options: Options) -> Result:
+    """verdicts/s per core, the generator's included, with every link on UDP"""
+    benchmark = Benchmark(options, layout.UDP, ["--transport=udp", f"--mtu={options.mtu}"])
+    measurement = benchmark.measure_main_load(Load(duration_s=20))
+    if options.is_full:
+        benchmark.measure_load(Load(rate=10e3, connection_count=10_000))
+        benchmark.print_echo_latency()
+    core_count = count_cores(benchmark.layout.card_count + measurement.report["worker_count"])
+    return Result(measurement.packet_rate / core_count, "verdicts/s per core",
+                  benchmark.measurements)
+
+
+TARGETS: dict[str, Callable[[Options], Result]] = {
+    "T1": measure_dedicated,
+    "T2": measure_chassis,
+    "T4": measure_first_packets,
+    "T4-tcp": measure_tcp_connections,
+    "T5": measure_udp,
+}

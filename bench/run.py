@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Starts a cluster, measures one target, stops the cluster and prints the figure last."""
+
+import argparse
+import json
+import secrets
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from driver.benchmark import Options
+from driver.local_cluster import BenchmarkError
+from driver.targets import TARGETS
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
+
+
+def parse_count(text: str) -> float:
+    """Parses a number with an optional suffix k, M or G. "max" is infinite."""
+    exponents = str.maketrans({"k": "e3", "M": "e6", "G": "e9"})
+    return float("inf" if text == "max" else text.translate(exponents))
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:18}{target.__doc__}" for name, target in TARGETS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add_argument = parser.add_argument
+    add_argument("target", choices=TARGETS)
+    add_argument("--rate", type=parse_count, help="packets a second, or max")
+    add_argument("--duration", dest="duration_s", type=float, help="seconds")
+    add_argument("--warm-up", dest="warm_up_s", type=float, help="seconds")
+    add_argument("--connections", dest="connection_count", type=parse_count)
+    add_argument("--capacity", type=parse_count)
+    add_argument("--service-cards", dest="service_card_count", type=int)
+    add_argument("--interface-cards", dest="interface_card_count", type=int)
+    add_argument("--mtu", type=int, default=1500, help="of T5's links (default: 1500)")
+    add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
+    add_argument("--full", dest="is_full", action="store_true",
+                 help="use the published durations, and add the latency runs and the empty echo")
+    add_argument("--up-arguments", default="", help="more arguments of flowring up")
+    add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
+    add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")
+    add_argument("--output", type=argparse.FileType("w"), help="write every report as JSON")
+    return parser
+
+
+def main() -> int:
+    arguments = vars(create_parser().parse_args())
+    target_name = arguments.pop("target")
+    output_file = arguments.pop("output")
+    # SystemExit unwinds the stack, which stops the cluster.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
+    try:
+        result = TARGETS[target_name](Options(**arguments))
+    except (BenchmarkError, OSError, subprocess.SubprocessError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 1
+    if output_file:
+        json.dump([measurement.report for measurement in result.measurements], output_file)
+    violations = [text for item in result.measurements for text in item.find_violations()]
+    if violations:
+        print(f"{target_name}: invalid: {'; '.join(violations)}")
+        return 1
+    print(f"{target_name}: {result.figure:.0f} {result.unit}")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
