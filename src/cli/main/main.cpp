@@ -1,0 +1,58 @@
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+#include <initializer_list>
+
+#include "cli/commands.h"
+
+namespace flowring {
+namespace {
+
+using RegisterFunction = void (*)(CLI::App&, GlobalOptions&);
+
+// clang-format off
+constexpr std::initializer_list<RegisterFunction> kCommands = {
+};
+// clang-format on
+
+std::filesystem::path get_default_directory() {
+  if (const char* state_home = std::getenv("XDG_STATE_HOME")) {
+    return std::filesystem::path(state_home) / "flowring";
+  }
+  const char* home = std::getenv("HOME");
+  return std::filesystem::path(home != nullptr ? home : ".") / ".local/state/flowring";
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("Flowring: a scale-out firewall connection table", "flowring");
+  GlobalOptions options{.directory = get_default_directory()};
+  app.set_version_flag("--version", "flowring " FLOWRING_VERSION);
+  app.add_option("--directory", options.directory, "The cluster directory")
+      ->envname("FLOWRING_DIRECTORY")
+      ->type_name("DIR")
+      ->default_str(options.directory.string());
+  app.fallthrough();  // Subcommands inherit this, so --directory may follow them.
+  app.require_subcommand(1);
+  for (const RegisterFunction register_command : kCommands) register_command(app, options);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    constexpr int kUsageExitCode = 2;
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  return options.exit_code;
+}
+
+}  // namespace
+}  // namespace flowring
+
+int main(int argc, char** argv) {
+  try {
+    return flowring::run_command_line(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "flowring: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
