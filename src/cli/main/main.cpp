@@ -12,6 +12,7 @@ using RegisterFunction = void (*)(CLI::App&, GlobalOptions&);
 
 // clang-format off
 constexpr std::initializer_list<RegisterFunction> kCommands = {
+    register_replay_command,
 };
 // clang-format on
 
