@@ -1,0 +1,170 @@
+#include "simulation/checks/card_state.h"
+
+#include <cmath>
+
+#include "conntrack/tracker.h"
+#include "service/partition_store.h"
+#include "simulation/checks/log_monitor.h"
+
+namespace flowring::simulation {
+namespace {
+
+template <typename Address>
+bool has_record(const PartitionCopy* copy, const Request<Address>& request) {
+  return copy != nullptr &&
+         std::get<const RecordTable<Address>&>(std::tie(copy->tables.ipv4, copy->tables.ipv6))
+             .get_view()
+             .find_slot(request.key, request.hash)
+             .value.is_live();
+}
+
+/// Returns the flow index and replicated value of each record, duplicates included.
+auto list_records(const PartitionCopy& copy) {
+  std::multimap<std::uint16_t, std::pair<RecordState, std::uint8_t>> records;
+  copy.visit_entries([&](const auto& /*table*/, const auto& slot) {
+    if (slot.value.is_live()) {
+      records.insert(
+          {slot.key.zone, {get_replicated_state(slot.value.state), slot.value.shared_flags}});
+    }
+  });
+  return records;
+}
+
+const PartitionStore& get_store(const MemberProcess& card) {
+  return static_cast<const ServiceProcess&>(card).get_card().get_store();
+}
+
+std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess& card,
+                                    PartitionId id) {
+  const Assignment& assignment = cluster.get_state().get_assignment(id);
+  const Partition* partition = get_store(card).find_partition(id);
+  if ((partition != nullptr) != holds_live_copy(assignment, card.node_id)) {
+    return partition != nullptr ? "a leaked copy" : "no copy";
+  }
+  if (partition == nullptr) {
+    return {};
+  }
+  const bool is_owner = assignment.owner.holder == card.node_id;
+  if (partition->role != (is_owner ? PartitionRole::kOwner : PartitionRole::kReplica) ||
+      !partition->copy.is_complete() || partition->is_all_dirty) {
+    return "an unfinished handoff";
+  }
+  const auto records = list_records(partition->copy);
+  const auto has_same_key = [](const auto& left, const auto& right) {
+    return left.first == right.first;
+  };
+  if (std::ssize(records) != partition->copy.counts.live_count ||
+      std::adjacent_find(records.begin(), records.end(), has_same_key) != records.end()) {
+    return "a duplicate or uncounted record";
+  }
+  const Partition* owned = get_store(cluster.get_process(assignment.owner.holder)).find_partition(id);
+  return owned != nullptr && list_records(owned->copy) == records ? "" : "a diverged copy";
+}
+
+}  // namespace
+
+std::size_t count_record_holders(const Cluster& cluster, const Clients& clients, const Flow& flow) {
+  const auto& cards = cluster.get_service_processes();
+  return clients.visit_request(flow, [&](const auto& request) {
+    return std::count_if(cards.begin(), cards.end(), [&](const ServiceProcess* card) {
+      if (card->get_state().get_version() == 0) {
+        return false;
+      }
+      const PartitionStore& store = get_store(*card);
+      const Partition* partition = store.find_partition(flow.partition);
+      const auto& retired_copies = card->get_state().get_assignment(flow.partition).retired_copies;
+      return (partition != nullptr && has_record(&partition->copy, request)) ||
+             std::any_of(retired_copies.begin(), retired_copies.end(), [&](const auto& retired) {
+               return has_record(
+                   store.find_retired_copy(flow.partition, retired.copy.created_version), request);
+             });
+    });
+  });
+}
+
+std::string find_unfinished_recovery(const Cluster& cluster) {
+  const ClusterState& state = cluster.get_state();
+  for (const MemberProcess* member : cluster.list_live_members()) {
+    if (!state.is_reachable(member->node_id)) {
+      return member->name + " is not a reachable member";
+    }
+    if (member->get_state().get_history_hash() != state.get_history_hash()) {
+      return member->name + " lacks the last entry";
+    }
+  }
+  if (!cluster.get_process(state.get_leader()).is_alive() || !cluster.store.is_disk_current()) {
+    return "the leader is dead or the store lacks entries";
+  }
+  const auto is_alive = [&](const Copy& copy) { return cluster.get_process(copy.holder).is_alive(); };
+  for (const AssignmentRun& run : state.get_assignments().get_runs()) {
+    const Assignment& assignment = run.assignment;
+    if (!is_settled(assignment) || assignment.replicas.size() != 1 ||
+        !is_alive(assignment.owner) || !is_alive(assignment.replicas[0])) {
+      return fmt::format("partition {} does not have exactly two complete copies", run.range.begin);
+    }
+  }
+  return cluster.has_pending_command() ? "a command is pending" : "";
+}
+
+std::string find_copy_mismatch(const Cluster& cluster) {
+  for (const MemberProcess* card : cluster.list_live_members(MemberRole::kServiceCard)) {
+    if (get_store(*card).get_retired_copy_count() != 0) {
+      return card->name + " has a leaked retired copy";
+    }
+    for (PartitionId id = 0; id < cluster.config.partition_count; ++id) {
+      if (const std::string defect = find_partition_mismatch(cluster, *card, id); !defect.empty()) {
+        return fmt::format("{} has {} of partition {}", card->name, defect, id);
+      }
+    }
+  }
+  return {};
+}
+
+std::string find_leak(const Cluster& cluster) {
+  const auto cards = cluster.list_live_members(MemberRole::kServiceCard);
+  for (const MemberProcess* card : cards) {
+    if (const std::uint64_t count = get_store(*card).get_table_context().entry_count; count != 0) {
+      return fmt::format("{} has entry_count={}", card->name, count);
+    }
+  }
+  for (const MemberProcess* card : cards) {
+    const auto statistics = static_cast<const ServiceProcess*>(card)->get_card().get_statistics();
+    for (const auto& [name, count] :
+         {std::pair("owned_record_count", statistics.owned_record_count),
+          {"replica_record_count", statistics.replica_record_count},
+          {"unconfirmed_record_count", statistics.gauges.at("unconfirmed_record_count")},
+          {"waiting_verdict_count", statistics.gauges.at("waiting_verdict_count")},
+          {"held_request_count", statistics.gauges.at("held_request_count")}}) {
+      if (count != 0) {
+        return fmt::format("{} has {}={}", card->name, name, count);
+      }
+    }
+  }
+  return {};
+}
+
+std::string find_imbalance(const Cluster& cluster) {
+  const ClusterState& state = cluster.get_state();
+  const auto get_weight = [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.is_available() ? member.weight : 0;
+  };
+  double total_weight = 0;
+  for (const Member& member : state.get_members()) {
+    total_weight += get_weight(member);
+  }
+  std::map<NodeId, std::uint32_t> owned_counts;
+  for (const AssignmentRun& run : state.get_assignments().get_runs()) {
+    owned_counts[run.assignment.owner.holder] += run.range.end - run.range.begin;
+  }
+  for (const auto& [node_id, owned_count] : owned_counts) {
+    const Member& member = *state.find_member(node_id);
+    const double share = state.get_partition_count() * get_weight(member) / total_weight;
+    if (owned_count > std::ceil(1.15 * share)) {
+      return fmt::format("{} owns {} partitions, and its share is {:.1f}",
+                         format_member_name(member), owned_count, share);
+    }
+  }
+  return {};
+}
+
+}  // namespace flowring::simulation

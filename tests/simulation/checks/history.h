@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/partition.h"
+#include "flowring/descriptor.h"
+#include "flowring/verdict.h"
+
+namespace flowring::simulation {
+
+inline constexpr Verdict kAcceptNew = make_verdict(Action::kAccept, Reason::kNew);
+inline constexpr Verdict kAcceptEstablished = make_verdict(Action::kAccept, Reason::kEstablished);
+inline constexpr Verdict kDropUnknown = make_verdict(Action::kDrop, Reason::kUnknown);
+inline constexpr Verdict kDropInvalid = make_verdict(Action::kDrop, Reason::kInvalid);
+inline constexpr Verdict kDropPolicy = make_verdict(Action::kDrop, Reason::kPolicy);
+
+enum class FlowType : std::uint8_t { kTcp, kUdp, kFragment };
+
+struct Packet {
+  PacketKind kind = PacketKind::kData;
+  bool is_from_server = false;
+  /// With the same number in every segment, each RST is exact.
+  std::uint32_t sequence = 1000;
+};
+
+/// One packet and its result, as its client saw them. Times are simulated, not local.
+struct Operation {
+  Packet packet;
+  /// Equal for packets of the same client and ingress index.
+  std::uint32_t ingress_id = 0;
+  TimePoint start_time;
+  TimePoint end_time = TimePoint::max();
+  std::optional<Verdict> verdict = {};
+  /// An attempt marked as re-sent was seen on a link, so the packet may be applied repeatedly.
+  bool is_resent = false;
+  /// It was given to a second interface card, so an attempt may follow the verdict.
+  bool is_resent_by_client = false;
+
+  bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }
+};
+
+/// One key and its history.
+struct Flow {
+  FlowType type = FlowType::kTcp;
+  bool is_ipv6 = false;
+  /// Of both endpoints, so that a policy treats both directions alike.
+  std::uint16_t port = 443;
+  /// Also the descriptors' zone, by which a message reveals its flow.
+  std::uint16_t index = 0;
+  PartitionId partition = 0;
+  /// In order of `start_time`.
+  std::vector<Operation> operations = {};
+  /// Indexes of the operations without a verdict.
+  std::vector<std::uint32_t> pending_indexes = {};
+};
+
+std::string format_verdict(Verdict verdict);
+std::string format_operation(const Flow& flow, const Operation& operation);
+
+}  // namespace flowring::simulation

@@ -1,0 +1,240 @@
+#include "simulation/checks/linearizability.h"
+
+#include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/check.h"
+#include "simulation/checks/connection_model.h"
+#include "simulation/runtime/environment.h"
+
+namespace flowring::simulation {
+namespace {
+
+/// Covers the clock's drift and the truncation of time stamps to milliseconds.
+Duration get_timer_tolerance(Duration timeout) { return timeout / 200 + 1ms; }
+
+/// One way in which the history so far may have happened.
+struct Candidate {
+  ConnectionModel model;
+  /// The pending operations that have taken effect, by Step::bit.
+  std::uint64_t applied_mask = 0;
+  /// A lower bound on the last restart of the record's idle timer.
+  TimePoint activity_time;
+};
+
+/// Of two otherwise equal candidates, the one with the earlier activity explains more.
+using Candidates = boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Candidate>;
+
+bool insert_candidate(Candidates& candidates, const Candidate& candidate) {
+  const auto [position, is_new] =
+      candidates.try_emplace({candidate.model.encode_state(), candidate.applied_mask}, candidate);
+  if (!is_new && position->second.activity_time <= candidate.activity_time) {
+    return false;
+  }
+  position->second = candidate;
+  return true;
+}
+
+/// An operation that was not refused.
+struct Step : Operation {
+  /// It had the effect that its verdict shows. False after a timeout, and for the last reachable
+  /// card, whose verdict must be possible but proves nothing about later ones.
+  bool is_durable = false;
+  /// Until when an attempt without a verdict may take effect.
+  TimePoint effect_end_time = {};
+  /// A lower bound on the record's idle time when this packet was decided.
+  Duration min_idle_time = {};
+  std::uint64_t bit = 0;
+
+  bool has_hidden_attempts() const { return is_resent || !is_durable; }
+};
+
+/// Searches lazily: operations take effect only when a result requires it.
+class Checker {
+ public:
+  Checker(const Flow& flow, const FlowContext& context) : flow_(flow), context_(context) {
+    for (const Operation& operation : flow.operations) {
+      if (get_action(operation.verdict.value()) != Action::kRefused) {
+        steps_.push_back({operation, operation.is_decided() &&
+                                         !context.partition.single_copy.has_overlap(
+                                             operation.start_time, operation.end_time)});
+      }
+    }
+    for (Step& step : steps_) {
+      step.effect_end_time = compute_effect_end(step);
+    }
+    compute_idle_times();
+    insert_candidate(candidates_, {});
+  }
+
+  void check_results() {
+    std::vector<Step*> results;
+    for (Step& step : steps_) {
+      if (step.is_decided()) {
+        results.push_back(&step);
+      }
+    }
+    std::stable_sort(results.begin(), results.end(), [](const Step* left, const Step* right) {
+      return left->end_time < right->end_time;
+    });
+    auto next_step = steps_.begin();
+    for (Step* result : results) {
+      now_ = result->end_time;
+      for (; next_step != steps_.end() && next_step->start_time <= now_; ++next_step) {
+        activate_step(*next_step);
+      }
+      std::erase_if(active_steps_, [&](const Step* step) { return step->effect_end_time < now_; });
+      check_result(*result);
+    }
+  }
+
+ private:
+  /// An abandoned attempt may stay in an unacknowledged or retired copy for any time. It is
+  /// resolved once a later packet has been decided with no retired copy in existence.
+  TimePoint compute_effect_end(const Step& step) const {
+    if (step.is_durable && !step.is_resent_by_client) {
+      return step.end_time;
+    }
+    const TimePoint last_attempt_time = step.end_time + 3 * context_.max_hold;
+    for (const Step* later = &step; later != steps_.data() + steps_.size(); ++later) {
+      if (later->is_durable && later->start_time > last_attempt_time &&
+          !context_.partition.handoffs.has_overlap(later->start_time, later->end_time)) {
+        return later->end_time;
+      }
+    }
+    return TimePoint::max();
+  }
+
+  void compute_idle_times() {
+    TimePoint activity_end;
+    for (std::size_t index = 0; index < steps_.size(); ++index) {
+      Step& step = steps_[index];
+      if (index + 1 == steps_.size() || steps_[index + 1].start_time > step.end_time) {
+        step.min_idle_time =
+            step.start_time -
+            std::max(activity_end, context_.partition.handoffs.find_last_end(step.end_time));
+      }
+      if (step.packet.kind != PacketKind::kRelatedLookup &&
+          step.packet.kind != PacketKind::kLaterFragment) {
+        activity_end = std::max(activity_end, step.effect_end_time);
+      }
+    }
+  }
+
+  void activate_step(Step& step) {
+    if (step.is_decided()) {
+      FLOWRING_CHECK(~used_mask_ != 0);
+      step.bit = std::uint64_t{1} << std::countr_one(used_mask_);
+      used_mask_ |= step.bit;
+    }
+    active_steps_.push_back(&step);
+  }
+
+  void check_result(Step& result) {
+    for (const auto& [key, candidate] : candidates_) {
+      unexpanded_.push_back(candidate);
+    }
+    while (!unexpanded_.empty()) {
+      const Candidate candidate = unexpanded_.back();
+      unexpanded_.pop_back();
+      if ((candidate.applied_mask & result.bit) == 0) {
+        expand_candidate(candidate);
+      }
+    }
+    bool is_explained = false;
+    for (auto [key, candidate] : std::exchange(candidates_, {})) {
+      const bool is_applied = (candidate.applied_mask & result.bit) != 0;
+      is_explained = is_explained || is_applied;
+      if (is_applied || !result.is_durable) {
+        candidate.applied_mask &= ~result.bit;
+        insert_candidate(candidates_, candidate);
+      }
+    }
+    if (!is_explained) {
+      throw Violation("wrong verdict: {}", format_operation(flow_, result));
+    }
+    used_mask_ &= ~std::exchange(result.bit, 0);
+  }
+
+  void expand_candidate(const Candidate& candidate) {
+    if (candidate.model.has_record() && can_record_disappear(candidate)) {
+      add_candidate({{}, candidate.applied_mask, {}});
+    }
+    std::uint64_t blocked_ingress_mask = 0;
+    for (const Step* step : active_steps_) {
+      const bool is_pending = (step->bit & ~candidate.applied_mask) != 0;
+      const std::uint64_t ingress_bit = std::uint64_t{1} << step->ingress_id;
+      if (is_pending && (blocked_ingress_mask & ingress_bit) == 0) {
+        apply_step(candidate, *step, true);
+      }
+      if (step->has_hidden_attempts()) {
+        if (is_pending || step->effect_end_time > step->end_time) {
+          apply_step(candidate, *step, false);
+        }
+      } else if (is_pending && context_.is_order_required) {
+        blocked_ingress_mask |= ingress_bit;
+      }
+    }
+  }
+
+  bool can_record_disappear(const Candidate& candidate) const {
+    const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
+    return now_ - candidate.activity_time >= timeout - get_timer_tolerance(timeout) ||
+           context_.policy.denials.has_overlap(candidate.activity_time, now_) ||
+           context_.partition.losses.has_overlap(candidate.activity_time, now_);
+  }
+
+  /// Adds the possible results of one attempt. The `is_final` one must yield the step's verdict.
+  void apply_step(Candidate candidate, const Step& step, bool is_final) {
+    const auto add_result = [&](const Candidate& result, Verdict verdict) {
+      if (!is_final || verdict == step.verdict) {
+        add_candidate(result);
+      }
+    };
+    candidate.applied_mask |= is_final ? step.bit : 0;
+    const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
+    if (!step.has_hidden_attempts() && step.min_idle_time > timeout + get_timer_tolerance(timeout)) {
+      candidate.model = {};
+    }
+    const TimePoint end_time = std::min(now_, step.effect_end_time);
+    if (context_.policy.denials.has_overlap(step.start_time, end_time)) {
+      const Verdict verdict = ConnectionModel().apply_packet(flow_.type, step.packet, false).verdict;
+      add_result({{}, candidate.applied_mask, {}}, verdict == kAcceptNew ? kDropPolicy : verdict);
+    }
+    if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
+      return;
+    }
+    for (int attempt_index = 0; attempt_index < (step.is_resent ? 2 : 1); ++attempt_index) {
+      Candidate result = candidate;
+      const auto outcome = result.model.apply_packet(flow_.type, step.packet, attempt_index != 0);
+      if (outcome.restarts_idle_timer) {
+        result.activity_time = std::max(result.activity_time, step.start_time);
+      }
+      add_result(result, outcome.verdict);
+    }
+  }
+
+  void add_candidate(const Candidate& candidate) {
+    if (insert_candidate(candidates_, candidate)) {
+      unexpanded_.push_back(candidate);
+    }
+  }
+
+  const Flow& flow_;
+  const FlowContext& context_;
+  std::vector<Step> steps_;
+  /// The steps that may take effect by `now_`, in order of submission.
+  std::vector<const Step*> active_steps_;
+  TimePoint now_;
+  std::uint64_t used_mask_ = 0;
+  Candidates candidates_;
+  std::vector<Candidate> unexpanded_;
+};
+
+}  // namespace
+
+void check_linearizability(const Flow& flow, const FlowContext& context) {
+  Checker(flow, context).check_results();
+}
+
+}  // namespace flowring::simulation

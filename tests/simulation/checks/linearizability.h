@@ -1,0 +1,23 @@
+#pragma once
+
+#include "conntrack/timeouts.h"
+#include "simulation/checks/history.h"
+#include "simulation/checks/timeline.h"
+
+namespace flowring::simulation {
+
+struct FlowContext {
+  const Timeouts& timeouts;
+  Duration max_hold;
+  const PartitionTimeline& partition;
+  const PolicyTimeline& policy;
+  /// Whether the packets of one ingress must be decided in order, unless they are re-sent.
+  bool is_order_required = true;
+};
+
+/// Throws Violation unless one ConnectionModel explains all verdicts of `flow`, with each packet
+/// taking effect between its submission and its result. A refused packet must have no effect.
+/// A packet that timed out or was re-sent may also take effect any number of times.
+void check_linearizability(const Flow& flow, const FlowContext& context);
+
+}  // namespace flowring::simulation

@@ -1,0 +1,137 @@
+#include "simulation/checks/log_monitor.h"
+
+namespace flowring::simulation {
+
+bool is_settled(const Assignment& assignment) {
+  return assignment.transfer_source == kNoNode && !assignment.replicas.empty() &&
+         count_complete_copies(assignment) == assignment.replicas.size() + 1;
+}
+
+LogMonitor::LogMonitor(Cluster& cluster)
+    : cluster_(cluster),
+      assignments_(cluster.config.partition_count),
+      timelines_(cluster.config.partition_count) {
+  cluster.store.add_observer([this](const StateChange& change) { handle_entry(change); });
+}
+
+void LogMonitor::load_policy(std::uint16_t denied_port) {
+  if (std::exchange(is_loading_policy_, true)) {
+    return;
+  }
+  environment_.write_trace("loading a policy with denied_port={}", denied_port);
+  policy_timelines_.try_emplace(denied_port);
+  cluster_.submit_command(LoadPolicyCommand{make_policy_text(denied_port)},
+                          [this](const AdminResult& result) {
+                            if (result.outcome != AdminResult::Outcome::kSuccess) {
+                              throw Violation("a policy load failed: {}", result.error_message);
+                            }
+                            is_loading_policy_ = false;
+                            update_policy_timelines(true);
+                          });
+}
+
+void LogMonitor::update_policy_timelines(bool is_load_complete) {
+  for (auto& [port, timeline] : policy_timelines_) {
+    const bool is_denied = *cluster_.get_state().get_active_policy().text == make_policy_text(port);
+    const TimePoint now = environment_.get_time();
+    (is_denied ? timeline.denials : timeline.permissions).set_condition(true, now);
+    if (is_load_complete) {
+      (is_denied ? timeline.permissions : timeline.denials).set_condition(false, now);
+    }
+  }
+}
+
+void LogMonitor::handle_entry(const StateChange& change) {
+  const ClusterState& state = cluster_.get_state();
+  if (std::exchange(leader_, state.get_leader()) != state.get_leader() && state.get_version() > 1) {
+    environment_.count_probe("controller_failover");
+  }
+  if (change.has_policy_change) {
+    update_policy_timelines(false);
+  }
+  for (const PartitionRange range : change.partitions) {
+    for (PartitionId id = range.begin; id < range.end; ++id) {
+      if (const Assignment& current = state.get_assignment(id); current != assignments_[id]) {
+        handle_assignment(id, assignments_[id], current);
+        assignments_[id] = current;
+      }
+    }
+  }
+}
+
+void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
+                                   const Assignment& current) {
+  if (environment_.trace_level > 0) {
+    environment_.write_trace("ring_version={} (partition {}): {}",
+                             cluster_.get_state().get_version(), id, format_assignment(current));
+  }
+  const TimePoint now = environment_.get_time();
+  PartitionTimeline& timeline = timelines_[id];
+  if (is_settled(current)) {
+    for (Periods* periods : {&timeline.handoffs, &timeline.single_copy, &timeline.losses}) {
+      periods->set_condition(false, now);
+    }
+  } else if (current.term != previous.term) {
+    timeline.handoffs.set_condition(true, now);
+    if (current.replicas.empty()) {
+      timeline.single_copy.set_condition(true, now);
+    }
+    if (current.transfer_source == kNoNode) {
+      count_repair_probes(previous, current);
+    }
+  } else if (current.owner.is_complete && !previous.owner.is_complete) {
+    check_loss(id, previous);
+    environment_.count_probe("declared_loss");
+    timeline.losses.set_condition(true, now);
+  }
+}
+
+void LogMonitor::count_repair_probes(const Assignment& previous, const Assignment& current) {
+  const bool has_own_source = std::any_of(
+      current.retired_copies.begin(), current.retired_copies.end(),
+      [&](const RetiredCopy& retired) { return retired.copy.holder == current.owner.holder; });
+  for (const auto& [name, is_hit] :
+       {std::pair("repair_during_transfer", previous.transfer_source != kNoNode),
+        {"repair_with_three_copies", previous.replicas.size() == 2},
+        {"repair_without_replica", current.replicas.empty()},
+        {"incomplete_owner", !current.owner.is_complete},
+        {"recovery_from_own_copy", !current.owner.is_complete && has_own_source},
+        {"four_retired_copies", current.retired_copies.size() >= 4}}) {
+    if (is_hit) {
+      environment_.count_probe(name);
+    }
+  }
+}
+
+/// Promise 1: only the death of two holders, or of the last reachable card, loses records.
+void LogMonitor::check_loss(PartitionId id, const Assignment& previous) const {
+  std::set<NodeId> dead_holders;
+  for (const RetiredCopy& retired : previous.retired_copies) {
+    if (!cluster_.get_process(retired.copy.holder).is_alive()) {
+      dead_holders.insert(retired.copy.holder);
+    }
+  }
+  if (dead_holders.size() < (timelines_[id].single_copy.is_open() ? 1U : 2U)) {
+    throw Violation("needless loss: partition {} had {} dead holder(s) in {}", id,
+                    dead_holders.size(), format_assignment(previous));
+  }
+}
+
+/// A copy is written as card_id@created_version, with "?" if it is incomplete.
+std::string LogMonitor::format_assignment(const Assignment& assignment) const {
+  const auto format_copy = [&](const Copy& copy) {
+    return fmt::format("{}@{}{}", cluster_.get_process(copy.holder).address.port,
+                       copy.created_version, copy.is_complete ? "" : "?");
+  };
+  std::string text = fmt::format("term={} owner={}", assignment.term, format_copy(assignment.owner));
+  for (const Copy& replica : assignment.replicas) {
+    text += replica.holder == assignment.transfer_source ? " source=" : " replica=";
+    text += format_copy(replica);
+  }
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    text += fmt::format(" retired={}-{}", format_copy(retired.copy), retired.retired_version);
+  }
+  return text;
+}
+
+}  // namespace flowring::simulation

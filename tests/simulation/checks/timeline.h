@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace flowring::simulation {
+
+/// The periods in which a condition held. The last one may still be open.
+class Periods {
+ public:
+  bool is_open() const { return !periods_.empty() && periods_.back().end == TimePoint::max(); }
+
+  void set_condition(bool is_true, TimePoint now) {
+    if (is_true && !is_open()) {
+      periods_.push_back({now, TimePoint::max()});
+    } else if (!is_true && is_open()) {
+      periods_.back().end = now;
+    }
+  }
+
+  /// Returns the end of the last period that began by `time`, or TimePoint::min().
+  TimePoint find_last_end(TimePoint time) const {
+    const auto found = std::find_if(periods_.rbegin(), periods_.rend(),
+                                    [&](const Period& period) { return period.begin <= time; });
+    return found == periods_.rend() ? TimePoint::min() : found->end;
+  }
+
+  bool has_overlap(TimePoint begin, TimePoint end) const { return find_last_end(end) >= begin; }
+
+ private:
+  struct Period {
+    TimePoint begin;
+    TimePoint end;
+  };
+
+  std::vector<Period> periods_;
+};
+
+/// When the protocol's documented exceptions applied to a partition. Each period lasts until the
+/// log again shows only complete copies, at least two, and no open transfer.
+struct PartitionTimeline {
+  /// From a repair or a transfer: a record may expire late.
+  Periods handoffs;
+  /// From a repair that left no replica: a packet may be answered without changing its record.
+  Periods single_copy;
+  /// From a declared loss: a record may disappear.
+  Periods losses;
+};
+
+/// When some card may have applied each decision to new connections to one port. Both are possible
+/// from the activation of a policy until the command that loaded it completes.
+struct PolicyTimeline {
+  PolicyTimeline() { permissions.set_condition(true, {}); }
+
+  Periods permissions;
+  Periods denials;
+};
+
+}  // namespace flowring::simulation

@@ -1,0 +1,130 @@
+#include "simulation/random/random_run.h"
+
+#include "simulation/random/fault_injector.h"
+
+namespace flowring::simulation {
+namespace {
+
+/// The stronger promises hold only under the milder profiles.
+enum class Profile : std::uint8_t { kRebalancing, kSingleFaults, kConcurrentFaults };
+
+NetworkConfig draw_network_config(Random& random, Profile profile) {
+  NetworkConfig config;
+  config.min_latency = 5us;
+  config.max_latency = random.draw_element(std::array{30us, 300us, 1500us});
+  config.loss_probability = random.draw_element(std::array{0.0, 0.01, 0.1});
+  if (profile == Profile::kConcurrentFaults) {
+    config.max_retransmission_delay = random.draw_element(std::array{1ms, 8ms, 30ms});
+    config.stream_capacity = random.draw_boolean(0.15) ? random.draw_integer(2, 8) : 4096;
+  }
+  return config;
+}
+
+ClusterConfig draw_cluster_config(Random& random, Profile profile) {
+  const bool is_concurrent = profile == Profile::kConcurrentFaults;
+  ClusterConfig config;
+  config.partition_count = random.draw_element(std::array{4, 4, 8, 8, 16, 16, 32, 64, 128, 256});
+  config.host_count = random.draw_element(std::array{1, 2, 3, 5, 16});
+  config.service_card_count = random.draw_integer(is_concurrent ? 2 : 4, 6);
+  config.interface_card_count = random.draw_integer(is_concurrent ? 1 : 2, 3);
+  config.controller_count = random.draw_element(std::array{1, 3});
+  config.client_count = random.draw_integer(2, 3);
+  config.snapshot_interval = random.draw_element(std::array{2, 16, 1024});
+  config.settings.lease_duration = random.draw_element(std::array{8ms, 20ms, 20ms, 80ms});
+  config.settings.max_open_transfers = random.draw_element(std::array{2, 32});
+  config.settings.max_open_backfills = random.draw_element(std::array{2, 256});
+  config.network = draw_network_config(random, profile);
+  if (random.draw_boolean(0.15)) {
+    config.record_limits = {random.draw_integer(1, 6), random.draw_integer(1, 12), 1000};
+  }
+  return config;
+}
+
+void restart_card(Cluster& cluster, MemberProcess& card) {
+  const CardId card_id = card.get_config().card_id;
+  cluster.submit_command(RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart},
+                         [&cluster, &card, card_id](const AdminResult& result) {
+                           if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
+                             card.crash_process(true);
+                             cluster.start_member(card_id);
+                           }
+                         });
+}
+
+void start_operator_command(Simulation& simulation, Profile profile) {
+  Cluster& cluster = simulation.cluster;
+  Random& random = simulation.environment.random;
+  // With a fault, a second interface card must stay in service.
+  const MemberRole role = profile != Profile::kSingleFaults && random.draw_boolean(0.2)
+                              ? MemberRole::kInterfaceCard
+                              : MemberRole::kServiceCard;
+  const auto cards = cluster.list_live_members(role);
+  if (cards.empty()) {
+    return;
+  }
+  MemberProcess& card = *random.draw_element(cards);
+  const CardId card_id = card.get_config().card_id;
+  switch (random.draw_integer(0, 5)) {
+    case 0:
+      cluster.add_member(role);
+      break;
+    case 1:
+      cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
+      break;
+    case 2:
+      restart_card(cluster, card);
+      break;
+    case 3:
+      cluster.submit_command(
+          SetWeightCommand{card_id, random.draw_element(std::array{0.5, 1.0, 2.0})});
+      break;
+    case 4:
+      cluster.submit_command(RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kDrain},
+                             [&cluster, card_id](const AdminResult& /*result*/) {
+                               cluster.submit_command(ResumeCardsCommand{{card_id}, ""});
+                             });
+      break;
+    default:
+      simulation.monitor.load_policy(random.draw_boolean(0.3) ? 0
+                                                              : random.draw_element(kDeniablePorts));
+  }
+}
+
+}  // namespace
+
+void run_random_simulation(Environment& environment) {
+  Random& random = environment.random;
+  const auto profile = static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 2, 2}));
+  const ClusterConfig config = draw_cluster_config(random, profile);
+  environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
+                          static_cast<int>(profile), config.partition_count,
+                          config.settings.lease_duration / 1ms, config.network.stream_capacity);
+
+  Simulation simulation(environment, config);
+  simulation.expectations = {
+      .allows_unavailability = profile == Profile::kConcurrentFaults,
+      .allows_full_table = config.record_limits.size() > 1,
+      .max_delay = profile == Profile::kRebalancing ? 50ms : Duration::max()};
+  simulation.cluster.store.max_latency = random.draw_element(std::array{200us, 2000us, 8000us});
+  Workload workload(simulation);
+  FaultInjector faults(simulation, workload);
+  if (profile == Profile::kSingleFaults) {
+    faults.start_single_faults();
+  } else if (profile == Profile::kConcurrentFaults) {
+    faults.start_concurrent_faults();
+  }
+
+  const Duration max_command_interval =
+      profile == Profile::kRebalancing || random.draw_boolean(0.5) ? 200ms : 800ms;
+  const TimePoint end_time = environment.get_time() + random.draw_duration(400ms, 1500ms);
+  while (environment.get_time() < end_time) {
+    environment.run_for(random.draw_duration({}, max_command_interval));
+    start_operator_command(simulation, profile);
+  }
+  faults.end_faults();
+  simulation.wait_until_recovered();
+  workload.stop_traffic();
+  simulation.finish_run();
+}
+
+}  // namespace flowring::simulation

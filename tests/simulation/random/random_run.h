@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/runtime/environment.h"
+
+namespace flowring::simulation {
+
+/// Derives a topology, traffic, operator commands and faults from the environment's seed, and runs
+/// them under all checks. Throws Violation, or the exception of a failed check in the product.
+void run_random_simulation(Environment& environment);
+
+}  // namespace flowring::simulation

@@ -1,0 +1,107 @@
+#include "simulation/random/workload.h"
+
+namespace flowring::simulation {
+namespace {
+
+/// Bounds the search of the linearizability check.
+constexpr std::ptrdiff_t kMaxPendingPerClientAndFlow = 3;
+
+constexpr std::array<Packet, 7> kTcpLifeCycle = {{{PacketKind::kTcpSyn},
+                                                  {PacketKind::kTcpSynAck, true},
+                                                  {PacketKind::kData},
+                                                  {PacketKind::kTcpFin},
+                                                  {PacketKind::kData, true},
+                                                  {PacketKind::kTcpFin, true},
+                                                  {PacketKind::kData}}};
+constexpr std::size_t kEstablishedIndex = 3;
+
+}  // namespace
+
+Workload::Workload(Simulation& simulation) : simulation_(simulation) {
+  const std::uint32_t flow_count = random_.draw_element(std::array{2, 4, 8, 24});
+  for (std::uint32_t index = 0; index < flow_count; ++index) {
+    Flow flow{random_.draw_element(std::array{FlowType::kTcp, FlowType::kTcp, FlowType::kTcp,
+                                              FlowType::kUdp, FlowType::kUdp, FlowType::kFragment}),
+              random_.draw_boolean(0.4)};
+    if (flow.type != FlowType::kFragment && random_.draw_boolean(0.3)) {
+      flow.port = random_.draw_element(kDeniablePorts);
+    }
+    Source& source = sources_.emplace_back(
+        Source{&simulation.clients.add_flow(flow), flow_count * random_.draw_duration(1ms, 6ms),
+               random_.draw_element(std::array{0.0, 0.1, 0.3, 0.7})});
+    simulation.environment.schedule_event(draw_interval(source),
+                                          [this, &source] { send_burst(source); });
+  }
+}
+
+void Workload::send_burst(Source& source) {
+  if (is_stopped_) {
+    return;
+  }
+  constexpr std::uint32_t kIngressCount = Clients::kIngressesPerClient;
+  Flow& flow = *source.flow;
+  const std::uint32_t ingress_id =
+      random_.draw_integer(0, simulation_.cluster.config.client_count * kIngressCount - 1);
+  std::ptrdiff_t pending_count =
+      std::count_if(flow.pending_indexes.begin(), flow.pending_indexes.end(), [&](auto index) {
+        return flow.operations[index].ingress_id / kIngressCount == ingress_id / kIngressCount;
+      });
+  for (bool has_next = true; has_next && pending_count++ < kMaxPendingPerClientAndFlow;
+       has_next = random_.draw_boolean(0.25)) {
+    simulation_.clients.submit_packet(flow, draw_packet(source), ingress_id);
+  }
+  simulation_.environment.schedule_event(draw_interval(source),
+                                         [this, &source] { send_burst(source); });
+}
+
+Duration Workload::draw_interval(const Source& source) {
+  if (!random_.draw_boolean(to_seconds(source.mean_interval))) {
+    return random_.draw_duration({}, 2 * source.mean_interval);
+  }
+  const Timeouts& timeouts = simulation_.cluster.config.settings.timeouts;
+  const std::chrono::milliseconds timeout(random_.draw_element(
+      std::array{timeouts.tcp_half_open_ms, timeouts.tcp_closed_ms, timeouts.udp_unreplied_ms,
+                 timeouts.udp_replied_ms, timeouts.udp_replied_ms}));
+  return timeout + random_.draw_duration(-20ms, 10ms);
+}
+
+Packet Workload::draw_packet(Source& source) {
+  if (source.flow->type == FlowType::kFragment) {
+    const Verdict verdict =
+        random_.draw_element(std::array{kAcceptNew, kAcceptEstablished, kDropPolicy, kDropInvalid});
+    return {random_.draw_boolean(0.03 + source.change_probability / 2)
+                ? PacketKind::kFragmentVerdict
+                : PacketKind::kLaterFragment,
+            false, static_cast<std::uint32_t>(verdict)};
+  }
+  if (random_.draw_boolean(0.2)) {
+    return {PacketKind::kRelatedLookup, random_.draw_boolean(0.5)};
+  }
+  const bool is_change = random_.draw_boolean(source.change_probability);
+  if (is_change && random_.draw_boolean(0.35)) {
+    source.life_cycle_index = 0;
+    return {PacketKind::kDeleteRecord};
+  }
+  return source.flow->type == FlowType::kTcp ? draw_tcp_packet(source, is_change)
+                                             : Packet{PacketKind::kData, random_.draw_boolean(0.3)};
+}
+
+Packet Workload::draw_tcp_packet(Source& source, bool is_change) {
+  if (is_change && random_.draw_boolean(0.2)) {
+    source.life_cycle_index = 0;
+    return {PacketKind::kTcpRst};
+  }
+  if (is_change && random_.draw_boolean(0.3)) {
+    return random_.draw_element(kTcpLifeCycle);  // A retransmitted or stray segment.
+  }
+  if (!is_change && source.life_cycle_index == kEstablishedIndex) {
+    if (source.flow->operations.back().verdict != kDropUnknown) {
+      return {PacketKind::kData, random_.draw_boolean(0.5)};
+    }
+    source.life_cycle_index = 0;
+  }
+  return kTcpLifeCycle[std::exchange(source.life_cycle_index,
+                                     (source.life_cycle_index + 1) % kTcpLifeCycle.size())];
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace flowring::simulation {
+
+/// The ports that a random policy may deny.
+inline constexpr std::array<std::uint16_t, 2> kDeniablePorts = {8001, 8002};
+
+/// Sends random packets of a few flows from all clients, so that packets of one key race with each
+/// other and with every handoff. Flows also pause for about an idle timeout.
+class Workload {
+ public:
+  /// Starts the traffic.
+  explicit Workload(Simulation& simulation);
+
+  void stop_traffic() { is_stopped_ = true; }
+  /// Returns the partition of a random flow.
+  PartitionId draw_partition() { return random_.draw_element(sources_).flow->partition; }
+
+ private:
+  struct Source {
+    Flow* flow;
+    Duration mean_interval;
+    /// How likely a packet is to advance or disturb the connection, as opposed to carrying data.
+    double change_probability;
+    std::size_t life_cycle_index = 0;
+  };
+
+  void send_burst(Source& source);
+  Duration draw_interval(const Source& source);
+  Packet draw_packet(Source& source);
+  Packet draw_tcp_packet(Source& source, bool is_change);
+
+  Simulation& simulation_;
+  Random& random_ = simulation_.environment.random;
+  std::deque<Source> sources_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace flowring::simulation

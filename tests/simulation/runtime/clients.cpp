@@ -1,0 +1,166 @@
+#include "simulation/runtime/clients.h"
+
+#include "base/check.h"
+#include "client/client_core.h"
+#include "packet/ip_protocol.h"
+#include "wire/client_messages.h"
+#include "wire/request_messages.h"
+
+namespace flowring::simulation {
+
+class ClientProcess final : public Process {
+ public:
+  using ResultHandler = std::function<void(const PacketResult&)>;
+
+  ClientProcess(Cluster& cluster, std::uint32_t port, const ClientCoreConfig& config,
+                ResultHandler handle_result)
+      : Process(cluster.network, fmt::format("client {}", port), cluster.make_address(port)),
+        core(config, *this),
+        handle_result_(std::move(handle_result)) {}
+
+  ClientCore core;
+
+ private:
+  StateMachine& get_state_machine() override { return core; }
+
+  void finish_cycle() override {
+    PacketResult result{};
+    while (core.take_results({&result, 1}) != 0) {
+      handle_result_(result);
+    }
+  }
+
+  ResultHandler handle_result_;
+};
+
+Clients::Clients(Cluster& cluster) : environment_(cluster.environment), hasher_(cluster.hash_key), partition_count_(cluster.config.partition_count) {
+  // The seeds include the addresses of interface cards that may be added later.
+  constexpr std::uint32_t kSeedCount = 8;
+  ClientCoreConfig config;
+  for (std::uint32_t index = 0; index < kSeedCount; ++index) {
+    config.seed_addresses.push_back(cluster.make_address(kFirstInterfaceCardId + index));
+  }
+  for (std::uint32_t index = 0; index < cluster.config.client_count; ++index) {
+    processes_.push_back(std::make_unique<ClientProcess>(
+        cluster, kFirstClientPort + index, config,
+        [this](const PacketResult& result) { record_result(result.packet_id, result.verdict); }));
+  }
+  cluster.network.observe_message = [this](ByteSpan message) { find_resent_packets(message); };
+}
+
+Clients::~Clients() = default;
+
+Process& Clients::get_process(std::size_t client_index) const { return *processes_[client_index]; }
+
+bool Clients::is_connected() const {
+  return std::all_of(processes_.begin(), processes_.end(), [](const auto& process) {
+    return process->core.is_connected() && process->core.is_fully_connected();
+  });
+}
+
+std::variant<Ipv4Descriptor, Ipv6Descriptor> Clients::make_descriptor(const Flow& flow,
+                                                                      const Packet& packet) {
+  const auto fill_descriptor = [&](auto descriptor) {
+    descriptor.source_address.fill(packet.is_from_server ? 20 : 10);
+    descriptor.destination_address.fill(packet.is_from_server ? 10 : 20);
+    // The client is the low endpoint of only half of the flows.
+    if (flow.index % 2 != 0) {
+      std::swap(descriptor.source_address, descriptor.destination_address);
+    }
+    descriptor.source_port = descriptor.destination_port = flow.port;
+    descriptor.zone = flow.index;
+    descriptor.protocol = flow.type == FlowType::kTcp ? ip_protocol::kTcp : ip_protocol::kUdp;
+    descriptor.kind = packet.kind;
+    descriptor.sequence = packet.sequence;
+    return std::variant<Ipv4Descriptor, Ipv6Descriptor>(descriptor);
+  };
+  return flow.is_ipv6 ? fill_descriptor(Ipv6Descriptor{}) : fill_descriptor(Ipv4Descriptor{});
+}
+
+Flow& Clients::add_flow(Flow flow) {
+  FLOWRING_CHECK(flows_.size() <= UINT16_MAX);
+  flow.index = static_cast<std::uint16_t>(flows_.size());
+  flow.partition = get_partition(
+      visit_request(flow, [](const auto& request) { return request.hash; }), partition_count_);
+  return flows_.emplace_back(std::move(flow));
+}
+
+std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint32_t ingress_id) {
+  const auto operation_index = static_cast<std::uint32_t>(flow.operations.size());
+  flow.operations.push_back({packet, ingress_id, environment_.get_time()});
+  flow.pending_indexes.push_back(operation_index);
+  ++pending_count_;
+
+  ClientProcess& client = *processes_[ingress_id / kIngressesPerClient];
+  const std::uint64_t packet_id = std::uint64_t{flow.index} << 32U | operation_index;
+  const auto submit_descriptor = [&client, ingress_id, packet_id](const auto& descriptor) {
+    FLOWRING_CHECK(client.core.submit(ingress_id % kIngressesPerClient, std::span(&descriptor, 1),
+                                      packet_id) == 1);
+  };
+  client.post_action([submit_descriptor, descriptor = make_descriptor(flow, packet)](TimePoint) {
+    std::visit(submit_descriptor, descriptor);
+  });
+  return operation_index;
+}
+
+void Clients::record_result(std::uint64_t packet_id, Verdict verdict) {
+  Flow& flow = flows_.at(packet_id >> 32U);
+  const auto operation_index = static_cast<std::uint32_t>(packet_id);
+  Operation& operation = flow.operations.at(operation_index);
+  if (std::erase(flow.pending_indexes, operation_index) == 0) {
+    throw Violation("second result: {}", format_operation(flow, operation));
+  }
+  --pending_count_;
+  operation.end_time = environment_.get_time();
+  operation.verdict = verdict;
+  if (environment_.trace_level > 0) {
+    environment_.write_trace("{}", format_operation(flow, operation));
+  }
+  observe_result(flow, operation);
+}
+
+void Clients::find_resent_packets(ByteSpan message) {
+  ByteReader reader(message);
+  const MessageType type = ByteReader(message).read_value<MessageHeader>()->type;
+  if (type == MessageType::kRequests) {
+    const auto record_requests = [&](auto requests) {
+      for (const auto& request : requests) {
+        record_attempt(request.key.zone, request.key.flags, false);
+      }
+    };
+    const auto* header = reader.read_value<RequestsHeader>();
+    record_requests(reader.read_array<Ipv6Request>(header->ipv6_count));
+    record_requests(reader.read_array<Ipv4Request>(header->ipv4_count));
+  } else if (type == MessageType::kClientPackets) {
+    const auto record_descriptors = [&](auto descriptors) {
+      for (const auto& descriptor : descriptors) {
+        record_attempt(descriptor.zone, static_cast<std::uint8_t>(descriptor.kind), true);
+      }
+    };
+    const auto* header = reader.read_value<ClientHeader>();
+    if ((header->header.flags & ClientHeader::kIpv6Flag) != 0) {
+      record_descriptors(reader.read_array<Ipv6Descriptor>(header->count));
+    } else {
+      record_descriptors(reader.read_array<Ipv4Descriptor>(header->count));
+    }
+  }
+}
+
+/// A request does not name its packet, so this marks all pending packets of the flow and kind.
+void Clients::record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool is_from_client) {
+  using Key = FlowKey<Ipv4Address>;
+  if ((flags & Key::kResentFlag) == 0) {
+    return;
+  }
+  environment_.count_probe(is_from_client ? "resend_by_client" : "resend_to_service_card");
+  Flow& flow = flows_.at(flow_index);
+  for (const std::uint32_t index : flow.pending_indexes) {
+    Operation& operation = flow.operations[index];
+    if (operation.packet.kind == static_cast<PacketKind>(flags & Key::kKindMask)) {
+      operation.is_resent = true;
+      operation.is_resent_by_client = operation.is_resent_by_client || is_from_client;
+    }
+  }
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "packet/flow_hasher.h"
+#include "simulation/checks/history.h"
+#include "simulation/runtime/cluster.h"
+
+namespace flowring::simulation {
+
+class ClientProcess;
+
+/// Submits packets through the production ClientCore, and records the history of each flow.
+class Clients {
+ public:
+  /// Ingress id `n` is ingress index `n % kIngressesPerClient` of client `n / kIngressesPerClient`.
+  static constexpr std::uint32_t kIngressesPerClient = 4;
+
+  explicit Clients(Cluster& cluster);
+  ~Clients();
+
+  /// Sets the flow's `index` and `partition`. The reference stays valid.
+  Flow& add_flow(Flow flow);
+  /// Returns the index of the new operation. Its client must have connected.
+  std::uint32_t submit_packet(Flow& flow, const Packet& packet, std::uint32_t ingress_id);
+
+  std::deque<Flow>& get_flows() { return flows_; }
+  Process& get_process(std::size_t client_index) const;
+  bool is_connected() const;
+  std::size_t get_pending_count() const { return pending_count_; }
+
+  /// Calls `visit(const Request<Address>&)` with the key and hash of `flow`.
+  template <typename Visitor>
+  auto visit_request(const Flow& flow, const Visitor& visit) const {
+    const Packet packet{flow.type == FlowType::kFragment ? PacketKind::kLaterFragment
+                                                         : PacketKind::kData};
+    return std::visit([&](const auto& value) { return visit(hasher_.make_request(value)); },
+                      make_descriptor(flow, packet));
+  }
+
+  /// Runs when an operation has its verdict.
+  std::function<void(const Flow&, const Operation&)> observe_result;
+
+ private:
+  static std::variant<Ipv4Descriptor, Ipv6Descriptor> make_descriptor(const Flow& flow,
+                                                                      const Packet& packet);
+  void record_result(std::uint64_t packet_id, Verdict verdict);
+  void find_resent_packets(ByteSpan message);
+  void record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool is_from_client);
+
+  Environment& environment_;
+  FlowHasher hasher_;
+  std::uint32_t partition_count_;
+  std::vector<std::unique_ptr<ClientProcess>> processes_;
+  std::deque<Flow> flows_;
+  std::size_t pending_count_ = 0;
+};
+
+}  // namespace flowring::simulation

@@ -1,0 +1,168 @@
+#include "simulation/runtime/cluster.h"
+
+#include <bit>
+
+namespace flowring::simulation {
+
+Settings make_short_settings() {
+  Settings settings;
+  settings.max_hold = 300ms;
+  settings.heartbeat_interval = 50ms;
+  settings.heartbeat_timeout = 200ms;
+  settings.fragment_timeout = 30ms;
+  settings.rejoin_delay = 40ms;
+  settings.dead_member_retention = 1s;
+  settings.timeouts.tcp_half_open_ms = 450;
+  settings.timeouts.tcp_established_ms = 1200;
+  settings.timeouts.tcp_half_closed_ms = 600;
+  settings.timeouts.tcp_closed_ms = 350;
+  settings.timeouts.udp_unreplied_ms = 400;
+  settings.timeouts.udp_replied_ms = 500;
+  settings.timeouts.fragment_record_ms = 350;
+  return settings;
+}
+
+std::string make_policy_text(std::uint16_t denied_port) {
+  return fmt::format(R"(table inet filter {{
+  chain forward {{
+    type filter hook forward priority 0; policy drop;
+    ct state established,related accept
+    tcp dport {0} drop
+    udp dport {0} drop
+    ct state new accept
+  }}
+}}
+)",
+                     denied_port);
+}
+
+Cluster::Cluster(Environment& environment, const ClusterConfig& config)
+    : environment(environment),
+      config(config),
+      hash_key(std::bit_cast<HashKey>(
+          std::array{environment.random.draw_bits(), environment.random.draw_bits()})) {
+  for (const auto& [role, count] : {std::pair(MemberRole::kController, config.controller_count),
+                                    {MemberRole::kInterfaceCard, config.interface_card_count},
+                                    {MemberRole::kServiceCard, config.service_card_count}}) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      add_member(role);
+    }
+  }
+}
+
+NodeAddress Cluster::make_address(std::uint32_t port) const {
+  return {fmt::format("host{}", port % config.host_count), "192.0.2.1",
+          static_cast<std::uint16_t>(port)};
+}
+
+MemberConfig Cluster::make_member_config(CardId card_id) const {
+  MemberConfig member;
+  member.card_id = member.pid = card_id;
+  if (card_id >= kFirstInterfaceCardId) {
+    member.role =
+        card_id >= kFirstControllerId ? MemberRole::kController : MemberRole::kInterfaceCard;
+  }
+  member.address = make_address(card_id);
+  member.record_limit = config.record_limits[card_id % config.record_limits.size()];
+  for (std::uint32_t index = 0; index < config.controller_count; ++index) {
+    member.controller_addresses.push_back(make_address(kFirstControllerId + index));
+  }
+  return member;
+}
+
+std::unique_ptr<MemberProcess> Cluster::make_process(const MemberConfig& member) {
+  if (member.role == MemberRole::kServiceCard) {
+    auto process = std::make_unique<ServiceProcess>(network, member, hash_key);
+    service_processes_.push_back(process.get());
+    return process;
+  }
+  if (member.role == MemberRole::kInterfaceCard) {
+    return std::make_unique<InterfaceProcess>(network, member, hash_key);
+  }
+  ControllerConfig controller;
+  controller.member = member;
+  controller.initial_service_card_count = config.service_card_count;
+  controller.partition_count = config.partition_count;
+  controller.initial_policy_text = make_policy_text(0);
+  controller.initial_settings = config.settings;
+  controller.snapshot_interval = config.snapshot_interval;
+  return std::make_unique<ControllerProcess>(network, controller, store);
+}
+
+MemberProcess& Cluster::start_member(CardId card_id) {
+  MemberProcess& process = *processes_.emplace_back(make_process(make_member_config(card_id)));
+  latest_members_[card_id] = &process;
+  environment.write_trace("{} starts on {}", process.name, process.address.host);
+  return process;
+}
+
+MemberProcess& Cluster::add_member(MemberRole role) {
+  CardId card_id = std::array{kFirstServiceCardId, kFirstInterfaceCardId,
+                              kFirstControllerId}[static_cast<std::size_t>(role)];
+  while (latest_members_.contains(card_id)) {
+    ++card_id;
+  }
+  return start_member(card_id);
+}
+
+std::vector<MemberProcess*> Cluster::list_live_members(std::optional<MemberRole> role) const {
+  std::vector<MemberProcess*> members;
+  for (const auto& [card_id, member] : latest_members_) {
+    if (member->is_alive() && (!role || member->get_config().role == role)) {
+      members.push_back(member);
+    }
+  }
+  return members;
+}
+
+void Cluster::submit_command(const AdminCommand& command, const ResultHandler& handle_result) {
+  if (const auto* removal = std::get_if<RemoveCardsCommand>(&command)) {
+    removed_card_ids_.insert(removal->card_ids.begin(), removal->card_ids.end());
+  }
+  environment.write_trace("command {} starts", command.index());
+  ++pending_command_count_;
+  poll_command(command, handle_result, nullptr, 0);
+}
+
+void Cluster::poll_command(const AdminCommand& command, const ResultHandler& handle_result,
+                           ControllerProcess* controller, AdminCommandId id) {
+  const AdminResult* result = controller != nullptr ? controller->find_result(id) : nullptr;
+  if (result != nullptr && result->outcome != AdminResult::Outcome::kNotLeader) {
+    environment.write_trace("command {} ends {}", command.index(), result->error_message);
+    --pending_command_count_;
+    if (handle_result) {
+      handle_result(*result);
+    }
+    return;
+  }
+  const NodeId leader = get_state().get_leader();
+  if (leader != kNoNode && (controller == nullptr || result != nullptr || !controller->is_alive())) {
+    controller = &static_cast<ControllerProcess&>(get_member(get_process(leader).address.port));
+    id = controller->submit_command(command);
+  }
+  environment.schedule_event(
+      5ms, [=, this] { poll_command(command, handle_result, controller, id); });
+}
+
+AdminResult Cluster::run_command(const AdminCommand& command) {
+  std::optional<AdminResult> result;
+  submit_command(command, [&](const AdminResult& value) { result = value; });
+  if (!environment.run_until([&] { return result.has_value(); }, 60s)) {
+    throw Violation("AdminCommand alternative {} did not end within 60 s", command.index());
+  }
+  if (result->outcome != AdminResult::Outcome::kSuccess) {
+    throw Violation("the command was refused: {}", result->error_message);
+  }
+  return *result;
+}
+
+void Cluster::check_removals() const {
+  for (const auto& process : processes_) {
+    const std::string reason = process->get_removal_reason();
+    if (!reason.empty() && !removed_card_ids_.contains(process->get_config().card_id)) {
+      throw Violation("{} was told to exit: {}", process->name, reason);
+    }
+  }
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "controller/controller.h"
+#include "interface/interface_card.h"
+#include "service/service_card.h"
+#include "simulation/runtime/process.h"
+#include "simulation/runtime/store.h"
+
+namespace flowring::simulation {
+
+/// A process that the cluster log can list.
+class MemberProcess : public Process {
+ public:
+  MemberProcess(Network& network, const MemberConfig& config)
+      : Process(network, format_member_name(make_member(config)), config.address),
+        config_(config) {
+    config_.node_id = node_id;
+  }
+
+  const MemberConfig& get_config() const { return config_; }
+  virtual const ClusterState& get_state() const = 0;
+  /// Returns why the cluster told the process to exit, or an empty string.
+  virtual std::string get_removal_reason() const { return {}; }
+
+ private:
+  MemberConfig config_;
+};
+
+template <typename Card, typename CardConfig>
+class CardProcess final : public MemberProcess {
+ public:
+  CardProcess(Network& network, const MemberConfig& config, const HashKey& hash_key)
+      : MemberProcess(network, config), card_(CardConfig{get_config(), hash_key}, *this) {}
+
+  const Card& get_card() const { return card_; }
+  const ClusterState& get_state() const override { return card_.get_agent().get_state(); }
+  std::string get_removal_reason() const override { return card_.get_agent().get_removal_reason(); }
+
+ private:
+  StateMachine& get_state_machine() override { return card_; }
+
+  void finish_cycle() override {
+    if (card_.get_agent().is_removed()) {
+      environment_.write_trace("{}: {}", name, get_removal_reason());
+      crash_process(true);
+    }
+  }
+
+  Card card_;
+};
+
+using ServiceProcess = CardProcess<ServiceCard, ServiceCardConfig>;
+using InterfaceProcess = CardProcess<InterfaceCard, InterfaceCardConfig>;
+
+/// Replaces the controller daemon's threads with scheduled events.
+class ControllerProcess final : public MemberProcess, private Controller::Listener {
+ public:
+  ControllerProcess(Network& network, ControllerConfig config, Store& store)
+      : MemberProcess(network, config.member),
+        store_(store),
+        controller_(add_node_id(std::move(config)), *this, *this) {}
+
+  const ClusterState& get_state() const override { return controller_.get_state(); }
+
+  AdminCommandId submit_command(const AdminCommand& command) {
+    post_action([this, id = ++last_command_id_, command](TimePoint now) {
+      controller_.submit_admin_command(id, command, now);
+    });
+    return last_command_id_;
+  }
+
+  const AdminResult* find_result(AdminCommandId id) const {
+    const auto found = results_.find(id);
+    return found == results_.end() ? nullptr : &found->second;
+  }
+
+ private:
+  ControllerConfig add_node_id(ControllerConfig config) const {
+    config.member.node_id = node_id;
+    return config;
+  }
+
+  StateMachine& get_state_machine() override { return controller_; }
+
+  void start_store_request(StoreRequest request) override {
+    store_.start_request(request, [this](const StoreResult& result) {
+      post_action([this, result](TimePoint now) { controller_.handle_store_result(result, now); });
+    });
+  }
+
+  void start_plan_task(PlanTask task) override {
+    environment_.schedule_event(environment_.random.draw_duration(100us, 10ms), [this, task] {
+      post_action([this, task](TimePoint now) { controller_.handle_plan_result(task(), now); });
+    });
+  }
+
+  void handle_admin_result(AdminResult result) override { results_[result.id] = result; }
+
+  void handle_event(const ControllerEvent& event) override {
+    environment_.write_trace("{}: {}", name, event.message);
+  }
+
+  Store& store_;
+  Controller controller_;
+  AdminCommandId last_command_id_ = 0;
+  std::map<AdminCommandId, AdminResult> results_;
+};
+
+}  // namespace flowring::simulation

@@ -1,0 +1,138 @@
+#include "simulation/simulation.h"
+
+#include "simulation/checks/card_state.h"
+#include "simulation/checks/linearizability.h"
+
+namespace flowring::simulation {
+
+Simulation::Simulation(Environment& environment, const ClusterConfig& config)
+    : environment(environment), cluster(environment, config) {
+  clients.observe_result = [this](const Flow& flow, const Operation& operation) {
+    check_result(flow, operation);
+  };
+  wait_until_recovered();
+}
+
+void Simulation::wait_until_no_defect(std::string (*find_defect)(const Cluster&),
+                                      Duration timeout) {
+  if (!environment.run_until([&] { return find_defect(cluster).empty(); }, timeout)) {
+    throw Violation("no convergence within {} s: {}", to_seconds(timeout), find_defect(cluster));
+  }
+}
+
+void Simulation::wait_until_recovered() {
+  wait_until_no_defect(find_unfinished_recovery, 20s);
+  cluster.run_command(WaitUntilBalancedCommand{});
+  wait_until_no_defect(find_unfinished_recovery, 20s);
+  cluster.check_removals();
+  if (!environment.run_until([&] { return clients.is_connected(); }, 5s)) {
+    throw Violation("a client did not connect to every interface card within 5 s");
+  }
+}
+
+void Simulation::wait_for_results() {
+  if (!environment.run_until([&] { return clients.get_pending_count() == 0; },
+                             4 * cluster.config.settings.max_hold)) {
+    throw Violation("{} packets got no result", clients.get_pending_count());
+  }
+}
+
+void Simulation::finish_run() {
+  wait_until_recovered();
+  wait_for_results();
+  wait_until_no_defect(find_copy_mismatch, 50ms);
+
+  expectations.allows_unavailability = false;
+  for (Flow& flow : clients.get_flows()) {
+    const bool is_fragment = flow.type == FlowType::kFragment;
+    clients.submit_packet(
+        flow, {is_fragment ? PacketKind::kLaterFragment : PacketKind::kRelatedLookup},
+        flow.index % (cluster.config.client_count * Clients::kIngressesPerClient));
+  }
+  wait_for_results();
+  check_histories();
+
+  // A pass of the expiry sweep takes about 1 s, and a tombstone may need a second one.
+  const std::chrono::milliseconds longest_timeout(
+      cluster.config.settings.timeouts.tcp_established_ms);
+  wait_until_no_defect(find_leak, longest_timeout + 3s);
+  wait_until_no_defect(find_imbalance, {});
+  count_probes();
+}
+
+void Simulation::check_result(const Flow& flow, const Operation& operation) {
+  if (!operation.is_decided()) {
+    const Reason reason = get_reason(*operation.verdict);
+    const bool is_full = reason == Reason::kTableFull || reason == Reason::kReplicaFull ||
+                         reason == Reason::kUnconfirmedQuota;
+    if (!(is_full ? expectations.allows_full_table : expectations.allows_unavailability)) {
+      throw Violation("needless refusal or timeout: {}", format_operation(flow, operation));
+    }
+  }
+  const Duration fragment_wait = operation.packet.kind == PacketKind::kLaterFragment
+                                     ? 2 * cluster.config.settings.fragment_timeout
+                                     : Duration{};
+  if (operation.end_time - operation.start_time - fragment_wait > expectations.max_delay) {
+    throw Violation("late verdict: {}", format_operation(flow, operation));
+  }
+  if (get_action(*operation.verdict) == Action::kAccept &&
+      operation.packet.kind <= PacketKind::kTcpRst) {
+    check_record_is_saved(flow, operation);
+  }
+}
+
+/// Promises 1 and 4: the record of an accepted packet is on two cards, unless it may have ended.
+void Simulation::check_record_is_saved(const Flow& flow, const Operation& operation) {
+  const auto is_concurrent = [&](const Periods& periods) {
+    return periods.has_overlap(operation.start_time, operation.end_time);
+  };
+  const auto is_concurrent_delete = [&](const Operation& other) {
+    return other.packet.kind == PacketKind::kDeleteRecord &&
+           (other.end_time >= operation.start_time || !other.is_decided() ||
+            other.is_resent_by_client);
+  };
+  const PartitionTimeline& timeline = monitor.get_partition_timeline(flow.partition);
+  if (count_record_holders(cluster, clients, flow) < 2 &&
+      operation.end_time - operation.start_time < cluster.config.settings.max_hold &&
+      !is_concurrent(timeline.single_copy) && !is_concurrent(timeline.losses) &&
+      !is_concurrent(monitor.get_policy_timeline(flow.port).denials) &&
+      std::none_of(flow.operations.begin(), flow.operations.end(), is_concurrent_delete)) {
+    throw Violation("accepted without a record on two cards: {}",
+                    format_operation(flow, operation));
+  }
+}
+
+void Simulation::check_histories() {
+  const Settings& settings = cluster.config.settings;
+  // Packets can be reordered only in a batch with one that has waited for about all of max_hold.
+  bool is_order_required = true;
+  for (const Flow& flow : clients.get_flows()) {
+    for (const Operation& operation : flow.operations) {
+      is_order_required &= operation.end_time - operation.start_time < settings.max_hold * 3 / 4;
+    }
+  }
+  for (const Flow& flow : clients.get_flows()) {
+    check_linearizability(
+        flow, {settings.timeouts, settings.max_hold, monitor.get_partition_timeline(flow.partition),
+               monitor.get_policy_timeline(flow.port), is_order_required});
+  }
+}
+
+void Simulation::count_probes() {
+  std::map<Verdict, std::uint64_t> verdict_counts;
+  for (const Flow& flow : clients.get_flows()) {
+    for (const Operation& operation : flow.operations) {
+      ++verdict_counts[*operation.verdict];
+    }
+  }
+  for (const auto& [verdict, count] : verdict_counts) {
+    environment.count_probe(format_verdict(verdict), count);
+  }
+  for (const ServiceProcess* card : cluster.get_service_processes()) {
+    for (const auto& [name, count] : card->get_card().get_statistics().counters) {
+      environment.count_probe(name, count);
+    }
+  }
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "simulation/checks/log_monitor.h"
+#include "simulation/runtime/clients.h"
+
+namespace flowring::simulation {
+
+/// What a schedule of faults may cost, beyond what every run must guarantee.
+struct Expectations {
+  /// Promise 4: false if at most one card is down at a time.
+  bool allows_unavailability = true;
+  bool allows_full_table = false;
+  /// Promise 3. A later fragment may also wait for its first one.
+  Duration max_delay = Duration::max();
+};
+
+/// A cluster with its clients and all checks. Each method throws Violation when one fails.
+class Simulation {
+ public:
+  /// Advances time until the cluster serves.
+  Simulation(Environment& environment, const ClusterConfig& config);
+
+  /// Requires that all faults have ended. Waits until no repair, move or command is left.
+  void wait_until_recovered();
+  void wait_for_results();
+  /// Requires that faults and traffic have ended. Checks convergence, that every flow is served,
+  /// that everything expires, and then the whole history.
+  void finish_run();
+
+  Environment& environment;
+  Cluster cluster;
+  LogMonitor monitor{cluster};
+  Clients clients{cluster};
+  Expectations expectations;
+
+ private:
+  void wait_until_no_defect(std::string (*find_defect)(const Cluster&), Duration timeout);
+  void check_result(const Flow& flow, const Operation& operation);
+  void check_record_is_saved(const Flow& flow, const Operation& operation);
+  void check_histories();
+  void count_probes();
+};
+
+}  // namespace flowring::simulation
