@@ -14,3 +14,5 @@ endforeach()
 
 # The replay order is tested against the connection state machines.
 target_link_libraries(traffic_test PRIVATE flowring_conntrack)
+
+add_subdirectory(simulation)

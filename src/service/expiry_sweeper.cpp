@@ -16,7 +16,8 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
   if (store_.get_table_context().allocated_bytes == 0) {
     return TimePoint::max();
   }
-  if (now < next_step_time_) {
+  // A step that awaits a lease must resume before that lease expires.
+  if (now < next_step_time_ && !blocked_since_) {
     return next_step_time_ + kWakeUpSlack;
   }
   const std::int64_t initial_budget =

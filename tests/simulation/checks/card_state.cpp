@@ -57,7 +57,8 @@ std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess&
       std::adjacent_find(records.begin(), records.end(), has_same_key) != records.end()) {
     return "a duplicate or uncounted record";
   }
-  const Partition* owned = get_store(cluster.get_process(assignment.owner.holder)).find_partition(id);
+  const Partition* owned =
+      get_store(cluster.get_process(assignment.owner.holder)).find_partition(id);
   return owned != nullptr && list_records(owned->copy) == records ? "" : "a diverged copy";
 }
 
@@ -95,11 +96,13 @@ std::string find_unfinished_recovery(const Cluster& cluster) {
   if (!cluster.get_process(state.get_leader()).is_alive() || !cluster.store.is_disk_current()) {
     return "the leader is dead or the store lacks entries";
   }
-  const auto is_alive = [&](const Copy& copy) { return cluster.get_process(copy.holder).is_alive(); };
+  const auto is_alive = [&](const Copy& copy) {
+    return cluster.get_process(copy.holder).is_alive();
+  };
   for (const AssignmentRun& run : state.get_assignments().get_runs()) {
     const Assignment& assignment = run.assignment;
-    if (!is_settled(assignment) || assignment.replicas.size() != 1 ||
-        !is_alive(assignment.owner) || !is_alive(assignment.replicas[0])) {
+    if (!is_settled(assignment) || assignment.replicas.size() != 1 || !is_alive(assignment.owner) ||
+        !is_alive(assignment.replicas[0])) {
       return fmt::format("partition {} does not have exactly two complete copies", run.range.begin);
     }
   }

@@ -26,7 +26,8 @@ std::string format_operation(const Flow& flow, const Operation& operation) {
       operation.packet.is_from_server ? "server" : "client", operation.ingress_id,
       to_milliseconds(operation.start_time), to_milliseconds(operation.end_time),
       operation.verdict ? format_verdict(*operation.verdict) : "no result",
-      operation.is_resent ? ", re-sent" : "", operation.is_resent_by_client ? " by the client" : "");
+      operation.is_resent ? ", re-sent" : "",
+      operation.is_resent_by_client ? " by the client" : "");
 }
 
 }  // namespace flowring::simulation

@@ -55,9 +55,9 @@ class Checker {
   Checker(const Flow& flow, const FlowContext& context) : flow_(flow), context_(context) {
     for (const Operation& operation : flow.operations) {
       if (get_action(operation.verdict.value()) != Action::kRefused) {
-        steps_.push_back({operation, operation.is_decided() &&
-                                         !context.partition.single_copy.has_overlap(
-                                             operation.start_time, operation.end_time)});
+        steps_.push_back(
+            {operation, operation.is_decided() && !context.partition.single_copy.has_overlap(
+                                                      operation.start_time, operation.end_time)});
       }
     }
     for (Step& step : steps_) {
@@ -171,7 +171,8 @@ class Checker {
         if (is_pending || step->effect_end_time > step->end_time) {
           apply_step(candidate, *step, false);
         }
-      } else if (is_pending && context_.is_order_required) {
+      } else if (is_pending && context_.is_order_required &&
+                 step->packet.kind != PacketKind::kLaterFragment) {
         blocked_ingress_mask |= ingress_bit;
       }
     }
@@ -193,12 +194,14 @@ class Checker {
     };
     candidate.applied_mask |= is_final ? step.bit : 0;
     const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
-    if (!step.has_hidden_attempts() && step.min_idle_time > timeout + get_timer_tolerance(timeout)) {
+    if (!step.has_hidden_attempts() &&
+        step.min_idle_time > timeout + get_timer_tolerance(timeout)) {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);
     if (context_.policy.denials.has_overlap(step.start_time, end_time)) {
-      const Verdict verdict = ConnectionModel().apply_packet(flow_.type, step.packet, false).verdict;
+      const Verdict verdict =
+          ConnectionModel().apply_packet(flow_.type, step.packet, false).verdict;
       add_result({{}, candidate.applied_mask, {}}, verdict == kAcceptNew ? kDropPolicy : verdict);
     }
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {

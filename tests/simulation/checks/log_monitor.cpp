@@ -123,7 +123,8 @@ std::string LogMonitor::format_assignment(const Assignment& assignment) const {
     return fmt::format("{}@{}{}", cluster_.get_process(copy.holder).address.port,
                        copy.created_version, copy.is_complete ? "" : "?");
   };
-  std::string text = fmt::format("term={} owner={}", assignment.term, format_copy(assignment.owner));
+  std::string text =
+      fmt::format("term={} owner={}", assignment.term, format_copy(assignment.owner));
   for (const Copy& replica : assignment.replicas) {
     text += replica.holder == assignment.transfer_source ? " source=" : " replica=";
     text += format_copy(replica);

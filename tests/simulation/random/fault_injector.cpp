@@ -75,8 +75,9 @@ void FaultInjector::handle_entry(const StateChange& change) {
       std::any_of(change.partitions.begin(), change.partitions.end(),
                   [&](PartitionRange range) { return range.begin <= id && id < range.end; });
   while (is_changed && random_.draw_boolean(trigger_probability_)) {
-    environment_.schedule_event(random_.draw_duration({}, 4ms),
-                                [this, target = &draw_holder(id)] { inject_concurrent_fault(*target); });
+    environment_.schedule_event(random_.draw_duration({}, 4ms), [this, target = &draw_holder(id)] {
+      inject_concurrent_fault(*target);
+    });
   }
 }
 
@@ -273,7 +274,8 @@ void FaultInjector::roll_back_store(MemberProcess& /*target*/) {
     return;
   }
   const RingVersion version = cluster_.get_state().get_version();
-  cluster_.store.roll_back_disk(random_.draw_boolean(0.3) ? 0 : random_.draw_integer(0, version - 1));
+  cluster_.store.roll_back_disk(random_.draw_boolean(0.3) ? 0
+                                                          : random_.draw_integer(0, version - 1));
   const double crash_probability = random_.draw_element(std::array{0.0, 0.5, 1.0});
   for (MemberProcess* controller : cluster_.list_live_members(MemberRole::kController)) {
     if (random_.draw_boolean(crash_probability)) {

@@ -42,13 +42,14 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
 
 void restart_card(Cluster& cluster, MemberProcess& card) {
   const CardId card_id = card.get_config().card_id;
-  cluster.submit_command(RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart},
-                         [&cluster, &card, card_id](const AdminResult& result) {
-                           if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
-                             card.crash_process(true);
-                             cluster.start_member(card_id);
-                           }
-                         });
+  cluster.submit_command(
+      RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart},
+      [&cluster, &card, card_id](const AdminResult& result) {
+        if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
+          card.crash_process(true);
+          cluster.start_member(card_id);
+        }
+      });
 }
 
 void start_operator_command(Simulation& simulation, Profile profile) {
@@ -85,8 +86,8 @@ void start_operator_command(Simulation& simulation, Profile profile) {
                              });
       break;
     default:
-      simulation.monitor.load_policy(random.draw_boolean(0.3) ? 0
-                                                              : random.draw_element(kDeniablePorts));
+      simulation.monitor.load_policy(
+          random.draw_boolean(0.3) ? 0 : random.draw_element(kDeniablePorts));
   }
 }
 
@@ -94,7 +95,8 @@ void start_operator_command(Simulation& simulation, Profile profile) {
 
 void run_random_simulation(Environment& environment) {
   Random& random = environment.random;
-  const auto profile = static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 2, 2}));
+  const auto profile =
+      static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 2, 2}));
   const ClusterConfig config = draw_cluster_config(random, profile);
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,

@@ -33,7 +33,10 @@ class ClientProcess final : public Process {
   ResultHandler handle_result_;
 };
 
-Clients::Clients(Cluster& cluster) : environment_(cluster.environment), hasher_(cluster.hash_key), partition_count_(cluster.config.partition_count) {
+Clients::Clients(Cluster& cluster)
+    : environment_(cluster.environment),
+      hasher_(cluster.hash_key),
+      partition_count_(cluster.config.partition_count) {
   // The seeds include the addresses of interface cards that may be added later.
   constexpr std::uint32_t kSeedCount = 8;
   ClientCoreConfig config;

@@ -136,12 +136,13 @@ void Cluster::poll_command(const AdminCommand& command, const ResultHandler& han
     return;
   }
   const NodeId leader = get_state().get_leader();
-  if (leader != kNoNode && (controller == nullptr || result != nullptr || !controller->is_alive())) {
+  if (leader != kNoNode &&
+      (controller == nullptr || result != nullptr || !controller->is_alive())) {
     controller = &static_cast<ControllerProcess&>(get_member(get_process(leader).address.port));
     id = controller->submit_command(command);
   }
-  environment.schedule_event(
-      5ms, [=, this] { poll_command(command, handle_result, controller, id); });
+  environment.schedule_event(5ms,
+                             [=, this] { poll_command(command, handle_result, controller, id); });
 }
 
 AdminResult Cluster::run_command(const AdminCommand& command) {

@@ -12,8 +12,7 @@ namespace flowring::simulation {
 class MemberProcess : public Process {
  public:
   MemberProcess(Network& network, const MemberConfig& config)
-      : Process(network, format_member_name(make_member(config)), config.address),
-        config_(config) {
+      : Process(network, format_member_name(make_member(config)), config.address), config_(config) {
     config_.node_id = node_id;
   }
 

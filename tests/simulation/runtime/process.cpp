@@ -132,7 +132,8 @@ void Process::request_cycle() {
 void Process::set_timer(TimePoint local_deadline) {
   const TimePoint now = read_clock();
   const Duration local_delay = std::clamp(local_deadline, now + 10us, now + 1h) - now;
-  deadline_ = environment_.get_time() + std::chrono::ceil<Duration>(local_delay / clock_rate_) + 1ns;
+  deadline_ =
+      environment_.get_time() + std::chrono::ceil<Duration>(local_delay / clock_rate_) + 1ns;
   arm_timer();
 }
 
