@@ -9,6 +9,16 @@ namespace flowring {
 // Each function adds one subcommand, whose callback runs it. A callback reports failure by
 // throwing a std::exception: main() prints the message and exits with status 1.
 
+void register_up_command(CLI::App& app, GlobalOptions& options);
+void register_join_command(CLI::App& app, GlobalOptions& options);
+void register_down_command(CLI::App& app, GlobalOptions& options);
+void register_status_command(CLI::App& app, GlobalOptions& options);
+void register_card_command(CLI::App& app, GlobalOptions& options);
+void register_policy_command(CLI::App& app, GlobalOptions& options);
+void register_settings_command(CLI::App& app, GlobalOptions& options);
+void register_restart_command(CLI::App& app, GlobalOptions& options);
+void register_key_command(CLI::App& app, GlobalOptions& options);
+void register_daemon_commands(CLI::App& app, GlobalOptions& options);
 void register_replay_command(CLI::App& app, GlobalOptions& options);
 
 }  // namespace flowring

@@ -1,1 +1,4 @@
-flowring_add_module(daemon flowring_admin flowring_interface flowring_service flowring_store flowring_transport)
+find_package(spdlog REQUIRED GLOBAL)
+flowring_add_module(daemon flowring_admin flowring_interface flowring_service flowring_store
+                    flowring_transport)
+target_link_libraries(flowring_daemon PRIVATE spdlog::spdlog tomlplusplus::tomlplusplus)

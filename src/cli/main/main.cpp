@@ -12,6 +12,16 @@ using RegisterFunction = void (*)(CLI::App&, GlobalOptions&);
 
 // clang-format off
 constexpr std::initializer_list<RegisterFunction> kCommands = {
+    register_up_command,
+    register_join_command,
+    register_down_command,
+    register_status_command,
+    register_card_command,
+    register_policy_command,
+    register_settings_command,
+    register_restart_command,
+    register_key_command,
+    register_daemon_commands,
     register_replay_command,
 };
 // clang-format on

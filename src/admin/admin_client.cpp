@@ -1,0 +1,144 @@
+#include "admin/admin_client.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <thread>
+
+#include "admin/certificates.h"
+#include "admin/http_error.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr auto kProbeTimeout = 1s;
+constexpr auto kQueryTimeout = 5s;
+constexpr auto kCommandTimeout = 600s;
+/// How long a request is repeated while no controller leads.
+constexpr auto kElectionTimeout = 10s;
+constexpr auto kRetryInterval = 50ms;
+
+[[noreturn]] void throw_connection_error(const std::string& url, httplib::Error error) {
+  if (error == httplib::Error::SSLServerVerification) {
+    throw HttpError(kHttpUnauthorized,
+                    fmt::format("the certificate of {} does not match the cluster key", url));
+  }
+  throw HttpError(kHttpUnavailable, fmt::format("the controller at {} does not answer ({})", url,
+                                                httplib::to_string(error)));
+}
+
+}  // namespace
+
+std::string format_endpoint(const std::string& ip_address, std::uint16_t port) {
+  return ip_address.find(':') == std::string::npos ? fmt::format("{}:{}", ip_address, port)
+                                                   : fmt::format("[{}]:{}", ip_address, port);
+}
+
+std::string format_admin_url(const NodeAddress& controller) {
+  return (is_loopback_address(controller.ip_address) ? "http://" : "https://") +
+         format_endpoint(controller.ip_address, controller.port);
+}
+
+AdminClient::AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key,
+                         std::filesystem::path authority_file)
+    : controllers_(std::move(controllers)),
+      token_(derive_admin_token(key)),
+      authority_file_(std::move(authority_file)) {}
+
+json AdminClient::get(const std::string& path) {
+  return call_leader(path, std::nullopt, kQueryTimeout);
+}
+
+json AdminClient::post(const std::string& path, const json& body) {
+  return post_text(path, body.dump());
+}
+
+json AdminClient::post_text(const std::string& path, const std::string& body) {
+  return call_leader(path, body, kCommandTimeout);
+}
+
+json AdminClient::call_controller(const NodeAddress& controller, const std::string& path,
+                                  const std::optional<std::string>& body,
+                                  std::chrono::seconds timeout) const {
+  const std::string url = format_admin_url(controller);
+  httplib::Client client(url);
+  client.set_ca_cert_path(authority_file_.string());
+  client.set_bearer_token_auth(token_);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(kProbeTimeout + 1s);
+  client.set_read_timeout(timeout + 1s);
+  const std::string target =
+      httplib::append_query_params(path, {{"timeout_s", std::to_string(timeout.count())}});
+  // The library writes without MSG_NOSIGNAL.
+  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  const httplib::Result response =
+      body ? client.Post(target, *body, "application/octet-stream") : client.Get(target);
+  std::signal(SIGPIPE, previous_handler);
+  if (!response) throw_connection_error(url, response.error());
+  json content = json::parse(response->body, nullptr, false);
+  if (response->status == kHttpOk && !content.is_discarded()) return content;
+  throw HttpError(response->status,
+                  content.contains("error")
+                      ? content["error"].get<std::string>()
+                      : fmt::format("{}{} returned HTTP status {}", url, path, response->status));
+}
+
+json AdminClient::call_any_controller(const std::string& path,
+                                      const std::optional<std::string>& body) {
+  for (std::size_t attempt = 1;; ++attempt) {
+    try {
+      return call_controller(controllers_[preferred_index_], path, body, kQueryTimeout);
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpUnavailable || attempt == controllers_.size()) throw;
+      preferred_index_ = (preferred_index_ + 1) % controllers_.size();
+    }
+  }
+}
+
+bool AdminClient::find_leader() {
+  const std::size_t first_index = preferred_index_;
+  std::size_t failure_count = 0;
+  for (std::size_t offset = 0; offset < controllers_.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % controllers_.size();
+    try {
+      const json reply = call_controller(controllers_[index], "/v1/leader", {}, kProbeTimeout);
+      preferred_index_ = index;
+      if (reply.at("leader").get<bool>()) return true;
+    } catch (const HttpError&) {
+      if (++failure_count == controllers_.size()) throw;
+    }
+  }
+  return false;
+}
+
+json AdminClient::call_leader(const std::string& path, const std::optional<std::string>& body,
+                              std::chrono::seconds timeout) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    bool has_leader = false;
+    try {
+      has_leader = find_leader();
+      // Without a leader, only a command is worth sending: a forced removal can restore a quorum.
+      if (!has_leader && !body) throw HttpError(kHttpTimeout, "no controller leads");
+      return call_controller(controllers_[preferred_index_], path, body,
+                             has_leader ? timeout : kElectionTimeout);
+    } catch (const HttpError& error) {
+      const bool is_leaderless = error.get_status() == kHttpTimeout && !has_leader;
+      if (error.get_status() != kHttpUnavailable && !is_leaderless) throw;
+      deadline = deadline.value_or(Clock::now() + kElectionTimeout);
+      if (Clock::now() >= *deadline) {
+        if (!is_leaderless) throw;
+        throw HttpError(kHttpUnavailable,
+                        "no controller leads: the cluster is waiting for cards or for its metadata "
+                        "store; see the controllers' logs");
+      }
+    }
+    preferred_index_ = (preferred_index_ + 1) % controllers_.size();
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "transport/cluster_key.h"
+
+namespace flowring {
+
+/// Returns "192.0.2.1:80" or "[2001:db8::1]:80".
+std::string format_endpoint(const std::string& ip_address, std::uint16_t port);
+
+/// Returns the base URL of a controller's admin API.
+std::string format_admin_url(const NodeAddress& controller);
+
+/// Calls the admin API. Not thread-safe. Methods throw HttpError.
+class AdminClient {
+ public:
+  /// `authority_file` is the only certificate authority that the client trusts.
+  AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key,
+              std::filesystem::path authority_file);
+
+  // These find the leading controller, and repeat the request if the leader changes.
+  nlohmann::json get(const std::string& path);
+  nlohmann::json post(const std::string& path, const nlohmann::json& body);
+  nlohmann::json post_text(const std::string& path, const std::string& body);
+
+  /// Tries each controller once, leading or not. A request with a `body` is a POST.
+  nlohmann::json call_any_controller(const std::string& path,
+                                     const std::optional<std::string>& body = std::nullopt);
+
+ private:
+  nlohmann::json call_controller(const NodeAddress& controller, const std::string& path,
+                                 const std::optional<std::string>& body,
+                                 std::chrono::seconds timeout) const;
+  nlohmann::json call_leader(const std::string& path, const std::optional<std::string>& body,
+                             std::chrono::seconds timeout);
+  /// Returns whether a controller leads. Makes it, or else one that answers, the preferred one.
+  bool find_leader();
+
+  std::vector<NodeAddress> controllers_;
+  std::size_t preferred_index_ = 0;
+  std::string token_;
+  std::filesystem::path authority_file_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,206 @@
+#include "admin/admin_routes.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "admin/http_error.h"
+#include "admin/status_json.h"
+#include "policy/policy.h"
+
+namespace flowring {
+namespace {
+
+using httplib::Request;
+using nlohmann::json;
+
+constexpr std::uint32_t kDefaultTimeoutSeconds = 60;
+constexpr std::uint32_t kMaxTimeoutSeconds = 3600;
+constexpr std::uint32_t kMaxAllocationCount = 4096;
+
+Duration get_timeout(const Request& request) {
+  if (!request.has_param("timeout_s")) return std::chrono::seconds(kDefaultTimeoutSeconds);
+  const std::string text = request.get_param_value("timeout_s");
+  std::uint32_t seconds = 0;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, seconds).ptr != end || seconds == 0 ||
+      seconds > kMaxTimeoutSeconds) {
+    throw std::invalid_argument(
+        fmt::format("timeout_s={} must be an integer from 1 to {}", text, kMaxTimeoutSeconds));
+  }
+  return std::chrono::seconds(seconds);
+}
+
+/// Limits the depth, because copying or printing a JSON value is recursive.
+json parse_body(const Request& request) {
+  json body =
+      json::parse(request.body, [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
+        if (depth > 4) throw std::invalid_argument("the request body is nested too deeply");
+        return true;
+      });
+  if (!body.is_object()) throw std::invalid_argument("the request body must be a JSON object");
+  return body;
+}
+
+std::uint32_t parse_integer(std::string_view name, const json& value,
+                            std::uint32_t max_value = std::numeric_limits<std::uint32_t>::max()) {
+  if (!value.is_number_unsigned() || value > max_value) {
+    throw std::invalid_argument(
+        fmt::format("{}={} must be an integer from 0 to {}", name, value.dump(), max_value));
+  }
+  return value;
+}
+
+std::vector<CardId> parse_card_ids(const json& body) {
+  std::vector<CardId> card_ids;
+  for (const json& id : body.value("ids", json::array()))
+    card_ids.push_back(parse_integer("id", id));
+  return card_ids;
+}
+
+template <typename Reader>
+auto read_state(AdminBackend& backend, Reader read) {
+  std::invoke_result_t<Reader, const ClusterState&> value;
+  backend.read_controller(
+      [&](const Controller& controller) { value = read(controller.get_state()); });
+  return value;
+}
+
+json get_leadership(AdminBackend& backend, const Request& /*request*/) {
+  bool is_leader = false;
+  backend.read_controller(
+      [&](const Controller& controller) { is_leader = controller.is_leader(); });
+  return {{"leader", is_leader}};
+}
+
+json get_status(AdminBackend& backend, const Request& request) {
+  return run_admin_command(backend, request, GetStatusCommand{}).status;
+}
+
+json get_members(AdminBackend& backend, const Request& /*request*/) {
+  return read_state(backend, [](const ClusterState& state) { return state.get_members(); });
+}
+
+json get_policy(AdminBackend& backend, const Request& /*request*/) {
+  const VersionedPolicy policy =
+      read_state(backend, [](const ClusterState& state) { return state.get_active_policy(); });
+  if (!policy.text) throw HttpError(kHttpUnavailable, "the cluster has not started");
+  return {{"policy_version", policy.version}, {"text", *policy.text}};
+}
+
+json load_policy(AdminBackend& backend, const Request& request) {
+  const std::shared_ptr<const Policy> policy = compile_policy(request.body);
+  run_admin_command(backend, request, LoadPolicyCommand{request.body});
+  return {{"rule_count", policy->get_rule_count()}, {"warnings", policy->get_warnings()}};
+}
+
+json get_settings(AdminBackend& backend, const Request& /*request*/) {
+  const Settings settings =
+      read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
+  json values = json::object();
+  for (const SettingDescription& setting : describe_settings(settings)) {
+    values[setting.name] = setting.value;
+  }
+  return values;
+}
+
+json set_settings(AdminBackend& backend, const Request& request) {
+  const json body = parse_body(request);
+  SetSettingsCommand command;
+  for (const auto& [name, value] : body.items()) {
+    command.values[name] = value.is_string() ? value.get<std::string>() : value.dump();
+  }
+  run_admin_command(backend, request, std::move(command));
+  return get_settings(backend, request);
+}
+
+template <RemoveCardsCommand::Mode kMode>
+json remove_cards(AdminBackend& backend, const Request& request) {
+  const json body = parse_body(request);
+  const RemoveCardsCommand command{parse_card_ids(body), body.value("host", ""), kMode};
+  if (command.card_ids.empty() && command.host.empty()) {
+    throw std::invalid_argument("the request body must have ids or host");
+  }
+  return run_admin_command(backend, request, command).rebalance;
+}
+
+json resume_cards(AdminBackend& backend, const Request& request) {
+  const json body = parse_body(request);
+  const ResumeCardsCommand command{parse_card_ids(body), body.value("host", "")};
+  return run_admin_command(backend, request, command).rebalance;
+}
+
+json set_weight(AdminBackend& backend, const Request& request) {
+  const json body = parse_body(request);
+  const SetWeightCommand command{parse_integer("id", body.at("id")), body.at("weight")};
+  return run_admin_command(backend, request, command).rebalance;
+}
+
+json wait_until_balanced(AdminBackend& backend, const Request& request) {
+  const WaitUntilBalancedCommand command{parse_card_ids(parse_body(request))};
+  return run_admin_command(backend, request, command).rebalance;
+}
+
+json allocate_card_ids(AdminBackend& backend, const Request& request) {
+  const std::optional<CardId> first_id = backend.allocate_card_ids(
+      parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount));
+  if (!first_id) throw HttpError(kHttpUnavailable, "this controller is not the leader");
+  return {{"first_id", *first_id}};
+}
+
+json get_bootstrap_files(AdminBackend& backend, const Request& /*request*/) {
+  const BootstrapFiles& files = backend.get_bootstrap_files();
+  json content = {{"config", files.config_text}};
+  if (files.policy_text) content["policy"] = *files.policy_text;
+  return content;
+}
+
+}  // namespace
+
+void set_json_content(httplib::Response& response, const json& content) {
+  response.set_content(content.dump(-1, ' ', false, json::error_handler_t::replace) + "\n",
+                       "application/json");
+}
+
+AdminResult run_admin_command(AdminBackend& backend, const Request& request, AdminCommand command) {
+  const Duration timeout = get_timeout(request);
+  std::optional<AdminResult> result = backend.run_command(std::move(command), timeout);
+  if (!result) {
+    throw HttpError(kHttpTimeout, fmt::format("the command did not complete within timeout_s={}",
+                                              to_seconds(timeout)));
+  }
+  if (result->outcome != AdminResult::Outcome::kSuccess) {
+    const bool is_refused = result->outcome == AdminResult::Outcome::kRefused;
+    throw HttpError(is_refused ? kHttpConflict : kHttpUnavailable, result->error_message);
+  }
+  return std::move(*result);
+}
+
+void add_admin_routes(httplib::Server& server, AdminBackend& backend) {
+  using Mode = RemoveCardsCommand::Mode;
+  const auto make_handler = [&backend](json (*handle)(AdminBackend&, const Request&)) {
+    return [&backend, handle](const Request& request, httplib::Response& response) {
+      set_json_content(response, handle(backend, request));
+    };
+  };
+  server.Get("/v1/leader", make_handler(get_leadership));
+  server.Get("/v1/status", make_handler(get_status));
+  server.Get("/v1/members", make_handler(get_members));
+  server.Get("/v1/bootstrap", make_handler(get_bootstrap_files));
+  server.Get("/v1/policy", make_handler(get_policy));
+  server.Post("/v1/policy", make_handler(load_policy));
+  server.Get("/v1/settings", make_handler(get_settings));
+  server.Post("/v1/settings", make_handler(set_settings));
+  server.Post("/v1/cards/allocate", make_handler(allocate_card_ids));
+  server.Post("/v1/cards/wait", make_handler(wait_until_balanced));
+  server.Post("/v1/cards/remove", make_handler(remove_cards<Mode::kRemove>));
+  server.Post("/v1/cards/force-remove", make_handler(remove_cards<Mode::kForce>));
+  server.Post("/v1/cards/drain", make_handler(remove_cards<Mode::kDrain>));
+  server.Post("/v1/cards/prepare-restart", make_handler(remove_cards<Mode::kRestart>));
+  server.Post("/v1/cards/resume", make_handler(resume_cards));
+  server.Post("/v1/cards/weight", make_handler(set_weight));
+}
+
+}  // namespace flowring

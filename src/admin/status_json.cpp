@@ -1,0 +1,87 @@
+#include "admin/status_json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+
+json format_verdict_counts(const CardStatistics& statistics) {
+  json counts = json::object();
+  for (const auto& [verdict, count] : statistics.verdict_counts) {
+    counts[std::string(to_string(get_action(verdict)))]
+          [std::string(to_string(get_reason(verdict)))] = count;
+  }
+  return counts;
+}
+
+}  // namespace
+
+void to_json(json& output, const NodeAddress& address) {
+  output = {{"host", address.host}, {"ip_address", address.ip_address}, {"port", address.port}};
+}
+
+void from_json(const json& input, NodeAddress& address) {
+  address = {input.at("host"), input.at("ip_address"), input.at("port")};
+}
+
+void to_json(json& output, const Member& member) {
+  output = member.address;
+  output.update({{"id", member.card_id},
+                 {"pid", member.pid},
+                 {"role", to_string(member.role)},
+                 {"reachable", member.is_reachable()},
+                 {"draining", member.state == MemberState::kDraining}});
+  if (member.role == MemberRole::kServiceCard) {
+    output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});
+  }
+}
+
+void to_json(json& output, const MemberStatus& status) {
+  const CardStatistics& statistics = status.statistics;
+  output = status.member;
+  output.update({{"state", status.state},
+                 {"failure_reason", status.failure_reason},
+                 {"ring_version", status.ring_version},
+                 {"fresh", status.is_fresh},
+                 {"busy_seconds", statistics.busy_seconds},
+                 {"cpu_seconds", statistics.cpu_seconds},
+                 {"resident_bytes", statistics.resident_bytes},
+                 {"counters", statistics.counters},
+                 {"gauges", statistics.gauges}});
+  if (status.member.role == MemberRole::kController) {
+    output["leader"] = status.is_leader;
+    return;
+  }
+  output["packet_count"] = statistics.packet_count;
+  output["verdict_counts"] = format_verdict_counts(statistics);
+  if (status.member.role == MemberRole::kServiceCard) {
+    output.update({{"owned_record_count", statistics.owned_record_count},
+                   {"replica_record_count", statistics.replica_record_count},
+                   {"copied_record_count", statistics.copied_record_count}});
+  }
+}
+
+void to_json(json& output, const ClusterStatus& status) {
+  output = {{"ring_version", status.ring_version},
+            {"policy_version", status.policy_version},
+            {"rebalancing", status.is_rebalancing},
+            {"store_available", status.is_store_available},
+            {"connection_count", status.connection_count},
+            {"degraded_partition_count", status.degraded_partition_count},
+            {"lost_partition_count", status.lost_partition_count},
+            {"moving_partition_count", status.moving_partition_count},
+            {"same_host_partition_count", status.same_host_partition_count},
+            {"service_cards", status.service_cards},
+            {"interface_cards", status.interface_cards},
+            {"controllers", status.controllers}};
+}
+
+void to_json(json& output, const RebalanceSummary& summary) {
+  output = {{"moved_record_fraction", summary.moved_record_fraction},
+            {"copied_record_count", summary.copied_record_count},
+            {"duration_s", to_seconds(summary.duration)}};
+}
+
+}  // namespace flowring

@@ -1,0 +1,54 @@
+#include "base/text_file.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
+#include <stdexcept>
+#include <system_error>
+
+namespace flowring {
+namespace {
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+[[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path) {
+  const int error_number = errno;
+  throw std::system_error(error_number, std::generic_category(),
+                          fmt::format("cannot {} {}", operation, path.string()));
+}
+
+}  // namespace
+
+std::string read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) throw_file_error("read", path);
+  std::string text;
+  std::array<char, 4096> buffer{};
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+    text.append(buffer.data(), size);
+    if (text.size() > max_bytes) {
+      throw std::runtime_error(
+          fmt::format("{} exceeds the limit of {} bytes", path.string(), max_bytes));
+    }
+  }
+  if (std::ferror(file.get()) != 0) throw_file_error("read", path);
+  return text;
+}
+
+void write_text_file(const std::filesystem::path& path, std::string_view text) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = ::mkstemp(temporary_path.data());
+  if (descriptor < 0) throw_file_error("write", path);
+  const File file(::fdopen(descriptor, "w"), std::fclose);
+  if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
+      std::fflush(file.get()) != 0) {
+    throw_file_error("write", path);
+  }
+  std::filesystem::rename(temporary_path, path);
+}
+
+}  // namespace flowring

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace flowring {
+
+/// Returns the content of `path`, which may be a pipe. Throws std::runtime_error if it is
+/// unreadable or longer than `max_bytes`.
+std::string read_text_file(const std::filesystem::path& path,
+                           std::size_t max_bytes = std::size_t{1} << 20U);
+
+/// Replaces `path` atomically with a file of mode 0600. Throws std::runtime_error.
+void write_text_file(const std::filesystem::path& path, std::string_view text);
+
+}  // namespace flowring

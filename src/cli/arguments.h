@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/settings.h"
+
+// Arguments that several commands take. Each function throws std::exception for an invalid one.
+
+namespace flowring {
+
+struct PolicyFile {
+  std::string text;
+  std::uint32_t rule_count = 0;
+};
+
+/// Reads and compiles a policy, and prints its warnings. The path "-" is standard input.
+PolicyFile read_policy_file(const std::string& path);
+
+/// Parses arguments of the form NAME=VALUE.
+SettingValues parse_setting_assignments(const std::vector<std::string>& assignments);
+
+}  // namespace flowring

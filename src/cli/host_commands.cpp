@@ -1,0 +1,138 @@
+// The commands that start and stop all processes of a host: up, join, down and restart.
+
+#include <fmt/core.h>
+
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "cli/count.h"
+#include "cli/launcher/card_operations.h"
+#include "cli/launcher/cluster_start.h"
+#include "cli/launcher/host_join.h"
+#include "transport/transport_config.h"
+
+namespace flowring {
+namespace {
+
+struct UpArguments {
+  ClusterOptions cluster;
+  std::string policy_path;
+  std::string virtual_node_count;
+  std::vector<std::string> setting_assignments;
+};
+
+void add_host_options(CLI::App& command, HostOptions& options) {
+  const CLI::Range card_count_range(0U, kMaxCardCount);
+  command.add_option("--service-cards", options.service_card_count, "Service cards on this host")
+      ->check(card_count_range);
+  command
+      .add_option("--interface-cards", options.interface_card_count, "Interface cards on this host")
+      ->check(card_count_range);
+  command.add_option("--transport", options.transport, "auto uses shared memory within a host")
+      ->check(CLI::IsMember({"auto", "udp"}));
+  command.add_option("--address", options.address, "The IP address or DNS name to listen on");
+  command.add_option("--host", options.host,
+                     "The name of this failure domain (default: the host name)");
+  command
+      .add_option("--port", options.port,
+                  "The first port to use (default: 7400, or random on loopback)")
+      ->check(CLI::Range(0, 65000));
+  command.add_option("--mtu", options.mtu, "The size of the largest IP packet to send")
+      ->check(CLI::Range(kMinMtu, kMaxMtu));
+  command.add_option("--key-file", options.key_file, "A file with the cluster key");
+  command.add_option("--service-cpus", options.cpus.service_cpus,
+                     "CPUs of the service cards, such as 0-15, or none");
+  command.add_option("--interface-cpus", options.cpus.interface_cpus,
+                     "CPUs of the interface cards");
+  command.add_option("--client-cpus", options.cpus.client_cpus, "CPUs of clients such as generate");
+  command.add_option("--timeout", options.timeout_s, "Seconds to wait for the cluster")
+      ->check(CLI::Range(1, 86400))
+      ->capture_default_str();
+  command.add_flag("--no-wait", options.skips_wait, "Return before the cluster serves");
+}
+
+void run_up_command(UpArguments& arguments, const GlobalOptions& options) {
+  ClusterOptions& cluster = arguments.cluster;
+  if (!arguments.policy_path.empty())
+    cluster.policy_text = read_policy_file(arguments.policy_path).text;
+  cluster.settings = parse_setting_assignments(arguments.setting_assignments);
+  if (!arguments.virtual_node_count.empty())
+    cluster.settings["virtual_node_count"] = arguments.virtual_node_count;
+  start_cluster(ClusterDirectory(options.directory), cluster);
+}
+
+void run_down_command(const GlobalOptions& options) {
+  const ClusterDirectory directory(options.directory);
+  std::size_t stopped_count = 0;
+  if (directory.has_host_state()) {
+    const FileDescriptor lock = directory.acquire_lock();
+    stopped_count = stop_host(directory);
+  }
+  fmt::print("stopped {} processes\n", stopped_count);
+}
+
+}  // namespace
+
+void register_up_command(CLI::App& app, GlobalOptions& options) {
+  const auto arguments = std::make_shared<UpArguments>();
+  ClusterOptions& cluster = arguments->cluster;
+  CLI::App& command = *app.add_subcommand("up", "Start a cluster in the background");
+  command
+      .add_option("--capacity", cluster.capacity,
+                  "Connections to hold with one card down, such as 150M")
+      ->transform(expand_count)
+      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1'000'000'000'000}).description(""));
+  command.add_option("--policy", arguments->policy_path,
+                     "An nftables file (default: the stored or the example policy)");
+  command
+      .add_option("--metadata-store", cluster.metadata_store,
+                  "etcd runs three members and three controllers")
+      ->check(CLI::IsMember({"sqlite", "etcd"}));
+  command
+      .add_option("--virtual-nodes", arguments->virtual_node_count,
+                  "Virtual nodes of a service card")
+      ->type_name("UINT");
+  command.add_option("--set", arguments->setting_assignments, "Settings to change")
+      ->type_name("NAME=VALUE");
+  add_host_options(command, cluster.host);
+  command
+      .add_option("--total-service-cards", cluster.total_service_card_count,
+                  "Start when this many service cards of all hosts have joined")
+      ->check(CLI::Range(kMinServiceCardCount, kMaxCardCount));
+  command
+      .add_option("--controller-peers", cluster.controller_peers,
+                  "The two other hosts that run a controller and an etcd member when they join")
+      ->delimiter(',')
+      ->expected(2)
+      ->type_name("ADDRESS[:PORT]");
+  command.callback([arguments, &options] { run_up_command(*arguments, options); });
+}
+
+void register_join_command(CLI::App& app, GlobalOptions& options) {
+  const auto arguments = std::make_shared<JoinOptions>();
+  CLI::App& command = *app.add_subcommand("join", "Start cards that join another host's cluster");
+  command.add_option("controller", arguments->controller, "Any controller")
+      ->type_name("ADDRESS[:PORT]")
+      ->required();
+  add_host_options(command, arguments->host);
+  command.get_option("--key-file")->required();
+  command.add_option("--weight", arguments->weight, "The weight of each service card")
+      ->check(CLI::Range(kMinCardWeight, kMaxCardWeight));
+  command.callback(
+      [arguments, &options] { join_cluster(ClusterDirectory(options.directory), *arguments); });
+}
+
+void register_down_command(CLI::App& app, GlobalOptions& options) {
+  app.add_subcommand("down", "Stop the cluster's processes on this host")->callback([&options] {
+    run_down_command(options);
+  });
+}
+
+void register_restart_command(CLI::App& app, GlobalOptions& options) {
+  CLI::App& command = *app.add_subcommand("restart", "Replace every process on this host");
+  command.add_flag("--rolling")->description("One at a time, while the cluster serves")->required();
+  command.callback([&options] {
+    fmt::print("restarted {} processes\n", restart_host(ClusterDirectory(options.directory)));
+  });
+}
+
+}  // namespace flowring

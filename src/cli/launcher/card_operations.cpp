@@ -1,0 +1,196 @@
+#include "cli/launcher/card_operations.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/launcher/etcd.h"
+#include "cli/launcher/launch.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+
+std::set<CardId> list_selected_ids(const json& members, const CardSelection& selection) {
+  std::set<CardId> ids(selection.ids.begin(), selection.ids.end());
+  for (const json& member : members) {
+    if (member.at("host") == selection.host && member.at("role") != "controller") {
+      ids.insert(member.at("id").get<CardId>());
+    }
+  }
+  return ids;
+}
+
+void remove_local_daemons(const ClusterDirectory& directory, const std::set<CardId>& ids) {
+  const FileDescriptor lock = directory.acquire_lock();
+  std::vector<std::string> names;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (ids.contains(daemon.id)) names.push_back(get_process_name(daemon));
+  }
+  directory.remove_processes(names);
+}
+
+bool is_reachable(const json& members, CardId id) {
+  return std::any_of(members.begin(), members.end(), [&](const json& member) {
+    return member.at("id") == id && member.at("reachable").get<bool>();
+  });
+}
+
+/// Stopping a card without a drain is a crash, and the cluster survives one at a time.
+void check_forced_removal(const json& members, const std::set<CardId>& ids) {
+  std::map<std::string, int> selected_counts;
+  std::map<std::string, int> remaining_counts;
+  for (const json& member : members) {
+    if (!member.at("reachable").get<bool>()) continue;
+    ++(ids.contains(member.at("id").get<CardId>()) ? selected_counts
+                                                   : remaining_counts)[member.at("role")];
+  }
+  for (const auto& [role, count] : selected_counts) {
+    const int min_count = role == to_string(MemberRole::kServiceCard) ? kMinServiceCardCount : 1;
+    if (count > 1 || remaining_counts[role] < min_count) {
+      throw std::runtime_error(
+          fmt::format("--force would stop {} running {}s and leave {}: it stops at most 1, and at "
+                      "least {} must remain",
+                      count, role, remaining_counts[role], min_count));
+    }
+  }
+}
+
+std::set<CardId> list_running_local_ids(const ClusterDirectory& directory,
+                                        const std::set<CardId>& ids) {
+  const FileDescriptor lock = directory.acquire_lock();
+  std::set<CardId> running_ids;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (ids.contains(daemon.id) && directory.is_process_running(get_process_name(daemon))) {
+      running_ids.insert(daemon.id);
+    }
+  }
+  return running_ids;
+}
+
+DaemonConfig find_local_daemon(const ClusterDirectory& directory, CardId id) {
+  const FileDescriptor lock = directory.acquire_lock();
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.id == id) return daemon;
+  }
+  throw std::runtime_error(
+      fmt::format("card {} was not started from directory={}: restart a card on its own host", id,
+                  directory.get_path().string()));
+}
+
+void restart_etcd_member(const ClusterDirectory& directory, const HostState& state,
+                         std::size_t index) {
+  Launch launch(directory, state);
+  launch.commit();
+  {
+    const FileDescriptor lock = directory.acquire_lock();
+    launch.restart_etcd_member(index);
+  }
+  launch.wait_until(get_etcd_process_name(index) + " is healthy",
+                    [&] { return is_etcd_healthy(directory, state.etcd_members[index]); });
+}
+
+}  // namespace
+
+json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
+  AdminClient client = directory.connect();
+  const HostState state = directory.load_host_state();
+  check_memory(inspect_machine(), counts, 0, kMinServiceCardCount);
+  const CardId first_id =
+      client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
+  Launch launch(directory, state);
+  {
+    const FileDescriptor lock = directory.acquire_lock();
+    launch.start_cards(counts, first_id, weight);
+    update_client_config(directory, state, client.call_any_controller("/v1/members"));
+  }
+  json result = launch.wait_until_serving(client);
+  for (CardId id = first_id; id < first_id + counts.get_total(); ++id) result["ids"].push_back(id);
+  return result;
+}
+
+json change_cards(const ClusterDirectory& directory, const std::string& operation,
+                  const CardSelection& selection) {
+  AdminClient client = directory.connect();
+  const std::set<CardId> ids =
+      list_selected_ids(client.call_any_controller("/v1/members"), selection);
+  json result =
+      client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
+  result["ids"] = ids;
+  return result;
+}
+
+json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
+                  bool is_forced) {
+  AdminClient client = directory.connect();
+  if (is_forced) {
+    const json members = client.call_any_controller("/v1/members");
+    const std::set<CardId> ids =
+        list_running_local_ids(directory, list_selected_ids(members, selection));
+    check_forced_removal(members, ids);
+    remove_local_daemons(directory, ids);
+  }
+  json result = change_cards(directory, is_forced ? "force-remove" : "remove", selection);
+  remove_local_daemons(directory, result.at("ids").get<std::set<CardId>>());
+  const json members = client.get("/v1/members");
+  const FileDescriptor lock = directory.acquire_lock();
+  update_client_config(directory, directory.load_host_state(), members);
+  return result;
+}
+
+json restart_card(const ClusterDirectory& directory, CardId id) {
+  const TimePoint start_time = Clock::now();
+  AdminClient client = directory.connect();
+  const HostState state = directory.load_host_state();
+  const DaemonConfig daemon = find_local_daemon(directory, id);
+  std::uint64_t drained_record_count = 0;
+  if (daemon.role != MemberRole::kController &&
+      directory.is_process_running(get_process_name(daemon)) &&
+      is_reachable(client.get("/v1/members"), id)) {
+    drained_record_count =
+        client.post("/v1/cards/prepare-restart", {{"ids", {id}}}).at("copied_record_count");
+  }
+  Launch launch(directory, state);
+  launch.commit();  // The card keeps its configuration file even if it fails to start.
+  {
+    const FileDescriptor lock = directory.acquire_lock();
+    launch.restart_daemon(daemon);
+  }
+  json result = launch.wait_until_serving(client);
+  result["ids"] = {id};
+  result["copied_record_count"] =
+      drained_record_count + result.at("copied_record_count").get<std::uint64_t>();
+  result["duration_s"] = to_seconds(Clock::now() - start_time);
+  return result;
+}
+
+std::size_t restart_host(const ClusterDirectory& directory) {
+  directory.connect();  // Throws if this host is down.
+  const HostState state = directory.load_host_state();
+  std::vector<std::pair<std::string, std::function<void()>>> steps;
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    steps.emplace_back(get_etcd_process_name(index),
+                       [&, index] { restart_etcd_member(directory, state, index); });
+  }
+  std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  std::stable_partition(daemons.begin(), daemons.end(), [](const DaemonConfig& daemon) {
+    return daemon.role == MemberRole::kController;
+  });
+  for (const DaemonConfig& daemon : daemons) {
+    steps.emplace_back(get_process_name(daemon),
+                       [&, id = daemon.id] { restart_card(directory, id); });
+  }
+  // Crashed processes come first, which restores the redundancy that the other restarts need.
+  std::stable_partition(steps.begin(), steps.end(), [&](const auto& step) {
+    return !directory.is_process_running(step.first);
+  });
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    fmt::print(stderr, "restarting {} ({} of {})\n", steps[index].first, index + 1, steps.size());
+    steps[index].second();
+  }
+  return steps.size();
+}
+
+}  // namespace flowring

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/launcher/cluster_directory.h"
+
+// Each function returns when rebalancing has ended, and throws std::exception. A result has the
+// fields `moved_record_fraction`, `copied_record_count` and `duration_s`, and the cards' `ids`.
+
+namespace flowring {
+
+/// The cards with `ids`, and all cards of `host`.
+struct CardSelection {
+  std::vector<CardId> ids;
+  std::string host;
+};
+
+/// Starts new cards on this host.
+nlohmann::json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight);
+
+/// Calls POST /v1/cards/`operation` for cards of any host.
+nlohmann::json change_cards(const ClusterDirectory& directory, const std::string& operation,
+                            const CardSelection& selection);
+
+/// Removes cards of any host. If `is_forced`, they are not drained: local ones are stopped, and
+/// remote ones must have stopped.
+nlohmann::json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
+                            bool is_forced);
+
+/// Replaces the process of a card or controller of this host, draining it first if it serves.
+nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);
+
+/// Replaces every process of this host, one at a time, and returns their number.
+std::size_t restart_host(const ClusterDirectory& directory);
+
+}  // namespace flowring

@@ -1,0 +1,137 @@
+#include "cli/launcher/cluster_directory.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+#include "admin/status_json.h"
+#include "base/text_file.h"
+#include "client/client_config.h"
+
+namespace flowring {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuLayout, service_cpus, interface_cpus, client_cpus)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, cpu_layout, record_limit,
+                                   start_generation, controllers, etcd_members)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kHostStateFileName = "host.json";
+constexpr std::string_view kProcessDirectoryName = "processes";
+
+}  // namespace
+
+std::string get_process_name(const DaemonConfig& config) {
+  return fmt::format("{}-{}", get_daemon_command(config.role), config.id);
+}
+
+ClusterDirectory::ClusterDirectory(const fs::path& path) : path_(fs::absolute(path)) {}
+
+fs::path ClusterDirectory::get_config_path(const std::string& process_name) const {
+  return path_ / kProcessDirectoryName / (process_name + ".toml");
+}
+
+fs::path ClusterDirectory::get_log_path(const std::string& process_name) const {
+  return path_ / "logs" / (process_name + ".log");
+}
+
+fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
+  return path_ / kProcessDirectoryName / (process_name + ".pid");
+}
+
+void ClusterDirectory::create_directories() const {
+  fs::create_directories(path_);
+  struct stat status {};
+  check_system_call(::stat(path_.c_str(), &status), path_.native());
+  // A directory that already holds other files keeps its mode.
+  const bool is_empty = fs::is_empty(path_);
+  if (status.st_uid != ::geteuid() || (!is_empty && (status.st_mode & S_IWOTH) != 0)) {
+    throw std::runtime_error(fmt::format(
+        "directory={} must belong to this user and not be writable by everyone", path_.string()));
+  }
+  if (is_empty) fs::permissions(path_, fs::perms::owner_all);
+  for (const fs::path& subdirectory : {path_ / kProcessDirectoryName, path_ / "logs"}) {
+    if (fs::create_directory(subdirectory)) fs::permissions(subdirectory, fs::perms::owner_all);
+  }
+}
+
+FileDescriptor ClusterDirectory::acquire_lock() const {
+  const std::string operation = "cannot lock directory=" + path_.string();
+  FileDescriptor lock(check_system_call(::open(path_.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::flock(lock.get(), LOCK_EX), operation);
+  return lock;
+}
+
+bool ClusterDirectory::has_host_state() const { return fs::exists(path_ / kHostStateFileName); }
+
+HostState ClusterDirectory::load_host_state() const {
+  const fs::path path = path_ / kHostStateFileName;
+  try {
+    return nlohmann::json::parse(read_text_file(path));
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+void ClusterDirectory::save_host_state(const HostState& state) const {
+  write_text_file(path_ / kHostStateFileName, nlohmann::json(state).dump(2) + "\n");
+}
+
+std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
+  std::vector<DaemonConfig> configs;
+  for (const std::string& name : list_process_names()) {
+    for (const MemberRole role :
+         {MemberRole::kServiceCard, MemberRole::kInterfaceCard, MemberRole::kController}) {
+      if (name.starts_with(get_daemon_command(role))) {
+        configs.push_back(load_daemon_config(get_config_path(name), role));
+      }
+    }
+  }
+  std::sort(configs.begin(), configs.end(),
+            [](const DaemonConfig& left, const DaemonConfig& right) { return left.id < right.id; });
+  return configs;
+}
+
+std::vector<std::string> ClusterDirectory::list_process_names() const {
+  std::set<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kProcessDirectoryName)) {
+    const fs::path extension = entry.path().extension();
+    if (extension == ".pid" || extension == ".toml") names.insert(entry.path().stem());
+  }
+  return {names.begin(), names.end()};
+}
+
+bool ClusterDirectory::is_process_running(const std::string& process_name) const {
+  return is_running(read_pid_file(get_pid_path(process_name)));
+}
+
+void ClusterDirectory::remove_processes(const std::vector<std::string>& process_names) const {
+  std::vector<ProcessHandle> processes;
+  processes.reserve(process_names.size());
+  for (const std::string& name : process_names)
+    processes.push_back(read_pid_file(get_pid_path(name)));
+  stop_processes(processes);
+  for (const std::string& name : process_names) {
+    fs::remove(get_pid_path(name));
+    fs::remove(get_config_path(name));
+  }
+}
+
+AdminClient ClusterDirectory::connect() const {
+  if (!fs::exists(path_ / kClientConfigFileName)) {
+    throw std::runtime_error(
+        fmt::format("no cluster is running in directory={}: run `flowring up`, or set --directory",
+                    path_.string()));
+  }
+  return {load_host_state().controllers, load_cluster_key(get_key_path()),
+          get_tls_files().authority};
+}
+
+}  // namespace flowring

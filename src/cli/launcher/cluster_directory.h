@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "admin/certificates.h"
+#include "cli/launcher/host_state.h"
+#include "cli/launcher/process.h"
+#include "transport/file_descriptor.h"
+
+namespace flowring {
+
+/// Returns the name of a daemon's files, such as "service-card-7".
+std::string get_process_name(const DaemonConfig& config);
+
+/// The files of one cluster on one host; docs/configuration.md lists them. Methods throw
+/// std::runtime_error.
+class ClusterDirectory {
+ public:
+  explicit ClusterDirectory(const std::filesystem::path& path);
+
+  const std::filesystem::path& get_path() const { return path_; }
+  std::filesystem::path get_key_path() const { return path_ / "cluster.key"; }
+  TlsFiles get_tls_files() const { return TlsFiles(path_ / "tls"); }
+  std::filesystem::path get_config_path(const std::string& process_name) const;
+  std::filesystem::path get_log_path(const std::string& process_name) const;
+  std::filesystem::path get_pid_path(const std::string& process_name) const;
+
+  /// Creates the directory and its subdirectories, accessible to their owner alone.
+  void create_directories() const;
+  /// Waits until no other command starts or stops processes here. Closing the result unlocks.
+  [[nodiscard]] FileDescriptor acquire_lock() const;
+
+  bool has_host_state() const;
+  HostState load_host_state() const;
+  void save_host_state(const HostState& state) const;
+
+  /// Returns the daemons of this host, running or not, by id.
+  std::vector<DaemonConfig> load_daemon_configs() const;
+  /// Returns the names of the processes that were started and not stopped. Some may have crashed.
+  std::vector<std::string> list_process_names() const;
+  bool is_process_running(const std::string& process_name) const;
+  /// Stops the processes, and deletes their pid and configuration files.
+  void remove_processes(const std::vector<std::string>& process_names) const;
+
+  /// Returns a client of the cluster's controllers. Throws if this host is down.
+  AdminClient connect() const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,207 @@
+#include "cli/launcher/cluster_start.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/text_file.h"
+#include "cli/launcher/etcd.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kEtcdMemberCount = 3;
+
+/// Returns the store that holds the directory's policy and settings, or "" if there is none.
+std::string find_existing_store(const ClusterDirectory& directory) {
+  if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) return "etcd";
+  return std::filesystem::exists(directory.get_path() / "metadata.db") ? "sqlite" : "";
+}
+
+std::string choose_store(const ClusterDirectory& directory, const ClusterOptions& options) {
+  const std::string existing_store = find_existing_store(directory);
+  std::string store = options.metadata_store;
+  if (store.empty()) store = options.controller_peers.empty() ? existing_store : "etcd";
+  if (store.empty()) store = "sqlite";
+  if (store != "etcd" && !options.controller_peers.empty()) {
+    throw std::invalid_argument("--controller-peers requires --metadata-store etcd");
+  }
+  if (!existing_store.empty() && store != existing_store) {
+    throw std::runtime_error(fmt::format(
+        "--metadata-store={} needs a new directory: {} keeps its policy and settings in {}", store,
+        directory.get_path().string(), existing_store));
+  }
+  return store;
+}
+
+void place_controllers(const ClusterOptions& options, bool uses_etcd, PortAllocator& ports,
+                       HostState& state) {
+  state.controllers = {state.address};
+  if (state.address.port != 0) {
+    ports.reserve_port(state.address.port);
+  } else {
+    state.controllers[0].port = ports.allocate_port();
+  }
+  for (const std::string& peer : options.controller_peers) {
+    const NodeAddress address = resolve_endpoint(peer, state.controllers[0].port);
+    for (const NodeAddress& other : state.controllers) {
+      if (other.ip_address == address.ip_address) {
+        throw std::invalid_argument(fmt::format(
+            "--controller-peers: address={} already has a controller", address.ip_address));
+      }
+    }
+    state.controllers.push_back(address);
+  }
+  while (uses_etcd && state.controllers.size() < kEtcdMemberCount) {
+    state.controllers.emplace_back(state.address).port = ports.allocate_port();
+  }
+}
+
+void reserve_etcd_ports(const HostState& state, PortAllocator& ports) {
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    ports.reserve_port(state.etcd_members[index].client_port);
+    ports.reserve_port(state.etcd_members[index].peer_port);
+  }
+}
+
+/// Chooses the addresses of the controllers and etcd members. `state.etcd_members` holds those of
+/// an existing etcd store, whose data directories record them.
+void place_control_plane(const ClusterOptions& options, bool uses_etcd, PortAllocator& ports,
+                         HostState& state) {
+  reserve_etcd_ports(state, ports);
+  place_controllers(options, uses_etcd, ports, state);
+  if (uses_etcd && state.etcd_members.empty()) {
+    const bool is_spread = !options.controller_peers.empty();
+    for (const NodeAddress& controller : state.controllers) {
+      state.etcd_members.push_back(
+          is_spread
+              ? make_adjacent_etcd_member(controller)
+              : EtcdMember{controller.ip_address, ports.allocate_port(), ports.allocate_port()});
+    }
+    if (is_spread) reserve_etcd_ports(state, ports);
+  }
+  for (std::size_t index = 0; index < state.etcd_members.size(); ++index) {
+    if (state.etcd_members[index].ip_address != state.controllers[index].ip_address) {
+      throw std::runtime_error(
+          fmt::format("the directory's {} has address={}: repeat the earlier --address and "
+                      "--controller-peers, or use a new directory",
+                      get_etcd_process_name(index), state.etcd_members[index].ip_address));
+    }
+  }
+}
+
+/// The time keeps the generation increasing if host.json is lost, and the previous value does so
+/// if the wall clock steps back.
+std::uint64_t choose_start_generation(const HostState& previous_state) {
+  const std::uint64_t unix_time_ms =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  return std::max(unix_time_ms, previous_state.start_generation + 1);
+}
+
+ControllerOptions make_store_options(const HostState& state) {
+  const TlsFiles files("../tls");
+  ControllerOptions options;
+  options.data_directory = "..";
+  options.start_generation = state.start_generation;
+  options.metadata_store = state.etcd_members.empty() ? "sqlite" : "etcd";
+  for (const EtcdMember& member : state.etcd_members) {
+    options.etcd_endpoints.push_back(format_etcd_client_url(member));
+  }
+  options.etcd_ca_file = files.authority;
+  options.etcd_certificate_file = files.certificate;
+  options.etcd_key_file = files.private_key;
+  return options;
+}
+
+ClusterKey choose_key(const ClusterDirectory& directory, const HostOptions& options) {
+  if (!options.key_file.empty()) return load_cluster_key(options.key_file);
+  return std::filesystem::exists(directory.get_key_path())
+             ? load_cluster_key(directory.get_key_path())
+             : generate_cluster_key();
+}
+
+/// The decisions that need neither the directory nor a port.
+struct ClusterPlan {
+  CardCounts counts;
+  std::uint32_t total_service_card_count = 0;
+  std::uint64_t capacity = 0;
+  SettingValues timeouts;
+  HostState state;
+};
+
+ClusterPlan plan_cluster(const ClusterOptions& options) {
+  const Machine machine = inspect_machine();
+  ClusterPlan plan;
+  plan.counts = get_card_counts(options.host, machine);
+  plan.total_service_card_count = std::max(plan.counts.service, options.total_service_card_count);
+  if (plan.total_service_card_count < kMinServiceCardCount) {
+    throw std::invalid_argument(fmt::format("--service-cards={} must be at least {}",
+                                            plan.counts.service, kMinServiceCardCount));
+  }
+  plan.capacity = options.capacity.value_or(choose_capacity_per_card(machine, plan.counts) *
+                                            plan.total_service_card_count);
+  HostState& state = plan.state;
+  state.address = choose_host_address(options.host, "127.0.0.1");
+  state.transport = options.host.transport.value_or(DaemonConfig{}.transport);
+  state.mtu = options.host.mtu.value_or(DaemonConfig{}.mtu);
+  state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
+  state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
+  check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
+  plan.timeouts =
+      choose_timeouts(machine, plan.counts, !is_loopback_address(state.address.ip_address));
+  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
+  return plan;
+}
+
+/// Cards get the ids from 1, and the controllers the next ones.
+void start_processes(const ClusterDirectory& directory, const ClusterOptions& options,
+                     const ClusterPlan& plan, Launch& launch) {
+  const HostState& state = plan.state;
+  const CardId first_controller_id = plan.counts.get_total() + 1;
+  ControllerOptions controller = make_store_options(state);
+  controller.initial_service_card_count = plan.total_service_card_count;
+  controller.first_allocated_id = first_controller_id + state.controllers.size();
+  controller.initial_settings = plan.timeouts;
+  controller.settings = options.settings;
+  if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);
+  const std::size_t local_count = state.controllers.size() - options.controller_peers.size();
+  for (std::size_t index = 0; index < local_count; ++index) {
+    start_controller(launch, state, index, first_controller_id + index, controller);
+  }
+  launch.start_cards(plan.counts, 1, 1);
+}
+
+}  // namespace
+
+void start_cluster(const ClusterDirectory& directory, const ClusterOptions& options) {
+  ClusterPlan plan = plan_cluster(options);
+  HostState& state = plan.state;
+  FileDescriptor lock = claim_directory(directory);
+  const bool uses_etcd = choose_store(directory, options) == "etcd";
+  const HostState previous_state =
+      directory.has_host_state() ? directory.load_host_state() : HostState{};
+  state.start_generation = choose_start_generation(previous_state);
+  if (uses_etcd && find_existing_store(directory) == "etcd")
+    state.etcd_members = previous_state.etcd_members;
+  install_key(directory, choose_key(directory, options.host), state.address.ip_address);
+
+  Launch launch(directory, state, options.host.timeout_s);
+  place_control_plane(options, uses_etcd, launch.get_ports(), state);
+  directory.save_host_state(state);
+  start_processes(directory, options, plan, launch);
+  const NodeAddress& controller = state.controllers.front();
+  if (plan.total_service_card_count > plan.counts.service || !options.controller_peers.empty()) {
+    fmt::print(
+        stderr,
+        "waiting for other hosts: copy {} to each, and run `flowring join {} --key-file FILE`\n",
+        directory.get_key_path().string(), format_endpoint(controller.ip_address, controller.port));
+  }
+  finish_host_start(directory, state, launch, std::move(lock), options.host.skips_wait);
+  fmt::print(
+      "started {} service cards and {} interface cards for {} connections\ndirectory: "
+      "{}\ncontroller: {}\n",
+      plan.counts.service, plan.counts.interface, plan.capacity, directory.get_path().string(),
+      format_admin_url(controller));
+}
+
+}  // namespace flowring

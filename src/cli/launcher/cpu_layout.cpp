@@ -1,0 +1,122 @@
+#include "cli/launcher/cpu_layout.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <set>
+#include <sstream>
+#include <stdexcept>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kMinPinnedCoreCount = 8;
+
+bool contains_cpu(const std::vector<int>& cpus, int cpu) {
+  return std::find(cpus.begin(), cpus.end(), cpu) != cpus.end();
+}
+
+std::vector<int> parse_cpu_list(const std::string& text, const Machine& machine) {
+  std::vector<int> cpus;
+  std::istringstream input(text == "none" ? "" : text);
+  for (std::string range; std::getline(input, range, ',');) {
+    const char* const end = range.data() + range.size();
+    int first = 0;
+    std::from_chars_result result = std::from_chars(range.data(), end, first);
+    int last = first;
+    if (result.ec == std::errc() && *result.ptr == '-')
+      result = std::from_chars(result.ptr + 1, end, last);
+    if (result.ec != std::errc() || result.ptr != end || last < first) {
+      throw std::invalid_argument(
+          fmt::format("CPU list '{}' must be 'none' or have the form 0-3,8", text));
+    }
+    for (int cpu = first; cpu <= last; ++cpu) {
+      if (!contains_cpu(machine.cpus, cpu)) {
+        throw std::invalid_argument(fmt::format("CPU {} of list '{}' is not available", cpu, text));
+      }
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+/// Returns the fewest cores that keep the fullest one as lightly loaded as `max_core_count` would.
+std::uint32_t count_shared_cores(std::uint32_t card_count, std::uint32_t max_core_count) {
+  if (card_count == 0) return 0;
+  const std::uint32_t cards_per_core = (card_count + max_core_count - 1) / max_core_count;
+  return (card_count + cards_per_core - 1) / cards_per_core;
+}
+
+CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts) {
+  // Small clusters share a machine, and would all be pinned to its first cores.
+  if (machine.core_count < kMinPinnedCoreCount || machine.core_count < machine.cpus.size() ||
+      2 * counts.get_total() <= machine.core_count) {
+    return {};
+  }
+  const std::uint32_t card_core_count = machine.core_count - machine.core_count / 8;
+  const std::uint32_t interface_share =
+      counts.get_total() <= card_core_count ? counts.interface : std::min(counts.interface, card_core_count * 3 / 7);
+  const std::uint32_t service_core_count =
+      count_shared_cores(counts.service, card_core_count - interface_share);
+  const std::uint32_t interface_core_count =
+      count_shared_cores(counts.interface, card_core_count - service_core_count);
+  const auto service_end = machine.cpus.begin() + service_core_count;
+  return {.service_cpus = {machine.cpus.begin(), service_end},
+          .interface_cpus = {service_end, service_end + interface_core_count},
+          .client_cpus = {}};
+}
+
+}  // namespace
+
+CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
+                          const CpuOverrides& overrides) {
+  const std::vector<int> client_cpus = parse_cpu_list(overrides.client_cpus, machine);
+  CpuLayout layout{parse_cpu_list(overrides.service_cpus, machine),
+                   parse_cpu_list(overrides.interface_cpus, machine),
+                   {}};
+  if (overrides.service_cpus.empty() && overrides.interface_cpus.empty()) {
+    layout = choose_card_cpus(machine, counts);
+  }
+  layout.client_cpus = client_cpus;
+  if (overrides.client_cpus.empty() &&
+      !(layout.service_cpus.empty() && layout.interface_cpus.empty())) {
+    std::copy_if(machine.cpus.begin(), machine.cpus.end(), std::back_inserter(layout.client_cpus),
+                 [&](int cpu) {
+                   return !contains_cpu(layout.service_cpus, cpu) &&
+                          !contains_cpu(layout.interface_cpus, cpu);
+                 });
+  }
+  return layout;
+}
+
+void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
+                 std::vector<DaemonConfig>& new_cards) {
+  std::map<int, int> card_counts;
+  std::set<int> dedicated_cpus;
+  for (const DaemonConfig& card : existing_cards) {
+    for (const int cpu : card.cpus) {
+      ++card_counts[cpu];
+      if (card.dedicated_cpu) dedicated_cpus.insert(cpu);
+    }
+  }
+  for (DaemonConfig& card : new_cards) {
+    std::vector<int> cpus =
+        card.role == MemberRole::kServiceCard ? layout.service_cpus : layout.interface_cpus;
+    // A card with a dedicated CPU never yields it. If no other is left, the card stays unpinned.
+    std::erase_if(cpus, [&](int cpu) { return dedicated_cpus.contains(cpu); });
+    if (cpus.empty()) continue;
+    const int cpu = *std::min_element(cpus.begin(), cpus.end(), [&](int left, int right) {
+      return card_counts[left] < card_counts[right];
+    });
+    card.cpus = {cpu};
+    ++card_counts[cpu];
+  }
+  for (DaemonConfig& card : new_cards) {
+    card.dedicated_cpu = !card.cpus.empty() && card_counts[card.cpus.front()] == 1 &&
+                         !contains_cpu(layout.client_cpus, card.cpus.front());
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/launcher/sizing.h"
+#include "daemon/daemon_config.h"
+
+namespace flowring {
+
+/// The CPUs of each role on one host. An empty list leaves that role to the kernel's scheduler.
+struct CpuLayout {
+  std::vector<int> service_cpus;
+  std::vector<int> interface_cpus;
+  std::vector<int> client_cpus;
+};
+
+/// The text of --service-cpus, --interface-cpus and --client-cpus. Empty if not given.
+struct CpuOverrides {
+  std::string service_cpus;
+  std::string interface_cpus;
+  std::string client_cpus;
+};
+
+/// Chooses a layout, unless `overrides` names the CPUs of a card role. A list is "none" or has the
+/// form "0-3,8". Throws std::invalid_argument for a malformed list or an unavailable CPU.
+CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
+                          const CpuOverrides& overrides = {});
+
+/// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`.
+void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
+                 std::vector<DaemonConfig>& new_cards);
+
+}  // namespace flowring

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/launcher/cluster_directory.h"
+
+namespace flowring {
+
+/// Returns the etcd member beside a controller: it has the next two ports.
+EtcdMember make_adjacent_etcd_member(const NodeAddress& controller);
+
+std::string format_etcd_client_url(const EtcdMember& member);
+std::string get_etcd_process_name(std::size_t member_index);
+
+/// Returns the indexes of the members of `state.etcd_members` that run on this host.
+std::vector<std::size_t> list_local_etcd_members(const HostState& state);
+
+/// Returns the command line of a member that accepts only the cluster's certificates.
+std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
+                                             const HostState& state, std::size_t member_index);
+
+/// Returns whether `member` answers and is part of a quorum.
+bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member);
+
+}  // namespace flowring

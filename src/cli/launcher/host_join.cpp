@@ -1,0 +1,103 @@
+#include "cli/launcher/host_join.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "cli/launcher/etcd.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+
+/// Returns the index of the controller that `up --controller-peers` placed at this host's address.
+std::optional<std::size_t> find_local_controller(const HostState& state) {
+  const std::string& ip_address = state.address.ip_address;
+  if (state.controllers.front().ip_address == ip_address) return std::nullopt;
+  for (std::size_t index = 1; index < state.controllers.size(); ++index) {
+    if (state.controllers[index].ip_address == ip_address) return index;
+  }
+  return std::nullopt;
+}
+
+void start_local_controller(std::size_t index, const DaemonConfig& source, HostState& state,
+                            Launch& launch) {
+  state.controllers[index].host = state.address.host;
+  for (const NodeAddress& controller : state.controllers) {
+    state.etcd_members.push_back(make_adjacent_etcd_member(controller));
+  }
+  for (const std::uint16_t port :
+       {state.controllers[index].port, state.etcd_members[index].client_port,
+        state.etcd_members[index].peer_port}) {
+    launch.get_ports().reserve_port(port);
+  }
+  // The controllers have consecutive ids, in the order of the list.
+  const std::size_t source_index =
+      std::find(source.controllers.begin(), source.controllers.end(), source.address) -
+      source.controllers.begin();
+  start_controller(launch, state, index, source.id - source_index + index, source.controller);
+}
+
+/// Returns the configuration of the controller that `client` calls, with its policy stored here.
+DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminClient client,
+                                     const Launch& launch) {
+  json files;
+  launch.wait_until("the controller answers", [&] {
+    files = client.call_any_controller("/v1/bootstrap");
+    return true;
+  });
+  DaemonConfig config =
+      parse_daemon_config(files.at("config").get<std::string>(), "the controller's configuration",
+                          MemberRole::kController);
+  if (files.contains("policy"))
+    config.controller.policy_file = install_policy(directory, files["policy"]);
+  return config;
+}
+
+CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
+  json reply;
+  launch.wait_until("a controller allocates card ids", [&] {
+    reply = client.call_any_controller("/v1/cards/allocate", json{{"count", count}}.dump());
+    return true;
+  });
+  return reply.at("first_id");
+}
+
+}  // namespace
+
+void join_cluster(const ClusterDirectory& directory, const JoinOptions& options) {
+  const HostOptions& host = options.host;
+  const Machine machine = inspect_machine();
+  const CardCounts counts = get_card_counts(host, machine);
+  const ClusterKey key = load_cluster_key(host.key_file);
+  const NodeAddress seed = resolve_endpoint(options.controller, kDefaultPort);
+  HostState state;
+  state.address = choose_host_address(host, find_source_address(seed));
+  state.cpu_layout = plan_cpu_layout(machine, counts, host.cpus);
+  FileDescriptor lock = claim_directory(directory);
+  install_key(directory, key, state.address.ip_address);
+
+  Launch launch(directory, state, host.timeout_s);
+  fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
+  const DaemonConfig source = fetch_controller_config(
+      directory, {{seed}, key, directory.get_tls_files().authority}, launch);
+  state.transport = host.transport.value_or(source.transport);
+  state.mtu = host.mtu.value_or(source.mtu);
+  state.record_limit = source.record_limit;
+  state.start_generation = source.controller.start_generation;
+  state.controllers = source.controllers;
+  check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight),
+               counts.service + 1);
+  if (const std::optional<std::size_t> index = find_local_controller(state)) {
+    start_local_controller(*index, source, state, launch);
+  }
+  directory.save_host_state(state);
+  AdminClient client(state.controllers, key, directory.get_tls_files().authority);
+  launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
+  finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);
+  fmt::print("started {} service cards and {} interface cards on host {}\ndirectory: {}\n",
+             counts.service, counts.interface, state.address.host, directory.get_path().string());
+}
+
+}  // namespace flowring

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/launcher/host_start.h"
+
+namespace flowring {
+
+struct JoinOptions {
+  HostOptions host;
+  /// ADDRESS or ADDRESS:PORT of any controller.
+  std::string controller;
+  double weight = 1;
+};
+
+/// Implements `join`. Throws std::exception, after stopping the processes that have not joined.
+void join_cluster(const ClusterDirectory& directory, const JoinOptions& options);
+
+}  // namespace flowring

@@ -1,0 +1,110 @@
+#include "cli/launcher/host_start.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/text_file.h"
+#include "client/client_config.h"
+
+namespace flowring {
+namespace {
+
+std::size_t count_running_processes(const ClusterDirectory& directory) {
+  const std::vector<std::string> names = directory.list_process_names();
+  return std::count_if(names.begin(), names.end(),
+                       [&](const std::string& name) { return directory.is_process_running(name); });
+}
+
+std::vector<std::string> list_names_with_prefix(const ClusterDirectory& directory,
+                                                std::string_view prefix) {
+  std::vector<std::string> names = directory.list_process_names();
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+  return names;
+}
+
+}  // namespace
+
+CardCounts get_card_counts(const HostOptions& options, const Machine& machine) {
+  const CardCounts defaults = choose_card_counts(machine);
+  return {options.service_card_count.value_or(defaults.service),
+          options.interface_card_count.value_or(defaults.interface)};
+}
+
+NodeAddress choose_host_address(const HostOptions& options, const std::string& default_ip_address) {
+  const std::string ip_address =
+      options.address.empty() ? default_ip_address : resolve_ip_address(options.address);
+  return {options.host.empty() ? get_host_name() : options.host, ip_address,
+          options.port.value_or(is_loopback_address(ip_address) ? 0 : kDefaultPort)};
+}
+
+FileDescriptor claim_directory(const ClusterDirectory& directory) {
+  directory.create_directories();
+  FileDescriptor lock = directory.acquire_lock();
+  if (count_running_processes(directory) != 0) {
+    throw std::runtime_error(fmt::format(
+        "a cluster is already running in directory={}: run `flowring down`, or set --directory",
+        directory.get_path().string()));
+  }
+  stop_host(directory);  // Deletes the files of processes that crashed.
+  return lock;
+}
+
+void install_key(const ClusterDirectory& directory, const ClusterKey& key,
+                 const std::string& ip_address) {
+  const std::filesystem::path key_path = directory.get_key_path();
+  if (!std::filesystem::exists(key_path) || load_cluster_key(key_path) != key) {
+    std::filesystem::remove(key_path);
+    save_cluster_key(key, key_path);
+  }
+  write_tls_files(key, ip_address, directory.get_tls_files());
+}
+
+std::string install_policy(const ClusterDirectory& directory, const std::string& policy_text) {
+  const std::string file_name = "start-policy.nft";
+  write_text_file(directory.get_path() / file_name, policy_text);
+  return "../" + file_name;
+}
+
+void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
+                      const ControllerOptions& options) {
+  if (!state.etcd_members.empty()) launch.restart_etcd_member(index);
+  DaemonConfig config = launch.make_config(MemberRole::kController, id);
+  config.address = state.controllers.at(index);
+  config.controller = options;
+  launch.start_daemon(config);
+}
+
+void finish_host_start(const ClusterDirectory& directory, const HostState& state, Launch& launch,
+                       FileDescriptor lock, bool skips_wait) {
+  update_client_config(directory, state, nlohmann::json::array());
+  AdminClient client = directory.connect();
+  lock = {};  // `down` may end a long wait.
+  if (skips_wait) {
+    launch.wait_until("a controller answers",
+                      [&] { return client.call_any_controller("/v1/leader").is_object(); });
+    launch.commit();
+  } else {
+    launch.wait_until_serving(client);
+  }
+  lock = directory.acquire_lock();
+  update_client_config(directory, state, client.call_any_controller("/v1/members"));
+}
+
+std::size_t stop_host(const ClusterDirectory& directory) {
+  const std::size_t running_count = count_running_processes(directory);
+  // The controllers stop first, so that they do not treat the cards' exits as failures.
+  directory.remove_processes(list_names_with_prefix(directory, "controller"));
+  // On SIGTERM, an etcd leader waits for seconds to hand over to a member that is stopping too.
+  // Every commit is already on disk.
+  for (const std::string& name : list_names_with_prefix(directory, "etcd")) {
+    const ProcessHandle process = read_pid_file(directory.get_pid_path(name));
+    if (is_running(process)) ::kill(process.pid, SIGKILL);
+  }
+  directory.remove_processes(directory.list_process_names());
+  std::filesystem::remove(directory.get_path() / kClientConfigFileName);
+  return running_count;
+}
+
+}  // namespace flowring

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/launcher/launch.h"
+
+// The steps that `up`, `join` and `down` share.
+
+namespace flowring {
+
+/// The options of both `up` and `join`. An empty value selects the command's default.
+struct HostOptions {
+  std::optional<std::uint32_t> service_card_count;
+  std::optional<std::uint32_t> interface_card_count;
+  std::string address;
+  std::string host;
+  std::optional<std::uint16_t> port;
+  std::optional<std::string> transport;
+  std::optional<std::uint32_t> mtu;
+  std::string key_file;
+  CpuOverrides cpus;
+  std::uint32_t timeout_s = kDefaultLaunchTimeoutSeconds;
+  bool skips_wait = false;
+};
+
+CardCounts get_card_counts(const HostOptions& options, const Machine& machine);
+
+/// Returns the value of HostState::address.
+NodeAddress choose_host_address(const HostOptions& options, const std::string& default_ip_address);
+
+/// Creates and locks the directory. Throws std::runtime_error if a cluster is running in it.
+[[nodiscard]] FileDescriptor claim_directory(const ClusterDirectory& directory);
+
+/// Stores `key` and the certificates of `ip_address` in the directory.
+void install_key(const ClusterDirectory& directory, const ClusterKey& key,
+                 const std::string& ip_address);
+
+/// Stores the policy of this start, and returns the value of the controllers' `policy_file`.
+std::string install_policy(const ClusterDirectory& directory, const std::string& policy_text);
+
+/// Starts the controller `state.controllers[index]`, and its etcd member if there is one.
+void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
+                      const ControllerOptions& options);
+
+/// Makes the directory serve other commands, and waits for the cluster unless `skips_wait`.
+void finish_host_start(const ClusterDirectory& directory, const HostState& state, Launch& launch,
+                       FileDescriptor lock, bool skips_wait);
+
+/// Stops every process of the directory, and returns how many were running. The caller locks it.
+std::size_t stop_host(const ClusterDirectory& directory);
+
+}  // namespace flowring

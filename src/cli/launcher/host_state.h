@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cli/launcher/cpu_layout.h"
+
+namespace flowring {
+
+struct EtcdMember {
+  std::string ip_address;
+  std::uint16_t client_port = 0;
+  std::uint16_t peer_port = 0;
+};
+
+/// What `up` or `join` decided, and later commands on this host need.
+struct HostState {
+  /// `port` is the first port to allocate, or 0 for a random one.
+  NodeAddress address;
+  std::string transport;
+  std::uint32_t mtu = 0;
+  CpuLayout cpu_layout;
+  /// Of a service card of weight 1.
+  std::uint64_t record_limit = 0;
+  std::uint64_t start_generation = 0;
+  std::vector<NodeAddress> controllers;
+  /// Empty with SQLite.
+  std::vector<EtcdMember> etcd_members;
+};
+
+}  // namespace flowring

@@ -1,0 +1,204 @@
+#include "cli/launcher/launch.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "admin/http_error.h"
+#include "admin/status_json.h"
+#include "base/text_file.h"
+#include "cli/launcher/etcd.h"
+#include "client/client_config.h"
+#include "daemon/process_resources.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxSeedCount = 16;
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+void set_interrupt_handler(void (*handler)(int)) {
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, handler);
+}
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream input(path);
+  std::string last_line;
+  for (std::string line; std::getline(input, line);) last_line = line;
+  return last_line;
+}
+
+}  // namespace
+
+Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::uint32_t timeout_s)
+    : directory_(directory),
+      state_(state),
+      timeout_s_(timeout_s),
+      ports_(state.address.ip_address, state.address.port) {
+  raise_open_file_limit();
+  ::umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  set_interrupt_handler([](int /*signal_number*/) { is_interrupted = 1; });
+}
+
+Launch::~Launch() {
+  try {
+    std::vector<std::string> names;
+    for (const auto& [name, process] : processes_) names.push_back(name);
+    if (!is_committed_) directory_.remove_processes(names);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "flowring: cannot stop the started processes: %s\n", error.what());
+  }
+  set_interrupt_handler(SIG_DFL);
+}
+
+DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
+  DaemonConfig config;
+  config.role = role;
+  config.id = id;
+  config.address = state_.address;
+  config.key_file = "../cluster.key";
+  config.transport = state_.transport;
+  config.mtu = state_.mtu;
+  config.controllers = state_.controllers;
+  config.record_limit = state_.record_limit;
+  return config;
+}
+
+void Launch::start_daemon(const DaemonConfig& config) {
+  write_text_file(directory_.get_config_path(get_process_name(config)),
+                  format_daemon_config(config));
+  restart_daemon(config);
+}
+
+void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
+  const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
+  // A crashed daemon keeps its port for its restart.
+  for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
+  std::vector<DaemonConfig> cards;
+  for (std::uint32_t index = 0; index < counts.get_total(); ++index) {
+    const MemberRole role =
+        index < counts.service ? MemberRole::kServiceCard : MemberRole::kInterfaceCard;
+    DaemonConfig& card = cards.emplace_back(make_config(role, first_id + index));
+    card.address.port = ports_.allocate_port();
+    card.weight = weight;
+    card.record_limit = scale_record_limit(state_.record_limit, weight);
+  }
+  assign_cpus(state_.cpu_layout, existing_daemons, cards);
+  for (const DaemonConfig& card : cards) start_daemon(card);
+}
+
+void Launch::restart_daemon(const DaemonConfig& config) {
+  const std::string name = get_process_name(config);
+  ports_.lock_port(config.address.port);
+  // Cards share a session, because sched_yield() passes a core only within a scheduling group.
+  replace_process(name,
+                  {std::filesystem::read_symlink("/proc/self/exe"), get_daemon_command(config.role),
+                   "--config", directory_.get_config_path(name)},
+                  config.role == MemberRole::kController);
+  daemon_pids_[config.id] = processes_.at(name).pid;
+}
+
+void Launch::restart_etcd_member(std::size_t member_index) {
+  ports_.lock_port(state_.etcd_members.at(member_index).client_port);
+  ports_.lock_port(state_.etcd_members.at(member_index).peer_port);
+  replace_process(get_etcd_process_name(member_index),
+                  make_etcd_arguments(directory_, state_, member_index), true);
+}
+
+void Launch::replace_process(const std::string& name, std::vector<std::string> arguments,
+                             bool has_own_session) {
+  stop_processes({read_pid_file(directory_.get_pid_path(name))});
+  processes_[name] = start_process({std::move(arguments), directory_.get_log_path(name),
+                                    directory_.get_pid_path(name), has_own_session});
+}
+
+void Launch::check_processes() const {
+  if (is_interrupted != 0) throw std::runtime_error("interrupted by a signal");
+  for (const auto& [name, process] : processes_) {
+    if (!is_running(process)) {
+      const std::filesystem::path log_path = directory_.get_log_path(name);
+      throw std::runtime_error(fmt::format("{} exited; {} ends with: {}", name, log_path.string(),
+                                           read_last_line(log_path)));
+    }
+  }
+}
+
+void Launch::wait_until(const std::string& description,
+                        const std::function<bool()>& condition) const {
+  const TimePoint start_time = Clock::now();
+  std::string last_error;
+  while (Clock::now() - start_time < std::chrono::seconds(timeout_s_)) {
+    check_processes();
+    try {
+      if (condition()) return;
+      last_error.clear();
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpUnavailable) throw;
+      last_error = fmt::format(": {}", error.what());
+    }
+    std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - start_time) / 10, 5ms, 250ms));
+  }
+  throw std::runtime_error(
+      fmt::format("timed out after {} s waiting until {}{}", timeout_s_, description, last_error));
+}
+
+json Launch::wait_until_serving(AdminClient& client) {
+  wait_until("every started process has joined the cluster", [&] {
+    std::map<CardId, pid_t> missing_pids = daemon_pids_;
+    for (const json& member : client.call_any_controller("/v1/members")) {
+      const auto daemon = missing_pids.find(member.at("id").get<CardId>());
+      if (daemon != missing_pids.end() && member.at("pid") == daemon->second)
+        missing_pids.erase(daemon);
+    }
+    return missing_pids.empty();
+  });
+  // The cards may hold records from now on, so no failure may stop them all at once.
+  commit();
+  set_interrupt_handler(SIG_DFL);
+  json ids = json::array();
+  for (const auto& [id, pid] : daemon_pids_) ids.push_back(id);
+  json summary;
+  wait_until("rebalancing has ended", [&] {
+    try {
+      summary = client.call_any_controller("/v1/cards/wait", json{{"ids", ids}}.dump());
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpTimeout) throw;
+    }
+    return !summary.is_null();
+  });
+  return summary;
+}
+
+void update_client_config(const ClusterDirectory& directory, const HostState& state,
+                          const json& members) {
+  ClientConfig config;
+  config.host = state.address.host;
+  config.ip_address = state.address.ip_address;
+  config.uses_shared_memory = state.transport == "auto";
+  config.mtu = state.mtu;
+  config.client_cpus = state.cpu_layout.client_cpus;
+  std::vector<NodeAddress>& seeds = config.interface_cards;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.role == MemberRole::kInterfaceCard) seeds.push_back(daemon.address);
+  }
+  for (const json& member : members) {
+    const auto address = member.get<NodeAddress>();
+    if (member.at("role").get<std::string>() == to_string(MemberRole::kInterfaceCard) &&
+        std::find(seeds.begin(), seeds.end(), address) == seeds.end()) {
+      seeds.push_back(address);
+    }
+  }
+  seeds.resize(std::min(seeds.size(), kMaxSeedCount));
+  save_client_config(directory.get_path(), config);
+}
+
+}  // namespace flowring

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/launcher/cluster_directory.h"
+#include "cli/launcher/network.h"
+
+namespace flowring {
+
+inline constexpr std::uint32_t kDefaultLaunchTimeoutSeconds = 300;
+
+/// Starts processes on this host and waits for them to serve. Unless commit() is called, the
+/// destructor removes them again. While it exists, SIGINT and SIGTERM make the waits throw.
+/// Methods throw std::runtime_error.
+class Launch {
+ public:
+  /// `directory` and `state` must outlive the launch.
+  Launch(const ClusterDirectory& directory, const HostState& state,
+         std::uint32_t timeout_s = kDefaultLaunchTimeoutSeconds);
+  ~Launch();
+
+  PortAllocator& get_ports() { return ports_; }
+
+  /// Returns a configuration with this host's values, but no port or CPU.
+  DaemonConfig make_config(MemberRole role, CardId id) const;
+
+  void start_daemon(const DaemonConfig& config);
+  /// Starts the service cards and then the interface cards, with ids from `first_id`.
+  void start_cards(CardCounts counts, CardId first_id, double weight);
+  /// Replaces the process, if one is running, with a new one from the same configuration file.
+  void restart_daemon(const DaemonConfig& config);
+  void restart_etcd_member(std::size_t member_index);
+
+  /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
+  void wait_until(const std::string& description, const std::function<bool()>& condition) const;
+  /// Waits until the daemons are members and rebalancing has ended. Returns its summary.
+  nlohmann::json wait_until_serving(AdminClient& client);
+
+  void commit() { is_committed_ = true; }
+
+ private:
+  void replace_process(const std::string& name, std::vector<std::string> arguments,
+                       bool has_own_session);
+  void check_processes() const;
+
+  const ClusterDirectory& directory_;
+  const HostState& state_;
+  std::uint32_t timeout_s_;
+  PortAllocator ports_;
+  std::map<std::string, ProcessHandle> processes_;
+  std::map<CardId, pid_t> daemon_pids_;
+  bool is_committed_ = false;
+};
+
+/// Writes client.toml with this host's interface cards, then those of `members` (/v1/members).
+void update_client_config(const ClusterDirectory& directory, const HostState& state,
+                          const nlohmann::json& members);
+
+}  // namespace flowring

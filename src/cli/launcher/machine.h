@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+namespace flowring {
+
+/// The resources that this process may use.
+struct Machine {
+  std::vector<int> cpus;
+  /// The size of `cpus`, or less if a cgroup limits CPU time.
+  std::uint32_t core_count = 1;
+  std::uint64_t available_memory_bytes = 0;
+};
+
+/// Reads the affinity mask, and /proc and the cgroups (version 1 or 2) below `root`.
+Machine inspect_machine(const std::filesystem::path& root = "/");
+
+}  // namespace flowring

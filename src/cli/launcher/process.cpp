@@ -1,0 +1,136 @@
+#include "cli/launcher/process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <system_error>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/text_file.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTerminateTimeout = 3s;
+constexpr Duration kKillTimeout = 60s;
+constexpr Duration kReapTimeout = 200ms;
+
+struct ProcessStatus {
+  std::string start_stamp;  ///< Empty if there is no such process.
+  bool has_exited = true;
+};
+
+ProcessStatus read_process_status(pid_t pid) {
+  // Indexes among the fields of proc_pid_stat(5) that follow the command name.
+  constexpr std::size_t kThreadCountIndex = 17;
+  constexpr std::size_t kStartTimeIndex = 19;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  std::istringstream input(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(input), {});
+  if (fields.size() <= kStartTimeIndex) return {};
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return {boot_id + "/" + fields[kStartTimeIndex],
+          fields[0] == "Z" && fields[kThreadCountIndex] == "1"};
+}
+
+/// Returns whether the process is running, or has exited and is still in the process table.
+bool is_listed(const ProcessHandle& process) {
+  if (process.pid <= 0) return false;
+  ::waitpid(process.pid, nullptr, WNOHANG);
+  return read_process_status(process.pid).start_stamp == process.start_stamp;
+}
+
+void send_signal(const std::vector<ProcessHandle>& processes, int signal_number) {
+  for (const ProcessHandle& process : processes) {
+    if (is_running(process)) ::kill(process.pid, signal_number);
+  }
+}
+
+/// Returns the processes for which `predicate` still holds after `timeout`.
+std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
+                                      std::vector<ProcessHandle> processes, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (true) {
+    std::erase_if(processes, [&](const ProcessHandle& process) { return !predicate(process); });
+    if (processes.empty() || Clock::now() >= deadline) return processes;
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+pid_t spawn_process(const ProcessOptions& options) {
+  std::vector<std::string> arguments = options.arguments;
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::transform(arguments.begin(), arguments.end(), pointers.begin(),
+                 [](std::string& argument) { return argument.data(); });
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, options.log_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes,
+                           options.has_own_session ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
+  pid_t pid = 0;
+  const int error =
+      posix_spawnp(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot start " + arguments[0]);
+  return pid;
+}
+
+}  // namespace
+
+ProcessHandle start_process(const ProcessOptions& options) {
+  const pid_t pid = spawn_process(options);
+  ProcessHandle process{pid, read_process_status(pid).start_stamp};
+  try {
+    write_text_file(options.pid_path, fmt::format("{}\n{}\n", pid, process.start_stamp));
+  } catch (const std::exception&) {
+    stop_processes({process});
+    throw;
+  }
+  return process;
+}
+
+ProcessHandle read_pid_file(const std::filesystem::path& pid_path) {
+  ProcessHandle process;
+  if (!(std::ifstream(pid_path) >> process.pid >> process.start_stamp)) return {};
+  return process;
+}
+
+bool is_running(const ProcessHandle& process) {
+  const ProcessStatus status = read_process_status(process.pid);
+  return !status.has_exited && status.start_stamp == process.start_stamp;
+}
+
+void stop_processes(const std::vector<ProcessHandle>& processes) {
+  send_signal(processes, SIGTERM);
+  send_signal(processes, SIGCONT);
+  std::vector<ProcessHandle> remaining = wait_while(is_running, processes, kTerminateTimeout);
+  send_signal(remaining, SIGKILL);
+  remaining = wait_while(is_running, remaining, kKillTimeout);
+  if (!remaining.empty()) {
+    throw std::runtime_error(fmt::format("pid={} did not exit after SIGKILL", remaining[0].pid));
+  }
+  wait_while(is_listed, processes, kReapTimeout);
+}
+
+}  // namespace flowring

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace flowring {
+
+/// Names one process. Unlike a pid, it never names a later one.
+struct ProcessHandle {
+  pid_t pid = 0;
+  /// The boot id and the process's start time.
+  std::string start_stamp;
+};
+
+struct ProcessOptions {
+  /// The first is the program, which is searched in PATH.
+  std::vector<std::string> arguments;
+  /// Standard output and standard error are appended to it.
+  std::filesystem::path log_path;
+  std::filesystem::path pid_path;
+  /// Otherwise it gets only a new process group. The kernel may schedule each session as a group.
+  bool has_own_session = false;
+};
+
+/// Starts a background process that outlives the caller. Throws std::system_error.
+ProcessHandle start_process(const ProcessOptions& options);
+
+/// Returns a handle that is not running if the file is missing.
+ProcessHandle read_pid_file(const std::filesystem::path& pid_path);
+
+/// A paused process is running. One that has exited but is not yet reaped is not.
+bool is_running(const ProcessHandle& process);
+
+/// Sends SIGTERM and SIGCONT, and SIGKILL after a timeout. Returns when all have exited.
+void stop_processes(const std::vector<ProcessHandle>& processes);
+
+}  // namespace flowring

@@ -1,0 +1,79 @@
+#include "cli/launcher/sizing.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <stdexcept>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint64_t kBytesPerRecordCopy = 96;
+constexpr double kBytesPerEmptyCard = 16e6;
+constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
+/// How far above the mean the fullest card may be.
+constexpr double kBalanceFactor = 1.12;
+
+constexpr std::uint32_t kLargeMachineCoreCount = 16;
+constexpr std::uint32_t kMaxFastCardsPerCore = 3;
+constexpr std::uint32_t kRemoteSuspicionTimeoutMs = 150;
+
+}  // namespace
+
+CardCounts choose_card_counts(const Machine& machine) {
+  return {.service = std::clamp(machine.core_count / 4, 4U, 16U),
+          .interface = std::clamp(machine.core_count / 8, 2U, 8U)};
+}
+
+std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts) {
+  const std::uint64_t capacity = machine.available_memory_bytes / 4 / (2 * kBytesPerRecordCopy);
+  return std::min(kDefaultCapacityPerCard, capacity / std::max(counts.service, 1U));
+}
+
+std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count) {
+  const double mean = 2 * static_cast<double>(capacity) / (service_card_count - 1);
+  // A card's record count is binomial, so its standard deviation is below the root of the mean.
+  return static_cast<std::uint64_t>(std::ceil(mean * kBalanceFactor + 6 * std::sqrt(mean)));
+}
+
+std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
+  return static_cast<std::uint64_t>(std::ceil(static_cast<double>(record_limit) * weight));
+}
+
+void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
+                  std::uint32_t service_card_count) {
+  // The limit covers imbalance and one card's failure, which do not add to the cluster's total.
+  const double record_count = static_cast<double>(record_limit) / kBalanceFactor *
+                              std::min(counts.service, service_card_count - 1);
+  const double required_bytes =
+      record_count * kBytesPerRecordCopy + counts.get_total() * kBytesPerEmptyCard;
+  const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
+  if (required_bytes > available_bytes) {
+    throw std::runtime_error(fmt::format(
+        "too little memory: {} cards with {:.0f} record copies need {:.1f} GB, and {:.1f} GB is "
+        "available; lower --capacity or the number of cards",
+        counts.get_total(), record_count, required_bytes / 1e9, available_bytes / 1e9));
+  }
+}
+
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts) {
+  const std::uint32_t cards_per_core =
+      (counts.get_total() + machine.core_count - 1) / machine.core_count;
+  const bool has_ample_cores =
+      machine.core_count >= kLargeMachineCoreCount && cards_per_core <= kMaxFastCardsPerCore;
+  if (has_ample_cores && !has_remote_hosts) return {};
+  const std::uint32_t suspicion_ms =
+      has_ample_cores ? kRemoteSuspicionTimeoutMs
+                      : std::clamp(80 * cards_per_core, kRemoteSuspicionTimeoutMs, 1000U);
+  const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
+  return {{"suspicion_timeout_ms", std::to_string(suspicion_ms)},
+          {"lease_duration_ms", std::to_string(suspicion_ms * 4 / 5)},
+          {"max_hold_ms", std::to_string(hold_ms)},
+          {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},
+          {"heartbeat_timeout_ms", std::to_string(hold_ms)},
+          {"fragment_record_timeout_ms",
+           std::to_string(std::max(Timeouts{}.fragment_record_ms, 2 * hold_ms))}};
+}
+
+}  // namespace flowring

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "cli/launcher/machine.h"
+#include "cluster/settings.h"
+
+namespace flowring {
+
+/// The limit of a card count on the command line.
+inline constexpr std::uint32_t kMaxCardCount = 2000;
+
+struct CardCounts {
+  std::uint32_t service = 0;
+  std::uint32_t interface = 0;
+
+  std::uint32_t get_total() const { return service + interface; }
+};
+
+CardCounts choose_card_counts(const Machine& machine);
+
+/// Returns a capacity, per local service card, that needs at most a quarter of the memory.
+std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts);
+
+/// Returns the record limit with which `service_card_count` cards hold `capacity` connections
+/// while one of them is down.
+std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count);
+
+std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight);
+
+/// Throws std::runtime_error unless `machine` can run the local cards `counts` of a full cluster
+/// that has `service_card_count` cards of `record_limit` in all.
+void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
+                  std::uint32_t service_card_count);
+
+/// Returns failure detection timeouts that a healthy card meets under full load.
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts);
+
+}  // namespace flowring

@@ -1,0 +1,51 @@
+#include <fmt/core.h>
+
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "cli/launcher/cluster_directory.h"
+
+namespace flowring {
+namespace {
+
+void show_settings(const ClusterDirectory& directory, bool prints_json) {
+  const nlohmann::json values = directory.connect().get("/v1/settings");
+  if (prints_json) {
+    fmt::print("{}\n", values.dump(2));
+    return;
+  }
+  Settings settings;
+  for (const auto& [name, value] : values.items()) set_setting_value(settings, name, value.dump());
+  for (const SettingDescription& setting : describe_settings(settings)) {
+    fmt::print("{:<38} # {}\n", fmt::format("{}={}", setting.name, setting.value),
+               setting.description);
+  }
+}
+
+void set_settings(const ClusterDirectory& directory, const std::vector<std::string>& assignments) {
+  const SettingValues values = parse_setting_assignments(assignments);
+  directory.connect().post("/v1/settings", values);
+  for (const auto& [name, value] : values) fmt::print("{}={}\n", name, value);
+}
+
+}  // namespace
+
+void register_settings_command(CLI::App& app, GlobalOptions& options) {
+  CLI::App* settings =
+      app.add_subcommand("settings", "Show or set timeouts and limits")->require_subcommand(1);
+
+  CLI::App* show = settings->add_subcommand("show", "Print every setting");
+  const CLI::Option* json_flag = show->add_flag("--json")->description("Print JSON");
+  show->callback([json_flag, &options] {
+    show_settings(ClusterDirectory(options.directory), !json_flag->empty());
+  });
+
+  const auto assignments = std::make_shared<std::vector<std::string>>();
+  CLI::App* set = settings->add_subcommand("set", "Change settings on every card, all or none");
+  set->add_option("setting", *assignments, "Settings to change")
+      ->type_name("NAME=VALUE")
+      ->required();
+  set->callback(
+      [assignments, &options] { set_settings(ClusterDirectory(options.directory), *assignments); });
+}
+
+}  // namespace flowring

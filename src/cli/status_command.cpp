@@ -1,0 +1,87 @@
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/launcher/cluster_directory.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+using Row = std::vector<std::string>;
+
+constexpr std::array kMemberLists = {"service_cards", "interface_cards", "controllers"};
+
+std::string format_field(const json& object, const char* name) {
+  const json value = object.value(name, json("-"));
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+Row format_member(const json& member) {
+  Row row;
+  for (const char* name : {"id", "role", "state", "host", "pid", "owned_record_count",
+                           "replica_record_count", "packet_count"}) {
+    row.push_back(format_field(member, name));
+  }
+  if (member.value("leader", false)) row[1] += " (leader)";
+  row.push_back(fmt::format("{:.1f}", member.at("busy_seconds").get<double>()));
+  row.push_back(std::to_string(member.at("resident_bytes").get<std::uint64_t>() >> 20U));
+  return row;
+}
+
+void print_table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+      fmt::print("{:<{}}  ", row[column], widths[column]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+void print_status(const json& status) {
+  fmt::print(
+      "ring version: {}{}\nconnections: {}\npartitions: {} degraded, {} lost, {} moving, {} on one "
+      "host\n\n",
+      format_field(status, "ring_version"),
+      status.value("rebalancing", false) ? " (rebalancing)" : "",
+      format_field(status, "connection_count"), format_field(status, "degraded_partition_count"),
+      format_field(status, "lost_partition_count"), format_field(status, "moving_partition_count"),
+      format_field(status, "same_host_partition_count"));
+  std::vector<Row> rows = {{"ID", "ROLE", "STATE", "HOST", "PID", "OWNED", "REPLICAS", "PACKETS",
+                            "BUSY_S", "MEMORY_MIB"}};
+  std::string notes =
+      status.value("store_available", true) ? "" : "the metadata store is unavailable\n";
+  for (const char* list_name : kMemberLists) {
+    for (const json& member : status.at(list_name)) {
+      rows.push_back(format_member(member));
+      if (const std::string reason = member.at("failure_reason"); !reason.empty()) {
+        notes += fmt::format("{} {} is {}: {}\n", format_field(member, "role"),
+                             format_field(member, "id"), format_field(member, "state"), reason);
+      }
+    }
+  }
+  print_table(rows);
+  if (!notes.empty()) fmt::print("\n{}", notes);
+}
+
+}  // namespace
+
+void register_status_command(CLI::App& app, GlobalOptions& options) {
+  CLI::App* command = app.add_subcommand("status", "Show the ring and every card");
+  const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
+  command->callback([json_flag, &options] {
+    const json status = ClusterDirectory(options.directory).connect().get("/v1/status");
+    if (json_flag->empty()) {
+      print_status(status);
+    } else {
+      fmt::print("{}\n", status.dump(2));
+    }
+  });
+}
+
+}  // namespace flowring

@@ -1,0 +1,36 @@
+#include <spdlog/spdlog.h>
+
+#include "daemon/daemon_runtime.h"
+#include "daemon/daemons.h"
+#include "interface/interface_card.h"
+#include "service/service_card.h"
+
+namespace flowring {
+namespace {
+
+template <typename Card, typename CardConfig>
+void run_card(const DaemonConfig& config, CardConfig card_config) {
+  DaemonRuntime runtime(config);
+  card_config.member = runtime.make_member_config();
+  card_config.hash_key = derive_hash_key(runtime.get_key());
+  Card card(card_config, runtime.get_sink());
+  const MemberAgent& agent = card.get_agent();
+  runtime.run_polling_loop(card, [&agent] { return !agent.is_removed(); });
+  if (!agent.is_removed()) return;
+  if (!agent.is_joined()) throw std::runtime_error("cannot join: " + agent.get_removal_reason());
+  spdlog::warn("no longer a member: {}", agent.get_removal_reason());
+}
+
+}  // namespace
+
+void run_service_card(const DaemonConfig& config) {
+  ServiceCardConfig card_config;
+  card_config.uses_background_threads = true;
+  run_card<ServiceCard>(config, card_config);
+}
+
+void run_interface_card(const DaemonConfig& config) {
+  run_card<InterfaceCard>(config, InterfaceCardConfig{});
+}
+
+}  // namespace flowring

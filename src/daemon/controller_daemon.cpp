@@ -1,0 +1,224 @@
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+#include <map>
+
+#include "admin/admin_server.h"
+#include "base/text_file.h"
+#include "daemon/daemon_runtime.h"
+#include "daemon/daemons.h"
+#include "daemon/process_resources.h"
+#include "daemon/task_queue.h"
+#include "policy/policy.h"
+#include "store/metadata_store.h"
+
+namespace flowring {
+namespace {
+
+std::unique_ptr<MetadataStore> open_store(const ControllerOptions& options) {
+  if (options.metadata_store == "sqlite") {
+    return open_sqlite_store(std::filesystem::path(options.data_directory) / "metadata.db");
+  }
+  EtcdConfig config;
+  config.endpoints = options.etcd_endpoints;
+  config.key_prefix = options.etcd_key_prefix;
+  config.ca_file = options.etcd_ca_file;
+  config.certificate_file = options.etcd_certificate_file;
+  config.key_file = options.etcd_key_file;
+  config.allows_insecure_http = options.etcd_allow_insecure_http;
+  return open_etcd_store(config);
+}
+
+std::optional<std::string> read_policy_override(const ControllerOptions& options) {
+  if (options.policy_file.empty()) return std::nullopt;
+  std::string text = read_text_file(options.policy_file, kMaxPolicyBytes);
+  try {
+    compile_policy(text);
+  } catch (const PolicyError& error) {
+    throw std::runtime_error(options.policy_file + ": " + error.what());
+  }
+  return text;
+}
+
+/// Joins a Controller, which only the polling thread touches, to the store's thread, the
+/// planner's thread and the HTTP threads.
+class ControllerDaemon final : public AdminBackend, private Controller::Listener {
+ public:
+  explicit ControllerDaemon(const DaemonConfig& config)
+      : config_(config),
+        bootstrap_files_{format_daemon_config(config), read_policy_override(config.controller)},
+        runtime_(config),
+        controller_(make_controller_config(), runtime_.get_sink(), *this),
+        next_card_id_(config.controller.first_allocated_id) {
+    std::filesystem::create_directories(config.controller.data_directory);
+    // etcd may start later than the controller, so the store's thread connects to it.
+    if (config.controller.metadata_store == "sqlite") store_ = open_store(config.controller);
+  }
+
+  void run_until_stopped() {
+    const std::filesystem::path data_directory = config_.controller.data_directory;
+    const AdminServer server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
+    try {
+      runtime_.run_polling_loop(controller_, [this] {
+        for (const TaskQueue::Task& task : polling_tasks_.take_tasks()) task();
+        return true;
+      });
+    } catch (...) {
+      abandon_requests();
+      throw;
+    }
+    abandon_requests();
+  }
+
+  std::optional<AdminResult> run_command(AdminCommand command, Duration timeout) override {
+    const AdminCommandId id = ++last_command_id_;
+    std::future<AdminResult> result = call_on_polling_thread([&] {
+      std::future<AdminResult> future = pending_commands_[id].get_future();
+      controller_.submit_admin_command(id, std::move(command), Clock::now());
+      return future;
+    });
+    if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+    post_to_polling_thread([this, id] {
+      controller_.cancel_admin_command(id);
+      pending_commands_.erase(id);
+    });
+    return std::nullopt;
+  }
+
+  void read_controller(const std::function<void(const Controller&)>& reader) override {
+    call_on_polling_thread([&] { reader(controller_); });
+  }
+
+  std::optional<CardId> allocate_card_ids(std::uint32_t count) override {
+    return call_on_polling_thread([&]() -> std::optional<CardId> {
+      const ClusterState& state = controller_.get_state();
+      // No controller leads before the cluster starts, so the first one allocates until then.
+      const bool has_started = state.get_start_generation() >= config_.controller.start_generation;
+      if (has_started ? !controller_.is_leader() : config_.address != config_.controllers.front()) {
+        return std::nullopt;
+      }
+      for (const Member& member : state.get_members()) {
+        if (has_started) next_card_id_ = std::max(next_card_id_, member.card_id + 1);
+      }
+      return std::exchange(next_card_id_, next_card_id_ + count);
+    });
+  }
+
+  const BootstrapFiles& get_bootstrap_files() const override { return bootstrap_files_; }
+
+ private:
+  ControllerConfig make_controller_config() {
+    const ControllerOptions& options = config_.controller;
+    ControllerConfig config;
+    config.member = runtime_.make_member_config();
+    config.start_generation = options.start_generation;
+    config.initial_service_card_count = options.initial_service_card_count;
+    config.initial_policy_text = get_example_policy_text();
+    config.initial_settings = apply_setting_values({}, options.initial_settings);
+    config.policy_override = bootstrap_files_.policy_text;
+    config.setting_overrides = options.settings;
+    return config;
+  }
+
+  void post_to_polling_thread(TaskQueue::Task task) {
+    polling_tasks_.push_task(std::move(task));
+    runtime_.interrupt_wait();
+  }
+
+  template <typename Function, typename Result = std::invoke_result_t<Function>>
+  Result call_on_polling_thread(Function function) {
+    auto task = std::make_shared<std::packaged_task<Result()>>(std::move(function));
+    std::future<Result> result = task->get_future();
+    post_to_polling_thread([task = std::move(task)] { (*task)(); });
+    return result.get();
+  }
+
+  /// Breaks the promises that HTTP threads wait for, so that the server can join them.
+  void abandon_requests() {
+    polling_tasks_.close();
+    pending_commands_.clear();
+  }
+
+  /// Runs `work` on `thread`, then `finish` with its result on the polling thread. An exception
+  /// from `work` ends the daemon.
+  template <typename Work, typename Finish>
+  void run_in_background(boost::asio::thread_pool& thread, Work work, Finish finish) {
+    boost::asio::post(thread, [this, work = std::move(work), finish] {
+      try {
+        post_to_polling_thread([finish, result = work()] { finish(result); });
+      } catch (...) {
+        post_to_polling_thread(
+            [error = std::current_exception()] { std::rethrow_exception(error); });
+      }
+    });
+  }
+
+  StoreResult run_store_request(const StoreRequest& request) {
+    try {
+      if (!store_) store_ = open_store(config_.controller);
+    } catch (const StoreFormatError&) {
+      throw;
+    } catch (const StoreError& error) {
+      StoreResult result;
+      result.kind = request.kind;
+      result.outcome = StoreResult::Outcome::kUnknown;
+      result.error_message = error.what();
+      return result;
+    }
+    return execute_store_request(*store_, request);
+  }
+
+  void start_store_request(StoreRequest request) override {
+    run_in_background(
+        store_thread_, [this, request = std::move(request)] { return run_store_request(request); },
+        [this](const StoreResult& result) {
+          controller_.handle_store_result(result, Clock::now());
+        });
+  }
+
+  void start_plan_task(PlanTask task) override {
+    run_in_background(planner_thread_, std::move(task), [this](const PlanResult& result) {
+      controller_.handle_plan_result(result, Clock::now());
+    });
+  }
+
+  void handle_admin_result(AdminResult result) override {
+    if (auto command = pending_commands_.extract(result.id)) {
+      command.mapped().set_value(std::move(result));
+    }
+  }
+
+  void handle_event(const ControllerEvent& event) override {
+    constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn, spdlog::level::err};
+    spdlog::log(kLevels.at(static_cast<std::size_t>(event.severity)), event.message);
+  }
+
+  const DaemonConfig& config_;
+  const BootstrapFiles bootstrap_files_;
+  DaemonRuntime runtime_;
+  TaskQueue polling_tasks_;
+  std::atomic<AdminCommandId> last_command_id_ = 0;
+
+  // Polling thread only.
+  Controller controller_;
+  std::map<AdminCommandId, std::promise<AdminResult>> pending_commands_;
+  CardId next_card_id_;
+
+  std::unique_ptr<MetadataStore> store_;  ///< `store_thread_` only.
+
+  // The threads are last, so that they are joined before the other members are destroyed.
+  boost::asio::thread_pool store_thread_{1};
+  boost::asio::thread_pool planner_thread_{1};
+};
+
+}  // namespace
+
+void run_controller(const DaemonConfig& config) {
+  request_low_scheduling_latency();
+  ControllerDaemon(config).run_until_stopped();
+}
+
+}  // namespace flowring

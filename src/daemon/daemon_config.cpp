@@ -1,0 +1,127 @@
+#include "daemon/daemon_config.h"
+
+#include <sched.h>
+#include <sys/utsname.h>
+
+#include <sstream>
+
+#include "base/text_file.h"
+#include "daemon/config_table.h"
+#include "transport/transport_config.h"
+
+namespace flowring {
+namespace {
+
+using Choices = std::vector<std::string>;
+
+constexpr double kMaxCardId = 1e9;
+constexpr double kMaxPort = 65535;
+/// Integers up to this limit are exact as doubles.
+constexpr double kMaxInteger = 1e15;
+
+template <typename Table>
+void visit_address(Table& table, NodeAddress& address, int min_port) {
+  table.visit_value("host", address.host);
+  table.visit_value("ip_address", address.ip_address);
+  table.visit_value("port", address.port, min_port, kMaxPort);
+  if (min_port > 0) table.require_key("port");
+}
+
+template <typename Table>
+void visit_controller_address(Table& table, NodeAddress& address) {
+  table.require_key("host");
+  table.require_key("ip_address");
+  visit_address(table, address, 1);
+}
+
+template <typename Table>
+void visit_controller_options(Table& table, ControllerOptions& options) {
+  table.visit_value("data_directory", options.data_directory);
+  table.visit_value("metadata_store", options.metadata_store, Choices{"sqlite", "etcd"});
+  if (options.metadata_store == "etcd") {
+    table.require_key("etcd_endpoints");
+    table.visit_value("etcd_endpoints", options.etcd_endpoints);
+    table.visit_value("etcd_key_prefix", options.etcd_key_prefix);
+    table.visit_value("etcd_ca_file", options.etcd_ca_file);
+    table.visit_value("etcd_certificate_file", options.etcd_certificate_file);
+    table.visit_value("etcd_key_file", options.etcd_key_file);
+    table.visit_value("etcd_allow_insecure_http", options.etcd_allow_insecure_http);
+  }
+  table.visit_value("start_generation", options.start_generation, 1, kMaxInteger);
+  table.visit_value("initial_service_card_count", options.initial_service_card_count,
+                    kMinServiceCardCount, kMaxCardId);
+  table.visit_value("first_allocated_id", options.first_allocated_id, 1, kMaxCardId);
+  table.visit_value("policy_file", options.policy_file);
+  table.visit_value("initial_settings", options.initial_settings);
+  table.visit_value("settings", options.settings);
+}
+
+template <typename Table>
+void visit_config(Table& table, DaemonConfig& config) {
+  for (const char* key : {"id", "key_file", "controllers"}) table.require_key(key);
+  table.visit_value("id", config.id, 1, kMaxCardId);
+  visit_address(table, config.address, config.role == MemberRole::kController ? 1 : 0);
+  table.visit_value("key_file", config.key_file);
+  table.visit_value("transport", config.transport, Choices{"auto", "udp"});
+  table.visit_value("mtu", config.mtu, kMinMtu, kMaxMtu);
+  table.visit_value("cpus", config.cpus, 0, CPU_SETSIZE - 1);
+  table.visit_value("dedicated_cpu", config.dedicated_cpu);
+  table.visit_value("log_level", config.log_level, Choices{"info", "warning", "error"});
+  table.visit_tables("controllers", config.controllers, visit_controller_address<Table>);
+  if (config.role != MemberRole::kInterfaceCard) {
+    table.visit_value("record_limit", config.record_limit, 1, kMaxInteger);
+  }
+  if (config.role == MemberRole::kServiceCard) {
+    table.visit_value("weight", config.weight, kMinCardWeight, kMaxCardWeight);
+  }
+  if (config.role == MemberRole::kController) visit_controller_options(table, config.controller);
+}
+
+toml::table parse_table(std::string_view text, const std::string& source_name) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw std::runtime_error(fmt::format("{}: line {}: {}", source_name, error.source().begin.line,
+                                         error.description()));
+  }
+}
+
+}  // namespace
+
+std::string get_daemon_command(MemberRole role) {
+  std::string command(to_string(role));
+  std::replace(command.begin(), command.end(), ' ', '-');
+  return command;
+}
+
+std::string get_host_name() {
+  utsname names{};
+  ::uname(&names);
+  return names.nodename;
+}
+
+DaemonConfig parse_daemon_config(std::string_view text, const std::string& source_name,
+                                 MemberRole role) {
+  const toml::table table = parse_table(text, source_name);
+  DaemonConfig config;
+  config.role = role;
+  ConfigReader reader(table, source_name);
+  visit_config(reader, config);
+  reader.check_keys();
+  if (config.address.host.empty()) config.address.host = get_host_name();
+  return config;
+}
+
+DaemonConfig load_daemon_config(const std::filesystem::path& path, MemberRole role) {
+  return parse_daemon_config(read_text_file(path), path.string(), role);
+}
+
+std::string format_daemon_config(DaemonConfig config) {
+  ConfigWriter writer;
+  visit_config(writer, config);
+  std::ostringstream text;
+  text << writer.get_table() << '\n';
+  return text.str();
+}
+
+}  // namespace flowring

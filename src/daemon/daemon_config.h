@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/member.h"
+#include "cluster/settings.h"
+
+namespace flowring {
+
+inline constexpr double kMinCardWeight = 0.01;
+inline constexpr double kMaxCardWeight = 100;
+inline constexpr std::uint32_t kMinServiceCardCount = 3;
+
+/// The keys that only a controller has.
+struct ControllerOptions {
+  std::string data_directory = ".";
+  std::string metadata_store = "sqlite";
+  std::vector<std::string> etcd_endpoints;
+  std::string etcd_key_prefix = "/flowring/";
+  std::string etcd_ca_file;
+  std::string etcd_certificate_file;
+  std::string etcd_key_file;
+  bool etcd_allow_insecure_http = false;
+  std::uint64_t start_generation = 1;
+  std::uint32_t initial_service_card_count = kMinServiceCardCount;
+  CardId first_allocated_id = 1;
+  std::string policy_file;
+  SettingValues initial_settings;
+  SettingValues settings;
+};
+
+/// A daemon's configuration file. The fields are the keys of docs/configuration.md.
+struct DaemonConfig {
+  MemberRole role = MemberRole::kServiceCard;
+  CardId id = 0;
+  NodeAddress address{.host = {}, .ip_address = "127.0.0.1"};
+  std::string key_file;
+  std::string transport = "auto";
+  std::uint32_t mtu = 1500;
+  std::vector<int> cpus;
+  bool dedicated_cpu = false;
+  std::string log_level = "info";
+  std::vector<NodeAddress> controllers;
+  double weight = 1;
+  /// For a controller, the limit that joining hosts give to a service card of weight 1.
+  std::uint64_t record_limit = 10'000'000;
+  ControllerOptions controller;
+};
+
+/// Returns the subcommand that runs a daemon, such as "service-card".
+std::string get_daemon_command(MemberRole role);
+
+/// Returns the machine's host name, the default of the key `host`.
+std::string get_host_name();
+
+/// Throws std::runtime_error that names `source_name`, the line and the key.
+DaemonConfig parse_daemon_config(std::string_view text, const std::string& source_name,
+                                 MemberRole role);
+DaemonConfig load_daemon_config(const std::filesystem::path& path, MemberRole role);
+
+std::string format_daemon_config(DaemonConfig config);
+
+}  // namespace flowring

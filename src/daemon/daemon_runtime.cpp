@@ -1,0 +1,95 @@
+#include "daemon/daemon_runtime.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "daemon/process_resources.h"
+
+namespace flowring {
+namespace {
+
+// The signal handler's state.
+std::atomic<bool> is_stop_requested;
+std::atomic<Transport*> polled_transport;
+
+void handle_stop_signal(int /*signal_number*/) {
+  is_stop_requested = true;
+  if (Transport* transport = polled_transport) transport->interrupt_wait();
+}
+
+/// Another thread writes the log. If it falls behind, the oldest messages are dropped.
+void start_logging(const DaemonConfig& config) {
+  const std::size_t queue_capacity = config.role == MemberRole::kController ? 8192 : 128;
+  spdlog::init_thread_pool(queue_capacity, 1);
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("daemon"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+}
+
+}  // namespace
+
+DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
+    : config_(config),
+      key_(load_cluster_key(config.key_file)),
+      node_id_(generate_node_id()),
+      transport_({.node_id = node_id_,
+                  .address = config.address,
+                  .cluster_key = key_,
+                  .uses_shared_memory = config.transport == "auto",
+                  .mtu = config.mtu,
+                  .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
+  raise_open_file_limit();
+  start_logging(config);
+  polled_transport = &transport_;
+  for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handle_stop_signal);
+  for (const int signal_number : {SIGPIPE, SIGHUP}) std::signal(signal_number, SIG_IGN);
+}
+
+DaemonRuntime::~DaemonRuntime() {
+  polled_transport = nullptr;
+  spdlog::info("{} {} stopped", to_string(config_.role), config_.id);
+}
+
+MemberConfig DaemonRuntime::make_member_config() {
+  MemberConfig member;
+  member.node_id = node_id_;
+  member.card_id = config_.id;
+  member.role = config_.role;
+  member.address = transport_.get_address();
+  member.pid = static_cast<std::uint32_t>(::getpid());
+  member.weight = config_.weight;
+  member.record_limit = config_.role == MemberRole::kServiceCard ? config_.record_limit : 0;
+  member.controller_addresses = config_.controllers;
+  member.fill_process_statistics = [this](CardStatistics& statistics) {
+    fill_process_statistics(statistics);
+  };
+  return member;
+}
+
+void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
+                                     const std::function<bool()>& finish_cycle) {
+  if (!config_.cpus.empty()) set_thread_cpus(config_.cpus);
+  const NodeAddress& address = transport_.get_address();
+  spdlog::info("{} {} started: pid={} node_id={:016x} host={} ip_address={} port={} cpus=[{}]",
+               to_string(config_.role), config_.id, ::getpid(), node_id_, address.host,
+               address.ip_address, address.port, fmt::join(config_.cpus, ","));
+  duty_cycle_.emplace(transport_, state_machine,
+                      IdleConfig{.has_dedicated_core = config_.dedicated_cpu});
+  while (!is_stop_requested && finish_cycle()) duty_cycle_->run_or_wait_until(TimePoint::max());
+}
+
+void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {
+  statistics.busy_seconds = duty_cycle_ ? to_seconds(duty_cycle_->get_busy_time()) : 0;
+  if (statistics.is_detailed) {
+    statistics.cpu_seconds = read_process_cpu_seconds();
+    statistics.resident_bytes = read_resident_bytes();
+    statistics.counters.merge(transport_.get_counters());
+    statistics.gauges.merge(transport_.get_gauges());
+  }
+}
+
+}  // namespace flowring

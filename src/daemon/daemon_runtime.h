@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/member_config.h"
+#include "daemon/daemon_config.h"
+#include "transport/duty_cycle.h"
+
+namespace flowring {
+
+/// What every daemon has: a new incarnation, its transport, logging, signal handling and the
+/// polling loop. A process has at most one. Not thread-safe, except for interrupt_wait().
+class DaemonRuntime {
+ public:
+  /// `config` must outlive the runtime. Throws if the key is unreadable or the port is in use.
+  explicit DaemonRuntime(const DaemonConfig& config);
+  ~DaemonRuntime();
+
+  const ClusterKey& get_key() const { return key_; }
+  MessageSink& get_sink() { return transport_; }
+  MemberConfig make_member_config();
+  void interrupt_wait() { transport_.interrupt_wait(); }
+
+  /// Pins the calling thread and polls until SIGTERM or SIGINT arrives, or `finish_cycle`, which
+  /// runs between duty cycles, returns false.
+  void run_polling_loop(StateMachine& state_machine, const std::function<bool()>& finish_cycle);
+
+ private:
+  void fill_process_statistics(CardStatistics& statistics) const;
+
+  const DaemonConfig& config_;
+  ClusterKey key_;
+  NodeId node_id_;
+  Transport transport_;
+  std::optional<DutyCycle> duty_cycle_;
+};
+
+}  // namespace flowring

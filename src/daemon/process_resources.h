@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace flowring {
+
+/// Raises the soft limit to the hard limit, since each shared memory link has descriptors.
+void raise_open_file_limit();
+
+/// Restricts the calling thread to `cpus`. Throws std::system_error if none is available.
+void set_thread_cpus(const std::vector<int>& cpus);
+
+/// Makes the calling thread, and the threads that it creates, preempt busy cards when they wake.
+/// Needs no privilege, and does as much as the kernel and the user's limits allow.
+void request_low_scheduling_latency();
+
+double read_process_cpu_seconds();
+std::uint64_t read_resident_bytes();
+
+}  // namespace flowring
