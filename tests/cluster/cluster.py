@@ -1,0 +1,149 @@
+"""Runs the flowring executable against a cluster directory."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+EXECUTABLE = Path(
+    os.environ.get("FLOWRING_EXECUTABLE", REPOSITORY_DIRECTORY / "build/release/flowring")
+).resolve()
+COMMAND_TIMEOUT_S = 180
+MEMBER_LISTS = ("service_cards", "interface_cards", "controllers")
+
+
+def wait_until(condition, timeout_s=60):
+    """Polls condition() and returns its first true value."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"condition is false after timeout_s={timeout_s}"
+        time.sleep(0.05)
+    return value
+
+
+def is_process_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def finish_traffic(generator):
+    """Waits for a process from start_traffic(), checks its report and returns it."""
+    output, errors = generator.communicate(timeout=COMMAND_TIMEOUT_S)
+    assert generator.returncode == 0, output + errors
+    report = json.loads(output)
+    assert report["packets_per_second"] > 0
+    assert report["wrong_verdict_count"] == 0
+    assert report["lost_connection_count"] == 0
+    assert report["unanswered_packet_count"] == 0
+    return report
+
+
+class Cluster:
+    """One host's cluster directory.
+
+    command_prefix precedes every command, for example to enter a network namespace.
+    """
+
+    def __init__(self, directory, command_prefix=()):
+        self.directory = Path(directory)
+        self.command_prefix = command_prefix
+        self._processes = []
+
+    def start(self, *arguments, **popen_options):
+        """Starts a command in the background and returns its Popen. close() ends it."""
+        process = subprocess.Popen(
+            [str(argument) for argument in (*self.command_prefix, EXECUTABLE, *arguments)],
+            env={**os.environ, "FLOWRING_DIRECTORY": str(self.directory)},
+            **{"text": True, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **popen_options},
+        )
+        self._processes.append(process)
+        return process
+
+    def run(self, *arguments, check=True, timeout=COMMAND_TIMEOUT_S):
+        """Runs a command and returns its CompletedProcess."""
+        process = self.start(*arguments)
+        output, errors = process.communicate(timeout=timeout)
+        assert process.returncode == 0 or not check, f"{arguments} failed: {output}{errors}"
+        return subprocess.CompletedProcess(process.args, process.returncode, output, errors)
+
+    def run_json(self, *arguments):
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def run_failing(self, *arguments):
+        """Runs a command that must exit with an error, and returns its standard error."""
+        result = self.run(*arguments, check=False)
+        assert result.returncode > 0, result
+        assert result.stdout == ""
+        return result.stderr
+
+    def run_up(self, *arguments):
+        """Runs `up`, with small defaults for the sizes that the arguments omit."""
+        defaults = {"--service-cards": 4, "--interface-cards": 2, "--capacity": "1M"}
+        for option, value in defaults.items():
+            if not any(str(argument).startswith(option) for argument in arguments):
+                arguments += (option, value)
+        return self.run("up", *arguments)
+
+    def start_traffic(self, duration_s, connection_count="20k", packet_rate="20k"):
+        """Starts `generate`, and returns its process once the connections are open."""
+        generator = self.start(
+            "generate", "--json", "--connections", connection_count,
+            "--packet-rate", packet_rate, "--duration", duration_s,
+        )
+        lines = []
+        for line in generator.stderr:
+            if line.startswith("measuring"):
+                return generator
+            lines.append(line)
+        raise AssertionError("generate exited before measuring: " + "".join(lines))
+
+    def get_status(self):
+        return self.run_json("status")
+
+    def get_members(self):
+        status = self.get_status()
+        return [member for name in MEMBER_LISTS for member in status[name]]
+
+    def get_member(self, card_id):
+        return next(member for member in self.get_members() if member["id"] == card_id)
+
+    def get_leader(self):
+        return next(member for member in self.get_status()["controllers"] if member["leader"])
+
+    def get_pids(self):
+        """Returns this host's pids by process name, such as service-card-1 or etcd-2."""
+        paths = (self.directory / "processes").glob("*.pid")
+        return {path.stem: int(path.read_text().split()[0]) for path in paths}
+
+    def get_host_state(self):
+        return json.loads((self.directory / "host.json").read_text())
+
+    def get_controller_endpoint(self):
+        return "{ip_address}:{port}".format(**self.get_host_state()["controllers"][0])
+
+    def get_join_arguments(self):
+        """Returns the start of the command with which another host joins this cluster."""
+        return "join", self.get_controller_endpoint(), "--key-file", self.directory / "cluster.key"
+
+    def read_logs(self, name_prefix=""):
+        paths = sorted((self.directory / "logs").glob(f"{name_prefix}*.log"))
+        return "".join(path.read_text() for path in paths)
+
+    def wait_until_balanced(self):
+        """Returns the first status with two copies of every partition and no move."""
+
+        def get_balanced_status():
+            status = self.get_status()
+            return not (status["rebalancing"] or status["degraded_partition_count"]) and status
+
+        return wait_until(get_balanced_status)
+
+    def close(self):
+        for process in self._processes:
+            process.kill()
+            process.wait()
+        self.run("down")
