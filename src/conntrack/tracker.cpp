@@ -307,6 +307,14 @@ bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
   return revalidate_value(entry.key, entry.value, rules);
 }
 
+template <typename Address>
+std::uint32_t find_admitting_rule(const Entry<Address>& entry, const Policy& policy) {
+  return evaluate_policy(policy, entry.key, entry.value.is_origin_reversed(), TrackingState::kNew)
+      .rule_index;
+}
+
+template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const Policy&);
+template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const Policy&);
 template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
                                 std::uint32_t);
 template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,

@@ -63,6 +63,10 @@ inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules);
 
+/// Returns the index of the rule that decides a record's original direction as `ct state new`.
+template <typename Address>
+std::uint32_t find_admitting_rule(const Entry<Address>& entry, const Policy& policy);
+
 /// Returns true for half-open TCP connections and unreplied flows.
 constexpr bool is_unconfirmed(RecordState state) {
   return state == RecordState::kUnreplied ||

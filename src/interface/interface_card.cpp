@@ -33,7 +33,8 @@ ClusterView make_cluster_view(const ClusterState& state) {
 InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink)
     : agent_(config.member, sink, *this),
       sessions_(sink),
-      router_(config.hash_key, config.max_buffer_bytes, sink, sessions_) {}
+      router_(config.hash_key, config.max_buffer_bytes, sink, sessions_),
+      card_list_server_(agent_.get_state(), sink) {}
 
 void InterfaceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
   for (const InboundMessage& message : messages) {
@@ -71,6 +72,8 @@ bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoi
       return (header->header.flags & ClientHeader::kIpv6Flag) != 0
                  ? handle_packets<Ipv6Address>(message.sender, *header, reader, now)
                  : handle_packets<Ipv4Address>(message.sender, *header, reader, now);
+    case MessageType::kCardListRequest:
+      return card_list_server_.handle_request(message, now);
     default:
       return false;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/member_agent.h"
+#include "interface/card_list_server.h"
 #include "interface/client_sessions.h"
 #include "interface/packet_router.h"
 #include "packet/flow_hasher.h"
@@ -45,6 +46,7 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   MemberAgent agent_;
   ClientSessions sessions_;
   PacketRouter router_;
+  CardListServer card_list_server_;
   SilenceTimer silence_timer_;
   std::uint64_t malformed_message_count_ = 0;
 };

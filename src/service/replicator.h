@@ -5,6 +5,7 @@
 
 #include "service/partition_store.h"
 #include "service/peer_table.h"
+#include "service/write_observer.h"
 
 namespace flowring {
 
@@ -28,6 +29,10 @@ class Replicator {
   template <typename Address>
   void write_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
                    FlowHash hash, RecordValue value, TimePoint now) {
+    if (observer_ != nullptr) [[unlikely]] {
+      observer_->observe_write(partition, Entry<Address>{key, slot.value}, value, now);
+    }
+    has_written_ = true;
     const bool is_creation = value.is_live() && !slot.value.is_live();
     value.local_flags |= RecordValue::kDirtyFlag;
     Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
@@ -48,6 +53,10 @@ class Replicator {
       tombstones_.get<Address>().push_back({key, hash, partition.last_write_number});
     }
   }
+
+  /// `observer` may be nullptr.
+  void set_observer(WriteObserver* observer) { observer_ = observer; }
+  bool has_written() const { return has_written_; }
 
   /// Returns the first remote copy that has not acknowledged `write_number`, or kNoPeer.
   PeerIndex find_lagging_peer(const Partition& partition, WriteNumber write_number) const {
@@ -92,6 +101,8 @@ class Replicator {
 
   PartitionStore& store_;
   PeerTable& peers_;
+  WriteObserver* observer_ = nullptr;
+  bool has_written_ = false;
   PerFamily<TombstoneQueue> tombstones_;
 };
 

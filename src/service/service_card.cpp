@@ -5,6 +5,7 @@
 #include "service/assignment_applier.h"
 #include "service/batch_processor.h"
 #include "service/expiry_sweeper.h"
+#include "service/inspection/inspection_server.h"
 #include "service/loopback_sink.h"
 #include "service/stream_receiver.h"
 
@@ -53,6 +54,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   void handle_peer_event(const PeerEvent& event, TimePoint now) {
     agent_.handle_peer_event(event, now);
+    inspection_server_.handle_peer_event(event);
     ServicePeer* peer = peers_.find_peer(event.peer);
     if (peer != nullptr && event.kind == PeerEvent::Kind::kExited) {
       peer->has_exited = true;
@@ -113,10 +115,12 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
  private:
   void dispatch_message(const InboundMessage& message, TimePoint now) {
-    const bool is_accepted =
-        !state_.is_confirmed_dead(message.sender) &&
-        (get_message_type(message) == MessageType::kRequests ? batch_processor_.add_batch(message)
-                                                             : handle_peer_message(message, now));
+    // A reader is not a member, so it counts as dead.
+    const bool is_accepted = state_.is_confirmed_dead(message.sender)
+                                 ? inspection_server_.handle_message(message, now)
+                                 : (get_message_type(message) == MessageType::kRequests
+                                        ? batch_processor_.add_batch(message)
+                                        : handle_peer_message(message, now));
     rejected_message_count_ += is_accepted ? 0 : 1;
   }
 
@@ -190,6 +194,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         copy_requester_.send_requests(now),
         flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
         copy_sender_.send_copies(now),
+        inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
         flush_output(now),
         reporter_.send_reports(now),
@@ -227,6 +232,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                                         copy_requester_, releaser_, reporter_};
   StreamReceiver stream_receiver_{state_,          store_,       executor_,
                                   copy_requester_, copy_sender_, reporter_};
+  InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};
   std::size_t cycle_request_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };

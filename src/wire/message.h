@@ -38,6 +38,14 @@ enum class MessageType : std::uint8_t {
   kLeaseRequest = 48,
   kLeaseGrant,
   kStreamData,
+
+  // Between a card and a reader of records (cluster/inspection_messages.h).
+  kCardListRequest = 64,
+  kCardList,
+  kScanRequest,
+  kScanReply,
+  kEventSubscription,
+  kEvents,
 };
 
 /// The start of every message. Integers on the wire are little-endian.

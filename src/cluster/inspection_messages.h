@@ -1,0 +1,126 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "conntrack/record_summary.h"
+#include "ring/ring.h"
+#include "wire/message.h"
+
+// Messages between cards and a reader: a process that inspects records, and is not a member.
+// All have ring version 0, so no receiver holds them.
+
+namespace flowring {
+
+/// A card removes the link of a reader that has been silent for this long.
+inline constexpr Duration kReaderTimeout = std::chrono::seconds(10);
+
+/// A string that is truncated or padded with zeros to `kSize` bytes.
+template <std::size_t kSize>
+struct FixedString {
+  FixedString() = default;
+  explicit FixedString(std::string_view text) { text.copy(characters.data(), kSize); }
+
+  std::string to_string() const {
+    return {characters.begin(), std::find(characters.begin(), characters.end(), '\0')};
+  }
+
+  std::array<char, kSize> characters{};
+};
+
+/// kCardListRequest, to an interface card, and its reply kCardList, which CardAddress values
+/// follow: the service cards that are not dead among one page of the members.
+struct CardListHeader {
+  MessageHeader header;
+  /// Request: the version of the reader's list. Reply: the card's version; if equal, no cards
+  /// follow.
+  std::uint64_t list_version = 0;
+  /// The page starts at the member with the next higher node id. In a reply: the value for the next
+  /// request, or kNoNode after the last page.
+  NodeId previous_node_id = kNoNode;
+  /// Returned unchanged.
+  std::uint64_t request_id = 0;
+};
+
+struct CardAddress {
+  NodeId node_id = kNoNode;
+  CardId card_id = 0;
+  std::uint32_t port = 0;
+  FixedString<256> host;
+  FixedString<64> ip_address;
+};
+
+/// The partition, then the low 16 bits of the flow hash. A key has the same position on every card
+/// and in a table of any size, so a scan can continue from a position anywhere.
+using RingPosition = std::uint64_t;
+inline constexpr RingPosition kPositionsPerPartition = 65536;
+
+constexpr RingPosition get_ring_position(FlowHash hash, std::uint32_t partition_count) {
+  return get_partition(hash, partition_count) * kPositionsPerPartition +
+         hash % kPositionsPerPartition;
+}
+
+/// The positions from `begin` up to, but excluding, `end`.
+struct PositionRange {
+  RingPosition begin = 0;
+  RingPosition end = 0;
+};
+
+/// kScanRequest, to any service card.
+struct ScanRequest {
+  /// In `header.flags`: the reply shall end with RecordDetails of its first record, if it has one.
+  static constexpr std::uint8_t kDetailsFlag = 1;
+
+  MessageHeader header{.type = MessageType::kScanRequest};
+  PositionRange range{};
+  RecordFilter filter{};
+};
+
+/// kScanReply. Followed by every matching record in `range`, a possibly empty prefix of the
+/// request's.
+struct ScanReply {
+  MessageHeader header{.type = MessageType::kScanReply};
+  PositionRange range{};
+  /// The owner of `range.end` according to the sender's log.
+  NodeId next_owner = kNoNode;
+  std::uint64_t record_count = 0;
+};
+
+struct RecordDetails {
+  CardId owner = 0;
+  std::uint32_t replica_count = 0;
+  std::array<CardId, 2> replicas{};
+  /// The line of the active policy that admits the connection; 0 for the chain's default verdict.
+  std::uint32_t rule_line = 0;
+  FixedString<512> rule_text{};
+};
+
+/// kEventSubscription, to each service card. Starts or renews a subscription; an `event_mask` of 0
+/// ends it. The card answers a start and an end with kEvents.
+struct EventSubscription {
+  MessageHeader header{.type = MessageType::kEventSubscription};
+  RecordFilter filter{};
+  std::uint64_t event_mask = 0;
+};
+
+/// kEvents. Followed by RecordSummary values.
+struct EventsHeader {
+  /// Bits of `header.flags`. kLateFlag accompanies kFirstFlag if the card has already written
+  /// records.
+  static constexpr std::uint8_t kFirstFlag = 1;
+  static constexpr std::uint8_t kLateFlag = 2;
+  static constexpr std::uint8_t kLastFlag = 4;
+
+  MessageHeader header{.type = MessageType::kEvents};
+  /// Matching events discarded since the previous message.
+  std::uint64_t missed_event_count = 0;
+};
+
+inline constexpr std::size_t kMaxRecordsPerMessage =
+    (kMaxMessageSize - sizeof(ScanReply) - sizeof(RecordDetails)) / sizeof(RecordSummary);
+
+}  // namespace flowring

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "conntrack/record.h"
+#include "packet/ip_protocol.h"
+
+namespace flowring {
+
+/// The values are bits, so that they combine into an event mask.
+enum class RecordEvent : std::uint8_t { kNone = 0, kNew = 1, kUpdate = 2, kDestroy = 4 };
+inline constexpr std::uint8_t kAllEventsMask = 7;
+
+/// A connection as an operator sees it: its original direction, in one layout for both families.
+struct RecordSummary {
+  /// Bits of `status`.
+  static constexpr std::uint8_t kReplySeenFlag = 1;
+  static constexpr std::uint8_t kAssuredFlag = 2;
+
+  /// An IPv4 address occupies the first 4 bytes.
+  Ipv6Address source_address{};
+  Ipv6Address destination_address{};
+  /// ICMP uses the ports as a Descriptor of kind kIcmpRequest does.
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+  std::uint16_t zone = 0;
+  std::uint8_t protocol = 0;
+  RecordState state{};
+  /// The time until the record expires, rounded down.
+  std::uint32_t timeout_s = 0;
+  std::uint8_t status = 0;
+  std::uint8_t ip_version = 0;
+  RecordEvent event{};
+  std::uint8_t reserved = 0;
+};
+static_assert(sizeof(RecordSummary) == 48);
+
+/// Selects the summaries that equal `value` after all bits outside `mask` are cleared.
+/// The default filter selects every summary.
+struct RecordFilter {
+  RecordSummary value;
+  RecordSummary mask;
+
+  bool matches_record(const RecordSummary& record) const {
+    using Words = std::array<std::uint64_t, sizeof(RecordSummary) / 8>;
+    const auto record_words = std::bit_cast<Words>(record);
+    const auto value_words = std::bit_cast<Words>(value);
+    const auto mask_words = std::bit_cast<Words>(mask);
+    std::uint64_t difference = 0;
+    for (std::size_t index = 0; index < record_words.size(); ++index) {
+      difference |= (record_words[index] & mask_words[index]) ^ value_words[index];
+    }
+    return difference == 0;
+  }
+};
+
+/// Returns false for empty slots, tombstones and fragment records.
+constexpr bool is_connection(RecordState state) { return state > RecordState::kFragment; }
+
+/// A connection is assured once it has qualified for its protocol's long timeout.
+template <typename Address>
+bool is_assured(const RecordSummary& replied_record) {
+  constexpr std::uint16_t kDnsPort = 53;
+  switch (replied_record.protocol) {
+    case ip_protocol::kTcp:
+      return replied_record.state >= RecordState::kEstablished;
+    case ip_protocol::kUdp:
+      return replied_record.destination_port != kDnsPort;
+    default:
+      return replied_record.protocol != ip_protocol::kIcmpOf<Address>;
+  }
+}
+
+/// `entry` must be a connection. Leaves `timeout_s` and `event` zero.
+template <typename Address>
+RecordSummary summarize_record(const Entry<Address>& entry) {
+  const auto& [key, value] = entry;
+  const std::array addresses = {&key.low_address, &key.high_address};
+  const std::array ports = {key.low_port, key.high_port};
+  const auto source_index = static_cast<std::size_t>(value.is_origin_reversed());
+  RecordSummary summary{.source_port = ports[source_index],
+                        .destination_port = ports[1 - source_index],
+                        .zone = key.zone,
+                        .protocol = key.protocol,
+                        .state = value.state,
+                        .ip_version = sizeof(Address) == sizeof(Ipv4Address) ? 4 : 6};
+  std::memcpy(summary.source_address.data(), addresses[source_index], sizeof(Address));
+  std::memcpy(summary.destination_address.data(), addresses[1 - source_index], sizeof(Address));
+  if (value.is_reply_seen()) {
+    summary.status = RecordSummary::kReplySeenFlag |
+                     (is_assured<Address>(summary) ? RecordSummary::kAssuredFlag : 0);
+  }
+  return summary;
+}
+
+}  // namespace flowring

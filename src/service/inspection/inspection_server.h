@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "service/inspection/event_publisher.h"
+#include "service/inspection/record_scanner.h"
+
+namespace flowring {
+
+/// The service card's side of `flowring conntrack`. Routes the messages of readers, and removes
+/// readers that have exited or are silent.
+class InspectionServer {
+ public:
+  InspectionServer(const ClusterState& state, const PartitionStore& store,
+                   RequestExecutor& executor, Replicator& replicator, const ActivePolicy& policy,
+                   MessageSink& sink)
+      : state_(state),
+        sink_(sink),
+        scanner_(state, store, executor, policy, sink),
+        publisher_(replicator, policy, sink) {}
+
+  /// Returns false if the message is not a valid request of a reader.
+  bool handle_message(const InboundMessage& message, TimePoint now);
+  void handle_peer_event(const PeerEvent& event);
+
+  /// Runs a bounded step. `has_traffic` says that this duty cycle decided packets.
+  /// Returns the latest time for the next call.
+  TimePoint serve_readers(bool has_traffic, TimePoint now) {
+    return expiry_times_.empty() ? TimePoint::max() : serve_known_readers(has_traffic, now);
+  }
+
+ private:
+  TimePoint serve_known_readers(bool has_traffic, TimePoint now);
+  void remove_reader(NodeId reader);
+
+  const ClusterState& state_;
+  MessageSink& sink_;
+  RecordScanner scanner_;
+  EventPublisher publisher_;
+  /// When each reader is removed unless it sends another message.
+  std::map<NodeId, TimePoint> expiry_times_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,155 @@
+#include "service/inspection/record_scanner.h"
+
+#include "policy/policy.h"
+#include "service/inspection/remaining_time.h"
+
+namespace flowring {
+namespace {
+
+/// The expected number of entries that one step reads.
+constexpr std::int64_t kStepEntryCount = 240;
+/// The cache misses of starting on a partition, in entries.
+constexpr std::int64_t kPartitionCost = 12;
+constexpr Duration kStepIntervalUnderTraffic = std::chrono::microseconds(100);
+constexpr std::size_t kMaxQueuedRequestCount = 256;
+/// How long a request waits for a lease, a release or a recovery before it gets an empty reply.
+constexpr Duration kAccessTimeout = std::chrono::milliseconds(20);
+constexpr Duration kAccessRetryInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+bool RecordScanner::add_request(NodeId reader, const ScanRequest& request, TimePoint now) {
+  if (request.range.begin >= request.range.end ||
+      request.range.end > store_.get_partition_count() * kPositionsPerPartition ||
+      queue_.size() >= kMaxQueuedRequestCount) {
+    return false;
+  }
+  queue_.push_back({reader, request, now});
+  return true;
+}
+
+TimePoint RecordScanner::answer_next_request(bool has_traffic, TimePoint now) {
+  has_traffic_since_step_ |= has_traffic;
+  if (queue_.empty()) {
+    return TimePoint::max();
+  }
+  if (has_traffic_since_step_ && now < next_step_time_) {
+    return next_step_time_;
+  }
+  has_traffic_since_step_ = false;
+  next_step_time_ = now + kStepIntervalUnderTraffic;
+  const auto ready = std::find_if(queue_.begin(), queue_.end(), [&](const QueuedRequest& queued) {
+    const Partition* partition = find_owned_partition(queued.request.range.begin);
+    return partition == nullptr || acquire_read_access(*partition, now) ||
+           now - queued.arrival_time >= kAccessTimeout;
+  });
+  if (ready == queue_.end()) {
+    return now + kAccessRetryInterval;
+  }
+  answer_request(*ready, now);
+  queue_.erase(ready);
+  return now;
+}
+
+void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
+  records_.clear();
+  details_.reset();
+  const RingPosition end = scan_positions(queued.request, now);
+  const auto next_id =
+      static_cast<PartitionId>(end / kPositionsPerPartition % store_.get_partition_count());
+  const ScanReply reply{.range = {queued.request.range.begin, end},
+                        .next_owner = state_.get_assignment(next_id).owner.holder,
+                        .record_count = records_.size()};
+  // If the link has no room, the reader repeats its request.
+  sink_.send_message(queued.reader, Channel::kData,
+                     {to_bytes(reply), std::as_bytes(std::span(records_)),
+                      details_ ? to_bytes(*details_) : ByteSpan{}});
+}
+
+const Partition* RecordScanner::find_owned_partition(RingPosition position) const {
+  const Partition* partition =
+      store_.find_partition(static_cast<PartitionId>(position / kPositionsPerPartition));
+  return partition != nullptr && is_assigned_owner(partition->role) ? partition : nullptr;
+}
+
+/// A scan asserts that no other record exists, so it needs what a miss needs (rules 2, 3 and 6).
+bool RecordScanner::acquire_read_access(const Partition& partition, TimePoint now) {
+  return executor_.acquire_authority(partition, now) && partition.copy.is_complete();
+}
+
+/// Fills `records_` from a prefix of the request's range, and returns the end of that prefix.
+RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint now) {
+  RingPosition position = request.range.begin;
+  for (std::int64_t entry_budget = kStepEntryCount;
+       entry_budget > 0 && position < request.range.end;) {
+    const Partition* partition = find_owned_partition(position);
+    if (partition == nullptr || !acquire_read_access(*partition, now)) {
+      break;
+    }
+    const std::uint64_t entry_count = std::max(partition->copy.get_entry_count(), 1U);
+    const RingPosition end =
+        std::min({request.range.end, (partition->id + 1) * kPositionsPerPartition,
+                  position + 1 + entry_budget * kPositionsPerPartition / entry_count});
+    const std::size_t previous_record_count = records_.size();
+    scan_table(*partition, partition->copy.tables.ipv4, {position, end}, request, now);
+    scan_table(*partition, partition->copy.tables.ipv6, {position, end}, request, now);
+    if (records_.size() > kMaxRecordsPerMessage) {
+      records_.resize(previous_record_count);
+      entry_budget /= 2;
+      continue;
+    }
+    entry_budget -= kPartitionCost + static_cast<std::int64_t>((end - position) * entry_count /
+                                                               kPositionsPerPartition);
+    position = end;
+  }
+  return position;
+}
+
+/// Home slots ascend with the position, so the entries of `range` lie between the home slot of its
+/// first position and the first empty slot from the home slot of its last.
+template <typename Address>
+void RecordScanner::scan_table(const Partition& partition, const RecordTable<Address>& table,
+                               PositionRange range, const ScanRequest& request, TimePoint now) {
+  constexpr std::size_t kPrefetchDistance = 16 * kSlotsPerBucket<Address>;
+  const TrackerRules& rules = policy_.get_rules();
+  const std::uint32_t partition_count = store_.get_partition_count();
+  const TableView<Address>& view = table.get_view();
+  const Slot<Address>* last_home_slot = view.get_home_slot(static_cast<FlowHash>(range.end - 1));
+  for (const Slot<Address>* slot = view.get_home_slot(static_cast<FlowHash>(range.begin));
+       slot < last_home_slot || slot->value.state != RecordState::kEmpty; ++slot) {
+    __builtin_prefetch(slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot));
+    if (!is_connection(slot->value.state)) {
+      continue;
+    }
+    RecordSummary summary = summarize_record<Address>(*slot);
+    if (!request.filter.matches_record(summary)) {
+      continue;
+    }
+    const RingPosition position = get_ring_position(table.get_hash(*slot), partition_count);
+    const std::uint32_t remaining_ms = compute_remaining_ms<Address>(partition, *slot, rules, now);
+    if (position < range.begin || position >= range.end || remaining_ms == 0) {
+      continue;
+    }
+    if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
+      details_ = make_details(partition.id, find_admitting_rule<Address>(*slot, *rules.policy));
+    }
+    records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
+  }
+}
+
+RecordDetails RecordScanner::make_details(PartitionId id, std::uint32_t rule_index) const {
+  const Assignment& assignment = state_.get_assignment(id);
+  RecordDetails details{.owner = state_.find_member(assignment.owner.holder)->card_id};
+  for (const Copy& replica : assignment.replicas) {
+    details.replicas.at(details.replica_count++) = state_.find_member(replica.holder)->card_id;
+  }
+  const Policy& policy = *policy_.get_rules().policy;
+  if (rule_index < policy.get_rule_count()) {
+    details.rule_line = static_cast<std::uint32_t>(policy.get_rule_line(rule_index));
+  }
+  details.rule_text = decltype(details.rule_text)(
+      details.rule_line != 0 ? policy.get_rule_text(rule_index) : "policy accept");
+  return details;
+}
+
+}  // namespace flowring

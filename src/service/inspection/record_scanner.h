@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "cluster/inspection_messages.h"
+#include "service/request_executor.h"
+
+namespace flowring {
+
+/// Answers each kScanRequest with one short step over the owned tables. It keeps no cursor, and
+/// changes no record.
+class RecordScanner {
+ public:
+  RecordScanner(const ClusterState& state, const PartitionStore& store, RequestExecutor& executor,
+                const ActivePolicy& policy, MessageSink& sink)
+      : state_(state), store_(store), executor_(executor), policy_(policy), sink_(sink) {}
+
+  /// Returns false if the range is invalid or the queue is full.
+  bool add_request(NodeId reader, const ScanRequest& request, TimePoint now);
+
+  /// Answers at most one request, and leaves most of the time to packets if `has_traffic`.
+  /// Returns the latest time for the next call.
+  TimePoint answer_next_request(bool has_traffic, TimePoint now);
+
+ private:
+  struct QueuedRequest {
+    NodeId reader;
+    ScanRequest request;
+    TimePoint arrival_time;
+  };
+
+  const Partition* find_owned_partition(RingPosition position) const;
+  bool acquire_read_access(const Partition& partition, TimePoint now);
+  RingPosition scan_positions(const ScanRequest& request, TimePoint now);
+  template <typename Address>
+  void scan_table(const Partition& partition, const RecordTable<Address>& table,
+                  PositionRange range, const ScanRequest& request, TimePoint now);
+  RecordDetails make_details(PartitionId id, std::uint32_t rule_index) const;
+  void answer_request(const QueuedRequest& queued, TimePoint now);
+
+  const ClusterState& state_;
+  const PartitionStore& store_;
+  RequestExecutor& executor_;
+  const ActivePolicy& policy_;
+  MessageSink& sink_;
+
+  std::list<QueuedRequest> queue_;
+  TimePoint next_step_time_ = TimePoint::min();
+  bool has_traffic_since_step_ = false;
+  // The result of the current step.
+  std::vector<RecordSummary> records_;
+  std::optional<RecordDetails> details_;
+};
+
+}  // namespace flowring
