@@ -111,7 +111,8 @@ void LogMonitor::check_loss(PartitionId id, const Assignment& previous) const {
       dead_holders.insert(retired.copy.holder);
     }
   }
-  if (dead_holders.size() < (timelines_[id].single_copy.is_open() ? 1U : 2U)) {
+  const bool had_one_copy = timelines_[id].single_copy.is_open() || timelines_[id].losses.is_open();
+  if (dead_holders.size() < (had_one_copy ? 1U : 2U)) {
     throw Violation("needless loss: partition {} had {} dead holder(s) in {}", id,
                     dead_holders.size(), format_assignment(previous));
   }

@@ -118,6 +118,8 @@ std::vector<MemberProcess*> Cluster::list_live_members(std::optional<MemberRole>
 void Cluster::submit_command(const AdminCommand& command, const ResultHandler& handle_result) {
   if (const auto* removal = std::get_if<RemoveCardsCommand>(&command)) {
     removed_card_ids_.insert(removal->card_ids.begin(), removal->card_ids.end());
+    environment.write_trace("removing card {} with mode={}", removal->card_ids.front(),
+                            static_cast<int>(removal->mode));
   }
   environment.write_trace("command {} starts", command.index());
   ++pending_command_count_;
