@@ -12,13 +12,13 @@ using RoleCounts = std::map<MemberRole, int>;
 
 std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& links,
                                                const MemberTable& members,
-                                               RoleCounts& available_counts) {
+                                               RoleCounts& reachable_counts) {
   std::map<NodeId, std::set<NodeId>> neighbours;
   for (const FailedLink& link : links) {
     neighbours[link.reporter].insert(link.peer);
     neighbours[link.peer].insert(link.reporter);
   }
-  const MemberRole preferred_role = available_counts[MemberRole::kInterfaceCard] > 1
+  const MemberRole preferred_role = reachable_counts[MemberRole::kInterfaceCard] > 1
                                         ? MemberRole::kInterfaceCard
                                         : MemberRole::kServiceCard;
   // The card id makes a lasting cut suspect the same card each time, so its back-off grows.
@@ -31,7 +31,7 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
     for (const NodeId node : {link.reporter, link.peer}) {
       const Member& member = *members.find_member(node);
       const bool is_required =
-          member.role == MemberRole::kServiceCard && available_counts[member.role] <= 2;
+          member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
       if (link.is_confirmed && !is_required &&
           (best == nullptr || get_rank(member) > get_rank(*best))) {
         best = &member;
@@ -49,15 +49,16 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
 
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
                                               const MemberTable& members) {
-  RoleCounts available_counts;
+  RoleCounts reachable_counts;
   for (const Member& member : members.get_members()) {
-    available_counts[member.role] += member.is_available() ? 1 : 0;
+    // A draining card counts: a repair or a client uses it when no other is left.
+    reachable_counts[member.role] += member.is_reachable() ? 1 : 0;
   }
   std::vector<LinkSuspect> suspects;
   while (std::optional<LinkSuspect> suspect =
-             select_next_suspect(links, members, available_counts)) {
+             select_next_suspect(links, members, reachable_counts)) {
     const NodeId node = suspect->node;
-    --available_counts[members.find_member(node)->role];
+    --reachable_counts[members.find_member(node)->role];
     std::erase_if(
         links, [&](const FailedLink& link) { return link.reporter == node || link.peer == node; });
     suspects.push_back(std::move(*suspect));

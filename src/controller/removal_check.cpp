@@ -47,14 +47,22 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
                    const ClusterState& state, const PeerTable& peers) {
   const bool is_restart = mode == RemoveCardsCommand::Mode::kRestart;
   const auto is_selected = [&](const Member& member) { return nodes.contains(member.node_id); };
+  // A suspected or draining card counts, since it would otherwise return to service.
+  const auto removes_role = [&](MemberRole role) {
+    return std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
+      return !state.is_confirmed_dead(node) && state.find_member(node)->role == role;
+    });
+  };
   std::vector<Member> interface_cards = list_available_members(state, MemberRole::kInterfaceCard);
-  if (std::erase_if(interface_cards, is_selected) != 0 && interface_cards.empty() && !is_restart) {
+  std::erase_if(interface_cards, is_selected);
+  if (removes_role(MemberRole::kInterfaceCard) && interface_cards.empty() && !is_restart) {
     throw std::invalid_argument("no active interface card would remain");
   }
-  std::vector<Member> service_cards = list_available_members(state, MemberRole::kServiceCard);
-  if (std::erase_if(service_cards, is_selected) == 0) {
+  if (!removes_role(MemberRole::kServiceCard)) {
     return;
   }
+  std::vector<Member> service_cards = list_available_members(state, MemberRole::kServiceCard);
+  std::erase_if(service_cards, is_selected);
   const std::size_t min_count = kMinServiceCardCount - (is_restart ? 1 : 0);
   if (service_cards.size() < min_count) {
     throw std::invalid_argument(

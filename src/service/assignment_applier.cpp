@@ -49,6 +49,7 @@ void AssignmentApplier::apply_assignment(PartitionId id, const Assignment& assig
     partition = nullptr;
   }
   store_.drop_retired_copies(id, [&](RingVersion version) { return !is_retired(version); });
+  add_skipped_retired_copies(id, assignment);
   if (own_copy == copies.end()) {
     return;
   }
@@ -64,6 +65,16 @@ void AssignmentApplier::apply_assignment(PartitionId id, const Assignment& assig
   }
   update_remote_copies(*partition, assignment);
   store_.refresh_views(*partition);
+}
+
+/// A snapshot can skip the entries that created or completed a copy that is now a merge source.
+void AssignmentApplier::add_skipped_retired_copies(PartitionId id, const Assignment& assignment) {
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    if (retired.copy.holder == node_id_) {
+      PartitionCopy& copy = store_.find_or_add_retired_copy(id, retired.copy.created_version);
+      copy.covers_from = retired.copy.is_complete ? 0 : copy.covers_from;
+    }
+  }
 }
 
 void AssignmentApplier::update_remote_copies(Partition& partition, const Assignment& assignment) {

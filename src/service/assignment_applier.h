@@ -30,6 +30,7 @@ class AssignmentApplier {
 
  private:
   void apply_assignment(PartitionId id, const Assignment& assignment, TimePoint now);
+  void add_skipped_retired_copies(PartitionId id, const Assignment& assignment);
   void update_remote_copies(Partition& partition, const Assignment& assignment);
   void begin_term(Partition& partition, const Assignment& assignment, TimePoint now);
 

@@ -36,6 +36,12 @@ class PartitionStore {
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
   void remove_partition(Partition& partition, bool is_retired);
 
+  /// Returns the retired copy, which is empty if this card never held it as a live one.
+  PartitionCopy& find_or_add_retired_copy(PartitionId id, RingVersion created_version) {
+    return retired_copies_.try_emplace({id, created_version}, context_, created_version)
+        .first->second;
+  }
+
   const PartitionCopy* find_retired_copy(PartitionId id, RingVersion created_version) const;
   /// Drops the retired copies of `id` for which `is_dropped(created_version)` is true.
   template <typename Predicate>

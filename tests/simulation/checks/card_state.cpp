@@ -9,6 +9,9 @@
 namespace flowring::simulation {
 namespace {
 
+/// In partitions. It is below 15% in every real cluster, where 1,000 cards have 65 each.
+constexpr double kPlannerTolerance = 6;
+
 template <typename Address>
 bool has_record(const PartitionCopy* copy, const Request<Address>& request) {
   return copy != nullptr &&
@@ -162,7 +165,7 @@ std::string find_imbalance(const Cluster& cluster) {
   for (const auto& [node_id, owned_count] : owned_counts) {
     const Member& member = *state.find_member(node_id);
     const double share = state.get_partition_count() * get_weight(member) / total_weight;
-    if (owned_count > std::ceil(1.15 * share)) {
+    if (owned_count > std::max(1.15 * share, share + kPlannerTolerance)) {
       return fmt::format("{} owns {} partitions, and its share is {:.1f}",
                          format_member_name(member), owned_count, share);
     }

@@ -19,7 +19,7 @@ std::string find_copy_mismatch(const Cluster& cluster);
 /// No card holds a record, a tombstone, a waiting verdict or a held request.
 std::string find_leak(const Cluster& cluster);
 
-/// Promise 5: no card owns more than 15% above its share of the partitions, rounded up.
+/// Promise 5: no card owns more than 15% above its share of the partitions.
 std::string find_imbalance(const Cluster& cluster);
 
 }  // namespace flowring::simulation

@@ -91,6 +91,22 @@ void start_operator_command(Simulation& simulation, Profile profile) {
   }
 }
 
+/// A drain that was accepted while a crash was undetected can leave too few cards to finish it.
+void keep_minimum_card_counts(Cluster& cluster) {
+  for (const auto& [role, min_count] :
+       {std::pair(MemberRole::kServiceCard, 2), {MemberRole::kInterfaceCard, 1}}) {
+    const auto cards = cluster.list_live_members(role);
+    const auto is_staying = [&](const MemberProcess* card) {
+      const Member* member = cluster.get_state().find_member(card->node_id);
+      return member == nullptr || member->state == MemberState::kActive;
+    };
+    if (std::count_if(cards.begin(), cards.end(), is_staying) < min_count) {
+      cluster.add_member(role);
+    }
+  }
+  cluster.environment.schedule_event(200ms, [&cluster] { keep_minimum_card_counts(cluster); });
+}
+
 }  // namespace
 
 void run_random_simulation(Environment& environment) {
@@ -124,6 +140,9 @@ void run_random_simulation(Environment& environment) {
     start_operator_command(simulation, profile);
   }
   faults.end_faults();
+  if (profile == Profile::kConcurrentFaults) {
+    keep_minimum_card_counts(simulation.cluster);
+  }
   simulation.wait_until_recovered();
   workload.stop_traffic();
   simulation.finish_run();
