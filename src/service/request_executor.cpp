@@ -65,7 +65,13 @@ Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<A
   Decision decision =
       decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);
   if (decision.change == RecordChange::kAwaitFragment) {
-    return hold_fragment(request, origin, now);
+    if (now - origin.arrival_time < state_.get_settings().fragment_timeout) {
+      return hold_fragment(request, origin);
+    }
+    // An expired record is deleted, or it would return when a repair restarts its idle timer.
+    ++orphan_fragment_count_;
+    decision = {
+        {}, kNoRule, kOrphanFragmentVerdict, is_live ? RecordChange::kDelete : RecordChange::kNone};
   }
   if (decision.change == RecordChange::kCreate && has_replica) {
     if (const std::optional<Verdict> refusal = check_admission(*partition)) {
@@ -146,12 +152,8 @@ Verdict RequestExecutor::hold_request(const Request<Address>& request,
 }
 
 template <typename Address>
-Verdict RequestExecutor::hold_fragment(const Request<Address>& request, const RequestOrigin& origin,
-                                       TimePoint now) {
-  if (now - origin.arrival_time >= state_.get_settings().fragment_timeout) {
-    ++orphan_fragment_count_;
-    return kOrphanFragmentVerdict;
-  }
+Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
+                                       const RequestOrigin& origin) {
   if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
     return make_verdict(Action::kRefused, Reason::kOverload);
   }

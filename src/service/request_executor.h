@@ -49,8 +49,7 @@ class RequestExecutor {
   template <typename Address>
   Verdict hold_request(const Request<Address>& request, const RequestOrigin& origin);
   template <typename Address>
-  Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin,
-                        TimePoint now);
+  Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin);
   template <typename Address>
   Verdict commit_decision(Partition& partition, const Request<Address>& request,
                           Slot<Address>& slot, const Decision& decision,
