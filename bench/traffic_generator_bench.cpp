@@ -45,7 +45,7 @@ class EchoEnvironment final : public Environment {
     return load_start_;
   }
   bool is_stop_requested() override { return false; }
-  void publish_progress(const Counters& /*totals*/) override {}
+  void publish_progress(Phase /*phase*/, const Counters& /*totals*/) override {}
   void report_wrong_verdict(std::string_view /*description*/) override {}
   void write_history(std::string_view /*lines*/) override {}
 

@@ -14,7 +14,7 @@ from .local_cluster import start_cluster
 from .measurement import Measurement
 
 # flowring generate prints its report with these exit codes.
-REPORT_EXIT_CODES = (0, 2, 3)
+REPORT_EXIT_CODES = (0, 3, 4)
 
 
 @dataclass(frozen=True)
@@ -44,8 +44,8 @@ class Load:
     # None selects the layout's count.
     connection_count: float | None = None
     generate_arguments: Sequence[str] = ()
-    # Pairs of name and value for flowring settings set.
-    settings: Sequence[tuple[str, str]] = ()
+    # Each has the form NAME=VALUE.
+    settings: Sequence[str] = ()
 
 
 def get_overrides(options: Options, defaults: Layout | Load) -> dict[str, Any]:
@@ -78,7 +78,7 @@ class Benchmark:
         with start_cluster(options.build_directory / "flowring", self.layout,
                            up_arguments) as cluster:
             for setting in load.settings:
-                cluster.run_command("settings", "set", *setting)
+                cluster.run_command("settings", "set", setting)
             output = cluster.run_command(
                 "generate", "--json",
                 f"--connections={load.connection_count or self.layout.connection_count}",

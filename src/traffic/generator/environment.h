@@ -32,7 +32,7 @@ class Environment {
   /// once every worker has.
   virtual std::optional<TimePoint> poll_load_start() = 0;
   virtual bool is_stop_requested() = 0;
-  virtual void publish_progress(const Counters& totals) = 0;
+  virtual void publish_progress(Phase phase, const Counters& totals) = 0;
   virtual void report_wrong_verdict(std::string_view description) = 0;
   /// Appends complete lines to the history file.
   virtual void write_history(std::string_view lines) = 0;

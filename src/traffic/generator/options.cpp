@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-#include <map>
 #include <stdexcept>
 
 namespace flowring::generator {
@@ -26,26 +24,13 @@ std::optional<double> get_requested_connection_rate(const GeneratorOptions& opti
   return options.packet_rate / kDefaultPacketsPerConnection;
 }
 
-double parse_count(std::string_view option_name, std::string_view text) {
-  const std::map<std::string_view, double> multipliers = {{"", 1},    {"k", 1e3}, {"K", 1e3},
-                                                          {"m", 1e6}, {"M", 1e6}, {"G", 1e9}};
-  double value = 0;
-  const char* text_end = text.data() + text.size();
-  const auto [suffix, error] = std::from_chars(text.data(), text_end, value);
-  const auto multiplier = multipliers.find(std::string_view(suffix, text_end));
-  if (error != std::errc() || multiplier == multipliers.end()) {
-    throw std::invalid_argument(
-        fmt::format("{}={} must be a number such as 2000, 500k or 1.5M", option_name, text));
-  }
-  value *= multiplier->second;
-  check_range(option_name, value, 0, 1e12);
-  return value;
-}
-
 void validate_options(const GeneratorOptions& options) {
   constexpr double kMaxSeconds = 1e7;
   check_range("--connections", static_cast<double>(options.connection_count), 0, 2e9);
-  check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
+  check_range("--packet-rate", options.packet_rate == kMaxRate ? 0 : options.packet_rate, 0, 1e11);
+check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
+check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
+check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
   check_range("--flood-ipv6-fraction", options.flood_ipv6_fraction, 0, 1);
   check_range("--warm-up", options.warm_up_s, 0, kMaxSeconds);
   check_range("--duration", options.duration_s, 0, kMaxSeconds);

@@ -72,10 +72,6 @@ inline constexpr double kDefaultPacketsPerConnection = 150;
 /// Returns nothing if connections open in proportion to the packets that are sent.
 std::optional<double> get_requested_connection_rate(const GeneratorOptions& options);
 
-/// Parses a non-negative number with an optional suffix k, M or G, such as "1.5M".
-/// Throws std::invalid_argument that names `option_name`.
-double parse_count(std::string_view option_name, std::string_view text);
-
 /// Throws std::invalid_argument that names the first option that is out of range.
 void validate_options(const GeneratorOptions& options);
 

@@ -19,8 +19,8 @@ struct Report {
   std::optional<double> card_cpu_seconds;
 };
 
-inline constexpr int kWrongVerdictExitCode = 2;
-inline constexpr int kUnansweredExitCode = 3;
+inline constexpr int kWrongVerdictExitCode = 3;
+inline constexpr int kUnansweredExitCode = 4;
 
 /// Returns 0 only if every packet got its expected verdict or a refusal.
 int get_exit_code(const Statistics& statistics);

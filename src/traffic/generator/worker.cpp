@@ -55,7 +55,9 @@ class Worker {
 
  private:
   void start_phase(Phase phase, TimePoint start) {
-    checker_.start_phase(phase, start);
+    phase_ = phase;
+next_progress_time_ = start;
+checker_.start_phase(phase, start);
     for (const auto& stream : streams_) {
       stream->start_phase(phase, start);
     }
@@ -191,7 +193,7 @@ class Worker {
       decided_count_ = decided_count;
       last_decision_time_ = now_;
     }
-    environment_.publish_progress(totals);
+    environment_.publish_progress(phase_, totals);
     is_stop_requested_ = environment_.is_stop_requested();
     next_progress_time_ = now_ + kProgressInterval;
   }
@@ -204,7 +206,8 @@ class Worker {
   VerdictChecker checker_;
   std::vector<std::unique_ptr<Stream>> streams_;
   std::vector<PacketResult> results_;
-  std::size_t next_stream_index_ = 0;
+  Phase phase_ = Phase::kOpening;
+std::size_t next_stream_index_ = 0;
   std::uint64_t window_size_ = 0;
   std::uint32_t burst_size_ = 0;
   TimePoint now_;

@@ -11,21 +11,12 @@
 namespace flowring::generator {
 namespace {
 
-TEST(GeneratorOptionsTest, ParsesCountsWithSuffixes) {
-  EXPECT_EQ(parse_count("--connections", "0"), 0);
-  EXPECT_EQ(parse_count("--connections", "500k"), 500e3);
-  EXPECT_EQ(parse_count("--connections", "1.5M"), 1.5e6);
-}
-
 TEST(GeneratorOptionsTest, RejectsInvalidValuesByName) {
-  for (const char* text : {"", "M", "-1", "1 M", "10x", "nan", "inf", "1e30"}) {
-    EXPECT_THAT([=] { parse_count("--connections", text); },
-                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("--connections=")))
-        << text;
-  }
-  GeneratorOptions options;
-  options.duration_s = -1;
-  EXPECT_THROW(validate_options(options), std::invalid_argument);
+GeneratorOptions options;
+for (const double duration_s : {-1.0, std::nan(""), 1e30}) {
+options.duration_s = duration_s;
+EXPECT_THAT([&] { validate_options(options); }, testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("--duration=")));
+}
 }
 
 TEST(RankSamplerTest, MatchesTheExactMixtureOfZipfAndUniform) {

@@ -59,7 +59,7 @@ class ModelCluster final : public Environment {
     return load_start;
   }
   bool is_stop_requested() override { return now >= stop_time; }
-  void publish_progress(const Counters& /*totals*/) override {}
+  void publish_progress(Phase /*phase*/, const Counters& /*totals*/) override {}
   void report_wrong_verdict(std::string_view description) override { messages += description; }
   void write_history(std::string_view lines) override { history += lines; }
 

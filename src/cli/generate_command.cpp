@@ -1,0 +1,152 @@
+#include <fmt/core.h>
+
+#include <csignal>
+#include <future>
+#include <map>
+#include <random>
+
+#include "cli/commands.h"
+#include "cli/count.h"
+#include "cli/launcher/cluster_directory.h"
+#include "traffic/generator/generator.h"
+
+namespace flowring {
+namespace {
+
+using generator::FloodKind;
+using generator::GeneratorOptions;
+using generator::Profile;
+
+/// The CPU seconds of each card process, by card id and pid.
+using CpuSample = std::map<std::pair<int, int>, double>;
+
+volatile std::sig_atomic_t is_stop_requested = 0;
+
+void request_stop(int signal_number) {
+  is_stop_requested = 1;
+  std::signal(signal_number, SIG_DFL);
+}
+
+CpuSample fetch_cpu_sample(const std::filesystem::path& directory) {
+  const nlohmann::json status = ClusterDirectory(directory).connect().get("/v1/status");
+  CpuSample sample;
+  for (const char* list_name : {"service_cards", "interface_cards"}) {
+    for (const nlohmann::json& card : status.at(list_name)) {
+      sample[{card.at("id").get<int>(), card.at("pid").get<int>()}] = card.at("cpu_seconds");
+    }
+  }
+  return sample;
+}
+
+/// The packet path needs no controller, so neither does the report.
+std::optional<double> subtract_cpu_samples(std::future<CpuSample> start,
+                                           std::future<CpuSample> end) try {
+  CpuSample start_sample = start.get();
+  double cpu_seconds = 0;
+  for (const auto& [process, seconds] : end.get()) {
+    cpu_seconds += std::max(0.0, seconds - start_sample[process]);
+  }
+  return cpu_seconds;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "warning: card_cpu_seconds is unknown: {}\n", error.what());
+  return std::nullopt;
+}
+
+int generate_traffic(const GeneratorOptions& options, const std::filesystem::path& directory,
+                     bool prints_json) {
+  std::signal(SIGINT, request_stop);
+  std::signal(SIGTERM, request_stop);
+  // Only the JSON report reads the samples.
+  const std::launch policy = prints_json ? std::launch::async : std::launch::deferred;
+  std::future<CpuSample> start_sample;
+  std::future<CpuSample> end_sample;
+  generator::Report report = generator::run_generator(
+      options, directory,
+      {.is_stop_requested = [] { return is_stop_requested != 0; },
+       .handle_measurement_start =
+           [&] { start_sample = std::async(policy, fetch_cpu_sample, directory); },
+       .handle_measurement_end =
+           [&] { end_sample = std::async(policy, fetch_cpu_sample, directory); }});
+  if (prints_json) {
+    report.card_cpu_seconds = subtract_cpu_samples(std::move(start_sample), std::move(end_sample));
+  }
+  fmt::print("{}", prints_json ? format_json_report(report) : format_text_report(report));
+  return get_exit_code(*report.statistics);
+}
+
+template <typename Value>
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, Value& value,
+                              const std::string& description) {
+  return command.add_option(name, value, description)->transform(expand_count)->type_name("COUNT");
+}
+
+/// `names` is in the order of the enumerators. The first is the default.
+template <typename Enum>
+void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
+                     const std::vector<std::string>& names, const std::string& description) {
+  const auto set_value = [&value, names](const std::string& text) {
+    value = static_cast<Enum>(std::find(names.begin(), names.end(), text) - names.begin());
+  };
+  command.add_option_function<std::string>(name, set_value, description)
+      ->check(CLI::IsMember(names))
+      ->default_str(names.front());
+}
+
+void add_workload_options(CLI::App& command, GeneratorOptions& options) {
+  add_enum_option(command, "--profile", options.profile,
+                  {"mobile", "uniform", "misses", "first-packets", "short-tcp"}, "The workload");
+  add_count_option(command, "--connections", options.connection_count, "Open connections");
+  command.add_option("--packet-rate", options.packet_rate, "Packets a second; max is a closed loop")
+      ->transform([](const std::string& text) { return text == "max" ? "inf" : expand_count(text); })
+      ->type_name("COUNT|max")
+      ->default_str("1M");
+  add_count_option(command, "--connection-rate", options.connection_rate,
+                   "New connections a second; by default the packet rate over 150");
+  command.add_option("--ipv6-fraction", options.ipv6_fraction, "IPv6 share of the connections");
+  add_count_option(command, "--syn-flood-rate", options.flood_rate, "Flood packets a second");
+  add_enum_option(command, "--flood-kind", options.flood_kind, {"spoofed", "few-sources", "udp"},
+                  "The flood's packets");
+  command.add_option("--flood-ipv6-fraction", options.flood_ipv6_fraction,
+                     "IPv6 share of the flood");
+  command.add_option("--warm-up", options.warm_up_s, "Seconds of load before the measurement");
+  command.add_option("--duration", options.duration_s, "Seconds of measured load");
+  add_count_option(command, "--max-new-connections", options.max_new_connection_count,
+                   "End the load after this many new connections");
+  command.add_option("--seed", options.seed, "Selects the random draws");
+  command.add_option("--run-id", options.run_id, "Selects the tuples, with the seed")
+      ->default_str("random");
+}
+
+void add_worker_options(CLI::App& command, GeneratorOptions& options) {
+  command.add_option("--workers", options.worker_count, "Worker processes; 0 is automatic");
+  add_count_option(command, "--window", options.window_size,
+                   "Packets in flight for each worker; 0 is automatic");
+  command.add_option("--burst", options.burst_size, "Most consecutive packets to one interface card");
+  command.add_option("--udp-timeout", options.udp_timeout_s,
+                     "The cluster's timeout of replied UDP, in seconds");
+  command.add_option("--tcp-timeout", options.tcp_timeout_s,
+                     "The cluster's timeout of established TCP, in seconds");
+  command.add_option("--timeline-interval", options.timeline_interval_s,
+                     "Seconds for each entry of the JSON timeline");
+  command.add_option("--history", options.history_path, "Write each packet and its verdict")
+      ->type_name("FILE");
+  add_count_option(command, "--history-sample", options.history_sample_period,
+                   "Limit the history to one connection in this many");
+}
+
+}  // namespace
+
+void register_generate_command(CLI::App& app, GlobalOptions& options) {
+  const auto generator_options = std::make_shared<GeneratorOptions>();
+  generator_options->run_id = std::random_device()();
+  CLI::App* command = app.add_subcommand("generate", "Send traffic and check every verdict");
+  command->option_defaults()->always_capture_default();
+  add_workload_options(*command, *generator_options);
+  add_worker_options(*command, *generator_options);
+  const CLI::Option* json_flag = command->add_flag("--json", "Print JSON");
+  command->callback([generator_options, json_flag, &options] {
+    options.exit_code = generate_traffic(*generator_options, options.directory, !json_flag->empty());
+  });
+}
+
+}  // namespace flowring
