@@ -20,5 +20,6 @@ void register_restart_command(CLI::App& app, GlobalOptions& options);
 void register_key_command(CLI::App& app, GlobalOptions& options);
 void register_daemon_commands(CLI::App& app, GlobalOptions& options);
 void register_replay_command(CLI::App& app, GlobalOptions& options);
+void register_generate_command(CLI::App& app, GlobalOptions& options);
 
 }  // namespace flowring

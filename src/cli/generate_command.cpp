@@ -96,8 +96,10 @@ void add_workload_options(CLI::App& command, GeneratorOptions& options) {
   add_enum_option(command, "--profile", options.profile,
                   {"mobile", "uniform", "misses", "first-packets", "short-tcp"}, "The workload");
   add_count_option(command, "--connections", options.connection_count, "Open connections");
-  command.add_option("--packet-rate", options.packet_rate, "Packets a second; max is a closed loop")
-      ->transform([](const std::string& text) { return text == "max" ? "inf" : expand_count(text); })
+  command
+      .add_option("--packet-rate", options.packet_rate, "Packets a second; max is a closed loop")
+      ->transform(
+          [](const std::string& text) { return text == "max" ? "inf" : expand_count(text); })
       ->type_name("COUNT|max")
       ->default_str("1M");
   add_count_option(command, "--connection-rate", options.connection_rate,
@@ -121,7 +123,8 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--workers", options.worker_count, "Worker processes; 0 is automatic");
   add_count_option(command, "--window", options.window_size,
                    "Packets in flight for each worker; 0 is automatic");
-  command.add_option("--burst", options.burst_size, "Most consecutive packets to one interface card");
+  command.add_option("--burst", options.burst_size,
+                     "Most consecutive packets to one interface card");
   command.add_option("--udp-timeout", options.udp_timeout_s,
                      "The cluster's timeout of replied UDP, in seconds");
   command.add_option("--tcp-timeout", options.tcp_timeout_s,
@@ -143,9 +146,10 @@ void register_generate_command(CLI::App& app, GlobalOptions& options) {
   command->option_defaults()->always_capture_default();
   add_workload_options(*command, *generator_options);
   add_worker_options(*command, *generator_options);
-  const CLI::Option* json_flag = command->add_flag("--json", "Print JSON");
+  const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([generator_options, json_flag, &options] {
-    options.exit_code = generate_traffic(*generator_options, options.directory, !json_flag->empty());
+    options.exit_code =
+        generate_traffic(*generator_options, options.directory, !json_flag->empty());
   });
 }
 

@@ -23,6 +23,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_key_command,
     register_daemon_commands,
     register_replay_command,
+    register_generate_command,
 };
 // clang-format on
 

@@ -122,8 +122,13 @@ class Supervisor {
   }
 
   /// Also returns if the load ends early.
-void wait_for_deadline(std::string_view phase_name, TimePoint deadline) {
-    wait_until(phase_name, [&] { return Clock::now() >= deadline || std::all_of(outputs_.begin(), outputs_.end(), [](const WorkerOutput& output) { return output.phase >= Phase::kDraining; }); });
+  void wait_for_deadline(std::string_view phase_name, TimePoint deadline) {
+    wait_until(phase_name, [&] {
+      return Clock::now() >= deadline ||
+             std::all_of(outputs_.begin(), outputs_.end(), [](const WorkerOutput& output) {
+               return output.phase >= Phase::kDraining;
+             });
+    });
   }
 
   void print_progress(std::string_view phase_name) {

@@ -28,9 +28,9 @@ void validate_options(const GeneratorOptions& options) {
   constexpr double kMaxSeconds = 1e7;
   check_range("--connections", static_cast<double>(options.connection_count), 0, 2e9);
   check_range("--packet-rate", options.packet_rate == kMaxRate ? 0 : options.packet_rate, 0, 1e11);
-check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
-check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
-check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
+  check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
+  check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
+  check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
   check_range("--flood-ipv6-fraction", options.flood_ipv6_fraction, 0, 1);
   check_range("--warm-up", options.warm_up_s, 0, kMaxSeconds);
   check_range("--duration", options.duration_s, 0, kMaxSeconds);

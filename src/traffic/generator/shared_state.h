@@ -20,7 +20,7 @@ static_assert(std::atomic<TimePoint>::is_always_lock_free);
 /// Written by one worker. The parent reads the non-atomic members only after that has exited.
 struct alignas(64) WorkerOutput {
   std::atomic<Phase> phase = Phase::kOpening;
-std::atomic<bool> has_opened_sessions = false;
+  std::atomic<bool> has_opened_sessions = false;
   std::array<std::atomic<std::uint64_t>, Counters::kIndexCount> totals{};
   std::atomic<std::uint64_t> timeout_count = 0;
   std::array<char, 1024> error_message{};

@@ -56,8 +56,8 @@ class Worker {
  private:
   void start_phase(Phase phase, TimePoint start) {
     phase_ = phase;
-next_progress_time_ = start;
-checker_.start_phase(phase, start);
+    next_progress_time_ = start;
+    checker_.start_phase(phase, start);
     for (const auto& stream : streams_) {
       stream->start_phase(phase, start);
     }
@@ -207,7 +207,7 @@ checker_.start_phase(phase, start);
   std::vector<std::unique_ptr<Stream>> streams_;
   std::vector<PacketResult> results_;
   Phase phase_ = Phase::kOpening;
-std::size_t next_stream_index_ = 0;
+  std::size_t next_stream_index_ = 0;
   std::uint64_t window_size_ = 0;
   std::uint32_t burst_size_ = 0;
   TimePoint now_;

@@ -64,7 +64,7 @@ class ProcessEnvironment final : public Environment {
   bool is_stop_requested() override { return control_.is_stop_requested; }
 
   void publish_progress(Phase phase, const Counters& totals) override {
-output_.phase = phase;
+    output_.phase = phase;
     std::copy(totals.values.begin(), totals.values.end(), output_.totals.begin());
     output_.timeout_count = totals.get_action_count(Action::kTimeout);
   }

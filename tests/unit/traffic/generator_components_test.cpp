@@ -12,11 +12,12 @@ namespace flowring::generator {
 namespace {
 
 TEST(GeneratorOptionsTest, RejectsInvalidValuesByName) {
-GeneratorOptions options;
-for (const double duration_s : {-1.0, std::nan(""), 1e30}) {
-options.duration_s = duration_s;
-EXPECT_THAT([&] { validate_options(options); }, testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("--duration=")));
-}
+  GeneratorOptions options;
+  for (const double duration_s : {-1.0, std::nan(""), 1e30}) {
+    options.duration_s = duration_s;
+    EXPECT_THAT([&] { validate_options(options); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("--duration=")));
+  }
 }
 
 TEST(RankSamplerTest, MatchesTheExactMixtureOfZipfAndUniform) {
