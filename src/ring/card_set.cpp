@@ -67,6 +67,12 @@ void CardSet::compute_held_shares() {
     card.excluded_share = card.is_on_dominant_host ? card.owned_share : host_share;
     max_excluded_share = std::max(max_excluded_share, card.excluded_share);
   }
+  // The largest host takes its whole share of replicas from the other hosts, so it inherits more
+  // than an even part of any failed card's load.
+  for (CardShare& card : cards_) {
+    card.successor_share =
+        std::min(1 - card.excluded_share, std::max(max_excluded_share, 1 - max_excluded_share));
+  }
   // A card or a separated host holds at most one copy of each partition. If its share exceeds one
   // half, it holds one whole ring and the remaining cards divide the other.
   for (CardShare& card : cards_) {

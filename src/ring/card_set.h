@@ -24,6 +24,8 @@ struct CardShare {
   double held_share = 0;
   /// The sum of `owned_share` over the cards that cannot be this card's replica.
   double excluded_share = 0;
+  /// The sum of `owned_share` over the cards that share this card's load when it fails.
+  double successor_share = 0;
   /// Its host is too large for all of its replicas to be on other hosts.
   bool is_on_dominant_host = false;
 };

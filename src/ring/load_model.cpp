@@ -15,12 +15,15 @@ constexpr double kReplicaMovePenalty = 0.004;
 constexpr double kMinorHostPairPenalty = 0.15;
 /// Relative to an equal relative error in owned load.
 constexpr double kTokenPenaltyFactor = 0.02;
-constexpr double kPairPenaltyFactor = 1.0;
+constexpr double kPairPenaltyFactor = 2;
 
 /// One failure may raise a card this far above the new mean before the pair is penalized.
-constexpr double kFailoverSlack = 0.05;
+/// The slack grows with the failed card's share, because few cards allow few ways to spread it.
+constexpr double kMinFailoverSlack = 0.05;
+constexpr double kMaxFailoverSlack = 0.10;
+constexpr double kFailoverSlackPerShare = 0.4;
 /// The slack where host separation leaves so few replica cards that it forces a larger rise.
-constexpr double kForcedFailoverSlack = -0.02;
+constexpr double kForcedFailoverSlack = -0.01;
 /// A pair this far above its limit, relative to the replica's target, is searched for a repair.
 constexpr double kPairTolerance = 0.035;
 /// No pair is limited to less than this load, which arcs of whole partitions could not meet.
@@ -58,10 +61,12 @@ LoadModel::LoadModel(const CardSet& cards, std::span<const std::uint32_t> token_
 
     const CardShare& share = cards[card];
     const double other_share = std::max(1 - share.owned_share, 1 / total_load);
-    const double replica_share = std::max(1 - share.excluded_share, 1 / total_load);
+    const double successor_share = std::max(share.successor_share, 1 / total_load);
+    const double slack =
+        std::min(kMinFailoverSlack + kFailoverSlackPerShare * share.owned_share, kMaxFailoverSlack);
     pair_limits_[card] =
-        total_load * std::max((1 + kFailoverSlack) / other_share - 1,
-                              share.owned_share / replica_share + kForcedFailoverSlack);
+        total_load * std::max((1 + slack) / other_share - 1,
+                              share.owned_share / successor_share + kForcedFailoverSlack);
     has_dominant_host_ = has_dominant_host_ || share.is_on_dominant_host;
   }
 }

@@ -13,6 +13,9 @@ constexpr double kMovementBudgetFactor = 1.03;
 /// A joining card gets further tokens while it lacks more than this fraction of its target.
 constexpr double kMaxJoinDeficit = 0.018;
 
+/// So many joining cards leave enough freedom that a quarter of the samples suffices.
+constexpr std::uint32_t kBulkJoinCardCount = 32;
+
 constexpr double kExpensiveMovementScale = 12;
 constexpr double kCheapScale = 0.1;
 
@@ -20,10 +23,13 @@ constexpr std::uint32_t kMaxSampleCount = 96;
 constexpr std::uint32_t kMinSampleCount = 6;
 constexpr std::uint32_t kPartitionsPerSample = 32;
 constexpr std::uint32_t kMaxTournamentSize = 16;
+constexpr std::uint32_t kMaxRunLength = 1024;
 constexpr std::uint32_t kRedistributionPassCount = 6;
-constexpr std::uint32_t kMaxRepairRoundCount = 200;
+/// Bounds the work of one repair stage where balance is infeasible, as with one dominant partition.
+constexpr std::uint32_t kBaseAttemptLimit = 1500;
+constexpr std::uint32_t kAttemptLimitPerCard = 8;
 /// The repair stops after this many consecutive rounds without a move.
-constexpr std::uint32_t kMaxIdleRoundCount = 6;
+constexpr std::uint32_t kMaxIdleRoundCount = 10;
 /// Relative to the mean owned load.
 constexpr double kMinRelativeGain = 2e-5;
 
@@ -60,8 +66,14 @@ std::vector<Token> RingOptimizer::rebalance_ring() {
       min_movement > 0) {
     movement_budget_ = kMovementBudgetFactor * min_movement;
   }
+  const std::uint32_t full_sample_count = sample_count_;
+  if (joining_cards.size() >= kBulkJoinCardCount) {
+    sample_count_ = std::max(sample_count_ / 4, kMinSampleCount);
+  }
   insert_joining_cards(joining_cards);
   redistribute_moved_arcs();
+  sample_count_ = full_sample_count;
+
   // Expensive movement and cheap tokens first: replicas are then redirected by inserting tokens of
   // one partition, not by exchanging whole arcs.
   repair_violations({.owner_movement = kExpensiveMovementScale, .token_count = kCheapScale});
@@ -161,15 +173,17 @@ void RingOptimizer::redistribute_moved_arcs() {
 
 void RingOptimizer::repair_violations(PenaltyScales scales) {
   model_.set_penalty_scales(scales);
+  const std::uint32_t attempt_limit = kBaseAttemptLimit + kAttemptLimitPerCard * cards_.size();
+  std::uint32_t attempt_count = 0;
   std::uint32_t idle_round_count = 0;
-  for (std::uint32_t round = 0;
-       round < kMaxRepairRoundCount && idle_round_count < kMaxIdleRoundCount; ++round) {
+  while (attempt_count < attempt_limit && idle_round_count < kMaxIdleRoundCount) {
     RoundResult result;
     repair_cards(result);
     repair_pairs(result);
-    if (!result.has_violation) {
+    if (result.attempt_count == 0) {
       return;
     }
+    attempt_count += result.attempt_count;
     idle_round_count = result.has_moved ? 0 : idle_round_count + 1;
   }
 }
@@ -186,7 +200,7 @@ void RingOptimizer::repair_cards(RoundResult& result) {
   for (const auto& violation : violations) {
     const CardIndex card = violation.second;
     if (model_.get_deviation(card, get_tolerance()) > 1) {
-      result.has_violation = true;
+      ++result.attempt_count;
       result.has_moved |=
           apply_best_move(sample_count_, -min_gain_, [&] { return draw_card_move(card); });
     }
@@ -194,11 +208,19 @@ void RingOptimizer::repair_cards(RoundResult& result) {
 }
 
 void RingOptimizer::repair_pairs(RoundResult& result) {
-  for (ArcIndex index = 0, arc_count = arcs_.size(); index < arc_count; ++index) {
-    if (model_.is_pair_overloaded(arcs_[index].get_holders(), get_tolerance())) {
-      result.has_violation = true;
-      result.has_moved |=
-          apply_best_move(sample_count_ / 3, -min_gain_, [&] { return draw_outgoing_move(index); });
+  std::vector<ArcIndex> overloaded_arcs;
+  for (CardIndex card = 0; card < cards_.size(); ++card) {
+    overloaded_arcs.clear();
+    for (const ArcIndex index : arcs_.get_card_arcs(card)) {
+      if (model_.is_pair_overloaded(arcs_[index].get_holders(), get_tolerance())) {
+        overloaded_arcs.push_back(index);
+      }
+    }
+    if (!overloaded_arcs.empty()) {
+      ++result.attempt_count;
+      result.has_moved |= apply_best_move(sample_count_, -min_gain_, [&] {
+        return draw_outgoing_move(overloaded_arcs[sampler_.draw_index(overloaded_arcs.size())]);
+      });
     }
   }
 }
@@ -212,7 +234,7 @@ Move RingOptimizer::draw_card_move(CardIndex card) {
   const bool is_owned_load = sampler_.draw_bool();
   const ArcIndex index = draw_arc(card);
   if ((is_owned_load ? load.owned : load.held).get_excess() > 0) {
-    return draw_outgoing_move(is_owned_load ? index : arcs_[index].previous);
+    return draw_outgoing_move(is_owned_load ? index : draw_replicated_arc(card));
   }
   if (sampler_.draw_bool()) {
     return draw_incoming_move(index);
@@ -290,9 +312,24 @@ ArcIndex RingOptimizer::draw_arc(CardIndex card) {
                            : card_arcs[sampler_.draw_index(card_arcs.size())];
 }
 
+ArcIndex RingOptimizer::draw_replicated_arc(CardIndex card) {
+  // Reservoir sampling over the run of same-host arcs that precedes one of the card's arcs.
+  ArcIndex index = arcs_[draw_arc(card)].previous;
+  ArcIndex selected_index = index;
+  std::uint32_t match_count = 0;
+  for (std::uint32_t step = 0;
+       step < kMaxRunLength && arcs_[index].successors.other_host_card == card; ++step) {
+    if (arcs_[index].get_holders().replica == card && sampler_.draw_index(++match_count) == 0) {
+      selected_index = index;
+    }
+    index = arcs_[index].previous;
+  }
+  return selected_index;
+}
+
 ArcIndex RingOptimizer::draw_donor_arc() {
   return sampler_.draw_bool() ? draw_arc(draw_card(&CardLoad::owned, 1))
-                              : arcs_[draw_arc(draw_card(&CardLoad::held, 1))].previous;
+                              : draw_replicated_arc(draw_card(&CardLoad::held, 1));
 }
 
 CardIndex RingOptimizer::draw_card(TargetedValue CardLoad::*dimension, double sign) {

@@ -33,7 +33,7 @@ class RingOptimizer {
   enum class Alignment { kPrefix, kSuffix, kInterior };
 
   struct RoundResult {
-    bool has_violation = false;
+    std::uint32_t attempt_count = 0;
     bool has_moved = false;
   };
 
@@ -44,7 +44,7 @@ class RingOptimizer {
   std::vector<ArcIndex> find_moved_arcs() const;
   void redistribute_moved_arcs();
   void repair_violations(PenaltyScales scales);
-  /// Each tries one move per violation.
+  /// Each tries one move per card that has a violation.
   void repair_cards(RoundResult& result);
   void repair_pairs(RoundResult& result);
   Tolerance get_tolerance() const;
@@ -63,6 +63,7 @@ class RingOptimizer {
   Move make_move(ArcIndex index, CardIndex recipient, Alignment alignment, double load);
   Alignment draw_alignment();
   ArcIndex draw_arc(CardIndex card);
+  ArcIndex draw_replicated_arc(CardIndex card);
   /// Returns an arc that an overloaded card owns or replicates.
   ArcIndex draw_donor_arc();
   /// Returns the most (`sign` = 1) or least (`sign` = -1) loaded of a few random cards.

@@ -100,7 +100,7 @@ struct EtcdConfig {
   /// Separates the clusters that share one etcd.
   std::string key_prefix = "/flowring/";
   /// The timeout of one small request to one endpoint. It doubles after each full round.
-  std::chrono::milliseconds request_timeout{250};
+  std::chrono::milliseconds request_timeout{50};
   /// How long a request is retried, on each endpoint in turn, before it fails.
   std::chrono::milliseconds retry_timeout{5000};
   /// PEM files for https endpoints. Empty: the system's authorities, and no client certificate.
