@@ -37,6 +37,18 @@ const PartitionStore& get_store(const MemberProcess& card) {
   return static_cast<const ServiceProcess&>(card).get_card().get_store();
 }
 
+std::string format_live_copies(const Cluster& cluster, PartitionId id) {
+  std::string text;
+  for (const MemberProcess* card : cluster.list_live_members(MemberRole::kServiceCard)) {
+    if (const Partition* partition = get_store(*card).find_partition(id)) {
+      text += fmt::format(" [{}: role={} covers_from={} is_fenced={}]", card->name,
+                          static_cast<int>(partition->role), partition->copy.covers_from,
+                          get_store(*card).is_fenced(id));
+    }
+  }
+  return text;
+}
+
 std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess& card,
                                     PartitionId id) {
   const Assignment& assignment = cluster.get_state().get_assignment(id);
@@ -106,7 +118,8 @@ std::string find_unfinished_recovery(const Cluster& cluster) {
     const Assignment& assignment = run.assignment;
     if (!is_settled(assignment) || assignment.replicas.size() != 1 || !is_alive(assignment.owner) ||
         !is_alive(assignment.replicas[0])) {
-      return fmt::format("partition {} does not have exactly two complete copies", run.range.begin);
+      return fmt::format("partition {} does not have exactly two complete copies:{}",
+                         run.range.begin, format_live_copies(cluster, run.range.begin));
     }
   }
   return cluster.has_pending_command() ? "a command is pending" : "";
