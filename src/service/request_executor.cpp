@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::size_t kMaxHeldFragmentCount = 16384;
 
+/// Rule 14: an earlier attempt of a re-sent packet may have had an effect that others have seen.
+template <typename Address>
+Verdict make_refusal(const Request<Address>& request, Reason reason) {
+  return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
+}
+
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
 Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
@@ -17,9 +23,7 @@ Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& s
       request.get_kind() == PacketKind::kFragmentVerdict ||
       request.get_kind() == PacketKind::kDeleteRecord;
   if (needs_write) {
-    // No tombstone can cancel an earlier attempt, so its effect stays indeterminate (rule 14).
-    return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused,
-                        Reason::kUnavailable);
+    return make_refusal(request, Reason::kUnavailable);
   }
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
@@ -78,7 +82,7 @@ Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<A
       if (*refusal == kDeferredReply) {
         return hold_request(request, origin);
       }
-      decision = {{}, kNoRule, *refusal, RecordChange::kNone};
+      decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
     }
   }
   policy_.count_rule_hits(decision.rule_index);

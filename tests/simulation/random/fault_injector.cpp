@@ -139,18 +139,9 @@ void FaultInjector::replace_member(MemberProcess& target) {
   target.crash_process(random_.draw_boolean(0.5));
   schedule_end([this, &target] {
     cluster_.add_member(MemberRole::kServiceCard);
-    remove_by_force(target.get_config().card_id);
+    cluster_.submit_command(
+        RemoveCardsCommand{{target.get_config().card_id}, "", RemoveCardsCommand::Mode::kForce});
   });
-}
-
-/// The controller refuses while it has heard the card recently.
-void FaultInjector::remove_by_force(CardId card_id) {
-  cluster_.submit_command(RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kForce},
-                          [this, card_id](const AdminResult& /*result*/) {
-                            if (cluster_.get_state().find_card(card_id) != nullptr) {
-                              remove_by_force(card_id);
-                            }
-                          });
 }
 
 void FaultInjector::pause_member(MemberProcess& target) {

@@ -27,7 +27,6 @@ class FaultInjector {
   void schedule_end(std::function<void()> end_fault);
   void add_temporary_cut(const std::string& description, Network::Cut cut);
   void isolate_ports(const std::set<std::uint16_t>& ports);
-  void remove_by_force(CardId card_id);
   MemberProcess& draw_holder(PartitionId partition);
   MemberProcess& draw_target();
   std::vector<Process*> list_processes() const;

@@ -104,7 +104,23 @@ void keep_minimum_card_counts(Cluster& cluster) {
       cluster.add_member(role);
     }
   }
-  cluster.environment.schedule_event(200ms, [&cluster] { keep_minimum_card_counts(cluster); });
+}
+
+/// A card's join can be committed after its crash, and so after a first forced removal.
+void remove_stopped_cards(Cluster& cluster) {
+  for (const Member& member : cluster.get_state().get_members()) {
+    if (member.state != MemberState::kDead && !cluster.get_member(member.card_id).is_alive()) {
+      cluster.submit_command(
+          RemoveCardsCommand{{member.card_id}, "", RemoveCardsCommand::Mode::kForce});
+    }
+  }
+}
+
+/// Repeatedly does what the protocol leaves to an operator after a failure.
+void supervise_cluster(Cluster& cluster) {
+  keep_minimum_card_counts(cluster);
+  remove_stopped_cards(cluster);
+  cluster.environment.schedule_event(200ms, [&cluster] { supervise_cluster(cluster); });
 }
 
 }  // namespace
@@ -141,7 +157,7 @@ void run_random_simulation(Environment& environment) {
   }
   faults.end_faults();
   if (profile == Profile::kConcurrentFaults) {
-    keep_minimum_card_counts(simulation.cluster);
+    supervise_cluster(simulation.cluster);
   }
   simulation.wait_until_recovered();
   workload.stop_traffic();
