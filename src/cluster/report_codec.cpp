@@ -42,9 +42,13 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_copied_record_count(statistics.copied_record_count);
   message.set_compiled_policy_version(statistics.compiled_policy_version);
   message.set_busy_seconds(statistics.busy_seconds);
+  message.set_request_cycle_count(statistics.request_cycle_count);
+  message.set_clock_seconds(statistics.clock_seconds);
   for (const PartitionLoad& load : statistics.hottest_partitions) {
-    *message.add_hottest_partitions() =
-        encode_indexed_count(load.partition, load.packets_per_second);
+    proto::PartitionLoad& item = *message.add_hottest_partitions();
+    item.set_partition(load.partition);
+    item.set_packets_per_second(load.packets_per_second);
+    item.set_connection(load.connection);
   }
   if (!statistics.is_detailed) {
     return message;
@@ -71,8 +75,11 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.copied_record_count = message.copied_record_count();
   statistics.compiled_policy_version = message.compiled_policy_version();
   statistics.busy_seconds = message.busy_seconds();
-  for (const proto::IndexedCount& load : message.hottest_partitions()) {
-    statistics.hottest_partitions.push_back({load.index(), load.count()});
+  statistics.request_cycle_count = message.request_cycle_count();
+  statistics.clock_seconds = message.clock_seconds();
+  for (const proto::PartitionLoad& load : message.hottest_partitions()) {
+    statistics.hottest_partitions.push_back(
+        {load.partition(), load.packets_per_second(), load.connection()});
   }
   statistics.cpu_seconds = message.cpu_seconds();
   statistics.resident_bytes = message.resident_bytes();

@@ -42,9 +42,12 @@ struct PartitionReport {
   }
 };
 
+/// The load that one hot connection puts on its partition.
 struct PartitionLoad {
   PartitionId partition = 0;
   std::uint64_t packets_per_second = 0;
+  /// The endpoints, protocol and zone. Empty unless CardStatistics::is_detailed.
+  std::string connection = {};
 };
 
 /// One card's figures. Counts and seconds are totals since the incarnation started.
@@ -60,6 +63,10 @@ struct CardStatistics {
   /// The version of the newest policy, active or staged, that is ready for use.
   RingVersion compiled_policy_version = 0;
   double busy_seconds = 0;
+  /// The duty cycles in which a service card had requests.
+  std::uint64_t request_cycle_count = 0;
+  /// A service card's monotonic clock, for deriving rates from two reports.
+  double clock_seconds = 0;
   std::vector<PartitionLoad> hottest_partitions;
 
   // The remaining fields are sent only if `is_detailed`, and need not be filled otherwise.

@@ -29,6 +29,10 @@ bool BatchProcessor::add_batch(const InboundMessage& message) {
 }
 
 std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
+  if (request_count_ != 0) {
+    const TimePoint deadline(std::chrono::nanoseconds(batches_.front().header->deadline_ns));
+    backlog_.record_cycle(request_count_, deadline, now);
+  }
   verdicts_.assign(request_count_, kSteadyVerdict);
   const auto get_verdicts = [&](const Batch& batch) {
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
@@ -101,6 +105,7 @@ void BatchProcessor::process_lookups(TimePoint now) {
     }
   };
   run_lookups<Address>({lookups.data(), lookups.size()}, process_lookup);
+  sampler_.sample_lookups<Address>({lookups.data(), lookups.size()});
 
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);

@@ -6,6 +6,7 @@
 
 #include <boost/container/vector.hpp>
 
+#include "service/connection_sampler.h"
 #include "service/request_executor.h"
 #include "table/batch_lookup.h"
 
@@ -16,8 +17,15 @@ namespace flowring {
 class BatchProcessor {
  public:
   BatchProcessor(PartitionStore& store, const PeerTable& peers, RequestExecutor& executor,
-                 ReplyWriter& replies, ActivePolicy& policy)
-      : store_(store), peers_(peers), executor_(executor), replies_(replies), policy_(policy) {}
+                 ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
+                 ConnectionSampler& sampler)
+      : store_(store),
+        peers_(peers),
+        executor_(executor),
+        replies_(replies),
+        policy_(policy),
+        backlog_(backlog),
+        sampler_(sampler) {}
 
   /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
   /// is malformed.
@@ -54,6 +62,8 @@ class BatchProcessor {
   RequestExecutor& executor_;
   ReplyWriter& replies_;
   ActivePolicy& policy_;
+  BacklogMonitor& backlog_;
+  ConnectionSampler& sampler_;
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;

@@ -30,6 +30,7 @@ Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_
 void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
   const PartitionId id = partition.id;
   get_role_counts(partition.role).add_counts(partition.copy.counts, -1);
+  owned_partition_count_ -= is_assigned_owner(partition.role) ? 1 : 0;
   views_.ipv4[id] = {};
   views_.ipv6[id] = {};
   if (is_retired) {
@@ -48,6 +49,7 @@ const PartitionCopy* PartitionStore::find_retired_copy(PartitionId id,
 void PartitionStore::set_role(Partition& partition, PartitionRole role) {
   get_role_counts(partition.role).add_counts(partition.copy.counts, -1);
   get_role_counts(role).add_counts(partition.copy.counts);
+  owned_partition_count_ += int{is_assigned_owner(role)} - int{is_assigned_owner(partition.role)};
   partition.role = role;
   refresh_views(partition);
 }

@@ -109,6 +109,7 @@ class PartitionStore {
     return {{}, 0, RecordState::kTombstone, 0, 0, 0};
   }
 
+  std::uint32_t get_owned_partition_count() const { return owned_partition_count_; }
   const RecordCounts& get_owned_counts() const { return owned_counts_; }
   const RecordCounts& get_replica_counts() const { return replica_counts_; }
   std::uint64_t get_free_record_count() const {
@@ -135,6 +136,7 @@ class PartitionStore {
   PerFamily<Views> views_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
+  std::uint32_t owned_partition_count_ = 0;
   RecordCounts owned_counts_;
   RecordCounts replica_counts_;
 };

@@ -78,12 +78,15 @@ Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<A
         {}, kNoRule, kOrphanFragmentVerdict, is_live ? RecordChange::kDelete : RecordChange::kNone};
   }
   if (decision.change == RecordChange::kCreate && has_replica) {
-    if (const std::optional<Verdict> refusal = check_admission(*partition)) {
+    if (const std::optional<Verdict> refusal =
+            check_admission(*partition, request, decision.value.state, now)) {
       if (*refusal == kDeferredReply) {
         return hold_request(request, origin);
       }
       decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
     }
+  } else if (decision.change == RecordChange::kWrite && has_replica) {
+    admission_.record_transition(request.key, slot.value, decision.value);
   }
   policy_.count_rule_hits(decision.rule_index);
   if (!needs_record) {
@@ -134,18 +137,30 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
 }
 
 /// Returns the refusal of a new record, kDeferredReply if more credit is on its way, or nothing.
-std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition) const {
+template <typename Address>
+std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition,
+                                                        const Request<Address>& request,
+                                                        RecordState state, TimePoint now) {
   if (store_.get_free_record_count() == 0) {
     return make_verdict(Action::kRefused, Reason::kTableFull);
   }
+  Occupancy occupancy{store_.get_owned_partition_count(),
+                      store_.get_owned_counts().unconfirmed_count, store_.get_free_record_count()};
   for (const RemoteCopy& remote : partition.remote_copies) {
     const ServicePeer& peer = peers_.get_peer(remote.peer);
     if (!peer.has_create_credit()) {
       return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
                                           : kDeferredReply;
     }
+    // The backlog of a silent replica waits for the failover, which must refuse nothing.
+    if (4 * peer.silence < state_.get_settings().suspicion_timeout) {
+      occupancy.replica_backlog =
+          std::max(occupancy.replica_backlog, peer.sent_create_count - peer.credit.received_count);
+    }
   }
-  return std::nullopt;
+  const std::optional<Reason> reason =
+      is_unconfirmed(state) ? admission_.admit_connection(request, occupancy, now) : std::nullopt;
+  return reason ? std::optional(make_verdict(Action::kRefused, *reason)) : std::nullopt;
 }
 
 template <typename Address>

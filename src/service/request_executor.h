@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "service/active_policy.h"
+#include "service/admission_control.h"
 #include "service/held_requests.h"
 #include "service/output_commit.h"
 
@@ -15,14 +16,15 @@ class RequestExecutor {
  public:
   RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,
                   Replicator& replicator, OutputCommit& output_commit, ReplyWriter& replies,
-                  ActivePolicy& policy)
+                  ActivePolicy& policy, AdmissionControl& admission)
       : state_(state),
         store_(store),
         peers_(peers),
         replicator_(replicator),
         output_commit_(output_commit),
         replies_(replies),
-        policy_(policy) {}
+        policy_(policy),
+        admission_(admission) {}
 
   /// `slot` is the result of find_slot() for the request. Returns a verdict or a redirect, which
   /// the caller sends, or kDeferredReply.
@@ -54,7 +56,10 @@ class RequestExecutor {
   Verdict commit_decision(Partition& partition, const Request<Address>& request,
                           Slot<Address>& slot, const Decision& decision,
                           const RequestOrigin& origin, TimePoint now);
-  std::optional<Verdict> check_admission(const Partition& partition) const;
+  template <typename Address>
+  std::optional<Verdict> check_admission(const Partition& partition,
+                                         const Request<Address>& request, RecordState state,
+                                         TimePoint now);
   void retry_partitions(TimePoint now);
   void retry_fragments(TimePoint now);
   void execute_held_requests(const std::vector<HeldRequest>& requests, TimePoint now);
@@ -66,6 +71,7 @@ class RequestExecutor {
   OutputCommit& output_commit_;
   ReplyWriter& replies_;
   ActivePolicy& policy_;
+  AdmissionControl& admission_;
 
   /// Grouped by partition.
   HeldRequests held_;

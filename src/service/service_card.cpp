@@ -29,6 +29,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       : agent_(config.member, sink, *this),
         loopback_(config.member.node_id, sink),
         store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
+        admission_(config.hash_key, state_.get_settings(), backlog_),
         replies_(sink, state_),
         policy_(state_, store_, config.uses_background_threads) {}
 
@@ -72,10 +73,13 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (change.has_member_change) {
       peers_.remove_former_members();
       replies_.remove_dead_members();
+      admission_.update_capacity(state_.get_members(), state_.get_partition_count(), now);
     }
   }
 
   TimePoint process_timeouts(TimePoint now) {
+    backlog_.advance_time(now);
+    sampler_.advance_time(now);
     const RingVersion version = state_.get_version();
     const TimePoint deadline =
         agent_.is_joined() && !agent_.is_removed() ? run_background_work(now) : TimePoint::max();
@@ -89,6 +93,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     statistics.copied_record_count = copy_sender_.get_copied_record_count();
     statistics.compiled_policy_version = policy_.get_compiled_version();
     replies_.fill_statistics(statistics);
+    backlog_.fill_statistics(statistics);
+    sampler_.fill_statistics(store_.get_partition_count(), statistics);
     if (!statistics.is_detailed) {
       return;
     }
@@ -102,6 +108,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     });
     statistics.gauges.insert({
         {"unconfirmed_record_count", store_.get_owned_counts().unconfirmed_count},
+        {"unconfirmed_record_quota", admission_.get_quota(store_.get_owned_partition_count())},
         {"retired_copy_count", store_.get_retired_copy_count()},
         {"table_entry_count", store_.get_table_context().entry_count},
         {"table_bytes", store_.get_table_context().allocated_bytes},
@@ -215,13 +222,17 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   const ClusterState& state_ = agent_.get_state();
   LoopbackSink loopback_;
   PartitionStore store_;
+  BacklogMonitor backlog_{state_.get_settings()};
+  ConnectionSampler sampler_;
+  AdmissionControl admission_;
   ReplyWriter replies_;
   ActivePolicy policy_;
   PeerTable peers_{loopback_, agent_};
   Replicator replicator_{store_, peers_};
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
-  RequestExecutor executor_{state_, store_, peers_, replicator_, output_commit_, replies_, policy_};
-  BatchProcessor batch_processor_{store_, peers_, executor_, replies_, policy_};
+  RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
+                            output_commit_, replies_, policy_, admission_};
+  BatchProcessor batch_processor_{store_, peers_, executor_, replies_, policy_, backlog_, sampler_};
   ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_{state_, store_, peers_};

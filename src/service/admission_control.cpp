@@ -1,0 +1,112 @@
+#include "service/admission_control.h"
+
+#include <cmath>
+#include <limits>
+#include <map>
+#include <utility>
+
+namespace flowring {
+namespace {
+
+/// A card's `record_limit` provides for two copies of each connection and for 15% of imbalance.
+constexpr double kRecordsPerConnection = 2 * 1.15;
+constexpr double kCapacityReductionPerSecond = 0.005;
+
+// Fractions of the quota. The room is the number of connections that can still be admitted.
+/// Below this room, the sketch counts connections.
+constexpr std::int64_t kCountingRoomDivisor = 2;
+/// Below this room, heavy addresses are refused.
+constexpr std::int64_t kReservedRoomDivisor = 8;
+
+/// An address is heavy once its count reaches the room over this divisor. The threshold falls with
+/// the room, so any number of heavy addresses leave some of it to the others.
+constexpr std::int64_t kHeavyRoomDivisor = 16;
+
+/// While the card is falling behind, an address is heavy from this count, which is reached by
+/// about 500 unconfirmed connections a second on one card.
+constexpr std::int64_t kOverloadHeavyCount = 2048;
+
+/// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
+constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
+
+/// Returns the connections that the cluster holds without its largest card. A dead card counts
+/// while it is listed, so a failure does not change the quota.
+double compute_cluster_capacity(std::span<const Member> members) {
+  std::map<CardId, std::uint64_t> record_limits;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard) {
+      record_limits[member.card_id] = member.record_limit;
+    }
+  }
+  double total_limit = 0;
+  double max_limit = 0;
+  for (const auto& [card_id, record_limit] : record_limits) {
+    total_limit += static_cast<double>(record_limit);
+    max_limit = std::max(max_limit, static_cast<double>(record_limit));
+  }
+  return (total_limit - max_limit) / kRecordsPerConnection;
+}
+
+}  // namespace
+
+void AdmissionControl::update_capacity(std::span<const Member> members,
+                                       std::uint32_t partition_count, TimePoint now) {
+  reduce_capacity(now);
+  min_partition_count_ = static_cast<std::uint32_t>(partition_count / (4 * members.size() + 1));
+  target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
+  partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
+}
+
+void AdmissionControl::reduce_capacity(TimePoint now) {
+  const double elapsed_s = to_seconds(now - std::exchange(capacity_update_time_, now));
+  partition_capacity_ =
+      std::max(target_partition_capacity_,
+               partition_capacity_ * (1 - kCapacityReductionPerSecond * elapsed_s));
+}
+
+std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
+  return static_cast<std::int64_t>(
+      std::ceil(partition_capacity_ * std::max(partition_count, min_partition_count_) *
+                settings_.unconfirmed_quota_percent * 0.01));
+}
+
+AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
+  if (partition_capacity_ > target_partition_capacity_) [[unlikely]] {
+    reduce_capacity(now);
+  }
+  backlog_.record_replica_backlog(occupancy.replica_backlog);
+  const OverloadLevel level = backlog_.get_level();
+  const std::int64_t quota = get_quota(occupancy.owned_partition_count);
+  const std::int64_t quota_room = quota - occupancy.unconfirmed_count;
+  // Half of the free records are for the replicas of other cards' connections.
+  const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
+  const std::int64_t room = std::min(quota_room, table_room);
+  is_sketch_active_ = room <= quota / kCountingRoomDivisor || level != OverloadLevel::kNone;
+
+  Limit limit{std::numeric_limits<std::int64_t>::max(), Reason::kOverload};
+  if (level != OverloadLevel::kNone) {
+    const bool refuses_all =
+        level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
+    limit.address_count = refuses_all ? 0 : kOverloadHeavyCount;
+  }
+  const std::int64_t room_share = (room + kHeavyRoomDivisor - 1) / kHeavyRoomDivisor;
+  if (room <= quota / kReservedRoomDivisor && room_share < limit.address_count) {
+    limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};
+  }
+  return limit;
+}
+
+// Only admitted connections are counted. A refused one can never be confirmed, so counting it would
+// keep a popular address heavy forever after one refusal.
+std::optional<Reason> AdmissionControl::apply_limit(Limit limit,
+                                                    const AddressSketch::Endpoints& endpoints,
+                                                    TimePoint now) {
+  sketch_.decay_counts(now);
+  if (sketch_.estimate_count(endpoints) >= limit.address_count) {
+    return limit.reason;
+  }
+  sketch_.add_count(endpoints, 1);
+  return std::nullopt;
+}
+
+}  // namespace flowring

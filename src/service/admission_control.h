@@ -1,0 +1,91 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "cluster/member.h"
+#include "conntrack/tracker.h"
+#include "service/address_sketch.h"
+#include "service/backlog_monitor.h"
+
+namespace flowring {
+
+/// What a card holds when it decides on a new connection.
+struct Occupancy {
+  std::uint32_t owned_partition_count = 0;
+  /// In the owned partitions.
+  std::int64_t unconfirmed_count = 0;
+  /// Owned and replica records together.
+  std::uint64_t free_record_count = 0;
+  /// The creations that the connection's replica, if it is answering, has yet to acknowledge.
+  std::uint32_t replica_backlog = 0;
+};
+
+/// Decides which new connections an owner refuses when it is short of room or time: first those
+/// whose source or destination has many recent connections that were never confirmed. It evicts
+/// nothing, and does not use the sketch while room and time are ample. Not thread-safe.
+/// See docs/overload.md.
+class AdmissionControl {
+ public:
+  /// `settings` and `backlog` must outlive the object.
+  AdmissionControl(const HashKey& hash_key, const Settings& settings, BacklogMonitor& backlog)
+      : settings_(settings), backlog_(backlog), sketch_(hash_key) {}
+
+  /// Derives the cluster's capacity, of which the quota is a share. Call it when members change.
+  void update_capacity(std::span<const Member> members, std::uint32_t partition_count,
+                       TimePoint now);
+
+  /// Returns why `request` must not create an unconfirmed record, or counts it as admitted.
+  template <typename Address>
+  std::optional<Reason> admit_connection(const Request<Address>& request,
+                                         const Occupancy& occupancy, TimePoint now) {
+    const Limit limit = compute_limit(occupancy, now);
+    if (!is_sketch_active_) [[likely]] {
+      return std::nullopt;
+    }
+    return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), now);
+  }
+
+  /// Call it when a live record changes from `before` to `after`.
+  template <typename Address>
+  void record_transition(const FlowKey<Address>& key, const RecordValue& before,
+                         const RecordValue& after) {
+    if (is_sketch_active_ && is_unconfirmed(before.state) &&
+        (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
+      sketch_.add_count(sketch_.hash_endpoints(key, before.is_origin_reversed()), -1);
+    }
+  }
+
+  /// Returns how many unconfirmed records the owner of `partition_count` partitions may hold.
+  std::int64_t get_quota(std::uint32_t partition_count) const;
+
+ private:
+  /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
+  struct Limit {
+    std::int64_t address_count;
+    Reason reason;
+  };
+
+  /// Also sets `is_sketch_active_`.
+  Limit compute_limit(const Occupancy& occupancy, TimePoint now);
+  std::optional<Reason> apply_limit(Limit limit, const AddressSketch::Endpoints& endpoints,
+                                    TimePoint now);
+  void reduce_capacity(TimePoint now);
+
+  const Settings& settings_;
+  BacklogMonitor& backlog_;
+  bool is_sketch_active_ = false;
+  /// Connections per partition. After a card is removed it falls slowly to the target, so that the
+  /// records admitted under the old quota expire before they can exceed the new one.
+  double partition_capacity_ = 0;
+  double target_partition_capacity_ = 0;
+  TimePoint capacity_update_time_;
+  /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
+  /// handshakes cannot exhaust it.
+  std::uint32_t min_partition_count_ = 0;
+  AddressSketch sketch_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "cluster/reports.h"
+#include "cluster/settings.h"
+
+namespace flowring {
+
+/// Which new connections a card refuses for lack of time.
+enum class OverloadLevel : std::uint8_t { kNone, kRefuseHeavy, kRefuseAll };
+
+/// Decides whether a service card, or a replica of it, is falling behind. Not thread-safe.
+///
+/// A duty cycle takes all requests that have arrived, so their number is the length of the input
+/// queue. Only a queue that stays long in consecutive windows counts: a stall, a failover or a
+/// handoff releases one burst. See journal/overload-priority.md.
+class BacklogMonitor {
+ public:
+  /// `settings` must outlive the monitor.
+  explicit BacklogMonitor(const Settings& settings) : settings_(settings) {}
+
+  /// Records a duty cycle with `request_count` > 0. `deadline` is that of any of its batches.
+  void record_cycle(std::uint32_t request_count, TimePoint deadline, TimePoint now) {
+    ++window_.cycle_count;
+    window_.request_count += request_count;
+    window_.max_remaining_hold =
+        std::max(window_.max_remaining_hold, std::max(deadline, now) - now);
+  }
+
+  /// Records how many creations a replica that is still answering has yet to acknowledge.
+  void record_replica_backlog(std::uint32_t create_count) {
+    window_.max_replica_backlog = std::max(window_.max_replica_backlog, create_count);
+  }
+
+  /// Call once in every duty cycle.
+  void advance_time(TimePoint now) {
+    if (now >= window_end_time_) [[unlikely]] {
+      finish_window(now);
+    }
+  }
+
+  OverloadLevel get_level() const { return level_; }
+  void fill_statistics(CardStatistics& statistics) const;
+
+ private:
+  struct Window {
+    std::uint64_t cycle_count = 0;
+    std::uint64_t request_count = 0;
+    std::uint32_t max_replica_backlog = 0;
+    /// `max_hold` minus the lowest queueing delay.
+    Duration max_remaining_hold{};
+  };
+
+  void finish_window(TimePoint now);
+  bool has_long_queue(const Window& window) const;
+
+  const Settings& settings_;
+  Window window_;
+  TimePoint window_end_time_ = TimePoint::min();
+  OverloadLevel level_ = OverloadLevel::kNone;
+  std::uint64_t finished_cycle_count_ = 0;
+
+  /// Consecutive windows with a long queue.
+  std::uint32_t backlog_window_count_ = 0;
+  TimePoint heavy_refusal_end_time_ = TimePoint::min();
+  /// Consecutive windows with a long queue and a long delay, and the delay of the first.
+  std::uint32_t delayed_window_count_ = 0;
+  Duration first_delay_{};
+};
+
+}  // namespace flowring

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "cluster/reports.h"
+#include "table/batch_lookup.h"
+
+namespace flowring {
+
+/// Finds the connections that carry at least 1% of a card's packets, from a random sample of about
+/// one request in 256. Not thread-safe.
+class ConnectionSampler {
+ public:
+  template <typename Address>
+  void sample_lookups(std::span<const Lookup<Address>> lookups) {
+    for (; next_index_ < lookups.size(); next_index_ += draw_gap()) {
+      const Request<Address>& request = *lookups[next_index_].request;
+      if (Candidate* replaced = count_sample(request.hash)) {
+        replaced->key = request.key;
+      }
+    }
+    next_index_ -= lookups.size();
+  }
+
+  /// Call once in every duty cycle.
+  void advance_time(TimePoint now) {
+    now_ = now;
+    if (now - window_start_time_ >= kWindowDuration) [[unlikely]] {
+      finish_window();
+    }
+  }
+
+  /// Sets `clock_seconds`, and `hottest_partitions` from the last finished window.
+  void fill_statistics(std::uint32_t partition_count, CardStatistics& statistics) const;
+
+ private:
+  static constexpr Duration kWindowDuration = std::chrono::milliseconds(500);
+
+  /// One bucket of a table in which connections compete by majority vote.
+  struct Candidate {
+    FlowHash hash = 0;
+    /// Its samples minus those of other connections in this bucket.
+    std::uint32_t vote_count = 0;
+    std::uint32_t sample_count = 0;
+    std::variant<FlowKey<Ipv4Address>, FlowKey<Ipv6Address>> key;
+  };
+
+  std::size_t draw_gap();
+  /// Returns the candidate if `hash` has just become one, so that the caller stores its key.
+  Candidate* count_sample(FlowHash hash);
+  void finish_window();
+
+  /// The index of the next sampled request, from the start of the next span.
+  std::size_t next_index_ = 256;
+  TimePoint now_;
+  TimePoint window_start_time_;
+  std::minstd_rand random_;
+  /// Changes with each window, so that two hot connections do not keep sharing a bucket.
+  std::uint32_t bucket_multiplier_ = 0x9E3779B1;
+  std::uint32_t window_sample_count_ = 0;
+  /// Allocated by the first sample.
+  std::vector<Candidate> candidates_;
+
+  /// Of the last finished window, hottest first.
+  std::vector<Candidate> hot_candidates_;
+  double packet_rate_per_sample_ = 0;
+};
+
+}  // namespace flowring
