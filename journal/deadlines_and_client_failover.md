@@ -44,3 +44,9 @@ and sending again would only create duplicates.
 Refusing by packet age would refuse new connections after every failover, since the moved packets
 are old, and so break promise 4. The queueing delay therefore counts only the time for which a
 service card has been answering without emptying its queue.
+
+## On real processes
+
+One run per transport at 500,000 packets/s, on a busy machine: an interface card was paused for
+0.3 s and for 1.4 s, a second was removed and a third killed. No verdict was wrong, refused or
+missing. The worst delay was 34 ms over shared memory and 30 ms over UDP.

@@ -44,3 +44,8 @@ The client takes about 5 ns in the same runs. **Both miss their budgets.**
   Numbering attempts consecutively makes the number an array index; the map now takes only evictions.
 - Collecting the client's finished batches without a branch gained nothing measurable.
 - With 900 cards a message holds two packets, so the cost per message is nearly all of it.
+
+One profile of a real card (4 service and 3 interface cards, closed loop, busy machine) gave 16% of
+the samples to steering and queueing, 8% to assembling messages, 7% to hashing IPv6 and 5% to replies.
+The hottest instructions are the load from the 128 KiB steering table and the copies into and out of
+slots. Not tried: a table of one byte per partition, and prefetching the slots.
