@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: install_packages.sh [build] [test] [lint] [fuzz]
+# Usage: install_packages.sh [build] [demo] [test] [lint] [fuzz]
 set -euo pipefail
 
 build_packages=(
@@ -39,6 +39,7 @@ test_packages=(
   nftables
   python3-pytest
 )
+demo_packages=(jq)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
 fuzz_packages=(clang libclang-rt-14-dev)
 

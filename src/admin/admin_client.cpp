@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <csignal>
+#include <future>
 #include <thread>
 
 #include "admin/certificates.h"
@@ -28,6 +30,14 @@ constexpr auto kRetryInterval = 50ms;
   }
   throw HttpError(kHttpUnavailable, fmt::format("the controller at {} does not answer ({})", url,
                                                 httplib::to_string(error)));
+}
+
+/// The library writes without MSG_NOSIGNAL. This affects only the calling thread.
+void block_pipe_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 }  // namespace
@@ -62,7 +72,8 @@ json AdminClient::post_text(const std::string& path, const std::string& body) {
 
 json AdminClient::call_controller(const NodeAddress& controller, const std::string& path,
                                   const std::optional<std::string>& body,
-                                  std::chrono::seconds timeout) const {
+                                  std::chrono::seconds timeout,
+                                  const std::function<bool()>& should_abort) const {
   const std::string url = format_admin_url(controller);
   httplib::Client client(url);
   client.set_ca_cert_path(authority_file_.string());
@@ -72,11 +83,14 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
   client.set_read_timeout(timeout + 1s);
   const std::string target =
       httplib::append_query_params(path, {{"timeout_s", std::to_string(timeout.count())}});
-  // The library writes without MSG_NOSIGNAL.
-  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
-  const httplib::Result response =
-      body ? client.Post(target, *body, "application/octet-stream") : client.Get(target);
-  std::signal(SIGPIPE, previous_handler);
+  std::future<httplib::Result> pending_response = std::async(std::launch::async, [&] {
+    block_pipe_signal();
+    return body ? client.Post(target, *body, "application/octet-stream") : client.Get(target);
+  });
+  while (should_abort && pending_response.wait_for(kProbeTimeout) != std::future_status::ready) {
+    if (should_abort()) client.stop();
+  }
+  const httplib::Result response = pending_response.get();
   if (!response) throw_connection_error(url, response.error());
   json content = json::parse(response->body, nullptr, false);
   if (response->status == kHttpOk && !content.is_discarded()) return content;
@@ -114,6 +128,14 @@ bool AdminClient::find_leader() {
   return false;
 }
 
+bool AdminClient::has_other_leader(std::size_t index) {
+  try {
+    return controllers_.size() > 1 && find_leader() && preferred_index_ != index;
+  } catch (const HttpError&) {
+    return false;
+  }
+}
+
 json AdminClient::call_leader(const std::string& path, const std::optional<std::string>& body,
                               std::chrono::seconds timeout) {
   std::optional<TimePoint> deadline;
@@ -123,8 +145,10 @@ json AdminClient::call_leader(const std::string& path, const std::optional<std::
       has_leader = find_leader();
       // Without a leader, only a command is worth sending: a forced removal can restore a quorum.
       if (!has_leader && !body) throw HttpError(kHttpTimeout, "no controller leads");
-      return call_controller(controllers_[preferred_index_], path, body,
-                             has_leader ? timeout : kElectionTimeout);
+      const std::size_t index = preferred_index_;
+      return call_controller(controllers_[index], path, body,
+                             has_leader ? timeout : kElectionTimeout,
+                             [&] { return has_other_leader(index); });
     } catch (const HttpError& error) {
       const bool is_leaderless = error.get_status() == kHttpTimeout && !has_leader;
       if (error.get_status() != kHttpUnavailable && !is_leaderless) throw;

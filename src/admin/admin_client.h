@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -34,13 +35,16 @@ class AdminClient {
                                      const std::optional<std::string>& body = std::nullopt);
 
  private:
+  /// Polls `should_abort`, if given, while it waits for the response.
   nlohmann::json call_controller(const NodeAddress& controller, const std::string& path,
                                  const std::optional<std::string>& body,
-                                 std::chrono::seconds timeout) const;
+                                 std::chrono::seconds timeout,
+                                 const std::function<bool()>& should_abort = {}) const;
   nlohmann::json call_leader(const std::string& path, const std::optional<std::string>& body,
                              std::chrono::seconds timeout);
   /// Returns whether a controller leads. Makes it, or else one that answers, the preferred one.
   bool find_leader();
+  bool has_other_leader(std::size_t index);
 
   std::vector<NodeAddress> controllers_;
   std::size_t preferred_index_ = 0;

@@ -32,10 +32,11 @@ void remove_local_daemons(const ClusterDirectory& directory, const std::set<Card
   directory.remove_processes(names);
 }
 
-bool is_reachable(const json& members, CardId id) {
-  return std::any_of(members.begin(), members.end(), [&](const json& member) {
-    return member.at("id") == id && member.at("reachable").get<bool>();
-  });
+/// Returns the newest incarnation of card `id`, or an empty object.
+json find_member(const json& members, CardId id) {
+  const auto member = std::find_if(members.rbegin(), members.rend(),
+                                   [&](const json& other) { return other.at("id") == id; });
+  return member != members.rend() ? *member : json::object();
 }
 
 /// Stopping a card without a drain is a crash, and the cluster survives one at a time.
@@ -127,6 +128,11 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
   AdminClient client = directory.connect();
   if (is_forced) {
     const json members = client.call_any_controller("/v1/members");
+    for (const CardId id : selection.ids) {
+      if (find_member(members, id).empty()) {
+        throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
+      }
+    }
     const std::set<CardId> ids =
         list_running_local_ids(directory, list_selected_ids(members, selection));
     check_forced_removal(members, ids);
@@ -148,7 +154,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   std::uint64_t drained_record_count = 0;
   if (daemon.role != MemberRole::kController &&
       directory.is_process_running(get_process_name(daemon)) &&
-      is_reachable(client.get("/v1/members"), id)) {
+      find_member(client.get("/v1/members"), id).value("reachable", false)) {
     drained_record_count =
         client.post("/v1/cards/prepare-restart", {{"ids", {id}}}).at("copied_record_count");
   }
@@ -167,7 +173,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
 }
 
 std::size_t restart_host(const ClusterDirectory& directory) {
-  directory.connect();  // Throws if this host is down.
+  AdminClient client = directory.connect();
   const HostState state = directory.load_host_state();
   std::vector<std::pair<std::string, std::function<void()>>> steps;
   for (const std::size_t index : list_local_etcd_members(state)) {
@@ -175,6 +181,10 @@ std::size_t restart_host(const ClusterDirectory& directory) {
                        [&, index] { restart_etcd_member(directory, state, index); });
   }
   std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  // A card that another host's command removed has exited, but still has its files.
+  const json members = client.call_any_controller("/v1/members");
+  std::erase_if(
+      daemons, [&](const DaemonConfig& daemon) { return find_member(members, daemon.id).empty(); });
   std::stable_partition(daemons.begin(), daemons.end(), [](const DaemonConfig& daemon) {
     return daemon.role == MemberRole::kController;
   });

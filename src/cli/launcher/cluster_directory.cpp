@@ -17,7 +17,7 @@ namespace flowring {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuLayout, service_cpus, interface_cpus, client_cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, cpu_layout, record_limit,
-                                   start_generation, controllers, etcd_members)
+                                   start_generation, controllers, uses_etcd, etcd_members)
 
 namespace {
 
@@ -63,6 +63,7 @@ void ClusterDirectory::create_directories() const {
 }
 
 FileDescriptor ClusterDirectory::acquire_lock() const {
+  ::umask(S_IRWXG | S_IRWXO);
   const std::string operation = "cannot lock directory=" + path_.string();
   FileDescriptor lock(check_system_call(::open(path_.c_str(), O_RDONLY | O_CLOEXEC), operation));
   check_system_call(::flock(lock.get(), LOCK_EX), operation);

@@ -31,6 +31,7 @@ class ClusterDirectory {
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;
   /// Waits until no other command starts or stops processes here. Closing the result unlocks.
+  /// Files that this process and its children create afterwards are private.
   [[nodiscard]] FileDescriptor acquire_lock() const;
 
   bool has_host_state() const;

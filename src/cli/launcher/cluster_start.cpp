@@ -12,30 +12,20 @@ namespace {
 
 constexpr std::size_t kEtcdMemberCount = 3;
 
-/// Returns the store that holds the directory's policy and settings, or "" if there is none.
-std::string find_existing_store(const ClusterDirectory& directory) {
-  if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) return "etcd";
-  return std::filesystem::exists(directory.get_path() / "metadata.db") ? "sqlite" : "";
-}
-
-std::string choose_store(const ClusterDirectory& directory, const ClusterOptions& options) {
-  const std::string existing_store = find_existing_store(directory);
-  std::string store = options.metadata_store;
-  if (store.empty()) store = options.controller_peers.empty() ? existing_store : "etcd";
-  if (store.empty()) store = "sqlite";
-  if (store != "etcd" && !options.controller_peers.empty()) {
+bool should_use_etcd(const ClusterOptions& options, const HostState& previous_state) {
+  const bool is_spread = !options.controller_peers.empty();
+  const bool uses_etcd = options.metadata_store.empty() ? is_spread || previous_state.uses_etcd
+                                                        : options.metadata_store == "etcd";
+  if (is_spread && !uses_etcd) {
     throw std::invalid_argument("--controller-peers requires --metadata-store etcd");
   }
-  if (!existing_store.empty() && store != existing_store) {
-    throw std::runtime_error(fmt::format(
-        "--metadata-store={} needs a new directory: {} keeps its policy and settings in {}", store,
-        directory.get_path().string(), existing_store));
+  if (previous_state.start_generation != 0 && uses_etcd != previous_state.uses_etcd) {
+    fmt::print(stderr, "warning: the last policy and settings stay in the other metadata store\n");
   }
-  return store;
+  return uses_etcd;
 }
 
-void place_controllers(const ClusterOptions& options, bool uses_etcd, PortAllocator& ports,
-                       HostState& state) {
+void place_controllers(const ClusterOptions& options, PortAllocator& ports, HostState& state) {
   state.controllers = {state.address};
   if (state.address.port != 0) {
     ports.reserve_port(state.address.port);
@@ -52,7 +42,7 @@ void place_controllers(const ClusterOptions& options, bool uses_etcd, PortAlloca
     }
     state.controllers.push_back(address);
   }
-  while (uses_etcd && state.controllers.size() < kEtcdMemberCount) {
+  while (state.uses_etcd && state.controllers.size() < kEtcdMemberCount) {
     state.controllers.emplace_back(state.address).port = ports.allocate_port();
   }
 }
@@ -66,11 +56,11 @@ void reserve_etcd_ports(const HostState& state, PortAllocator& ports) {
 
 /// Chooses the addresses of the controllers and etcd members. `state.etcd_members` holds those of
 /// an existing etcd store, whose data directories record them.
-void place_control_plane(const ClusterOptions& options, bool uses_etcd, PortAllocator& ports,
-                         HostState& state) {
+void place_control_plane(const ClusterOptions& options, PortAllocator& ports, HostState& state) {
   reserve_etcd_ports(state, ports);
-  place_controllers(options, uses_etcd, ports, state);
-  if (uses_etcd && state.etcd_members.empty()) {
+  place_controllers(options, ports, state);
+  if (!state.uses_etcd) return;
+  if (state.etcd_members.empty()) {
     const bool is_spread = !options.controller_peers.empty();
     for (const NodeAddress& controller : state.controllers) {
       state.etcd_members.push_back(
@@ -138,6 +128,10 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
     throw std::invalid_argument(fmt::format("--service-cards={} must be at least {}",
                                             plan.counts.service, kMinServiceCardCount));
   }
+  if (plan.counts.interface == 0 && plan.total_service_card_count == plan.counts.service &&
+      options.host.address.empty()) {
+    throw std::invalid_argument("--interface-cards=0 must be at least 1 on a single host");
+  }
   plan.capacity = options.capacity.value_or(choose_capacity_per_card(machine, plan.counts) *
                                             plan.total_service_card_count);
   HostState& state = plan.state;
@@ -171,22 +165,34 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   launch.start_cards(plan.counts, 1, 1);
 }
 
+/// The store keeps the timeouts of the first `up`, which may have started fewer cards.
+void warn_about_short_timeouts(const ClusterDirectory& directory, const SettingValues& timeouts) {
+  const nlohmann::json settings = directory.connect().call_any_controller("/v1/settings");
+  for (const auto& [name, value] : timeouts) {
+    if (settings.at(name) < std::stoull(value)) {
+      fmt::print(stderr, "warning: {}={} is below {}, the default for this layout\n", name,
+                 settings.at(name).dump(), value);
+    }
+  }
+}
+
 }  // namespace
 
 void start_cluster(const ClusterDirectory& directory, const ClusterOptions& options) {
   ClusterPlan plan = plan_cluster(options);
   HostState& state = plan.state;
   FileDescriptor lock = claim_directory(directory);
-  const bool uses_etcd = choose_store(directory, options) == "etcd";
   const HostState previous_state =
       directory.has_host_state() ? directory.load_host_state() : HostState{};
   state.start_generation = choose_start_generation(previous_state);
-  if (uses_etcd && find_existing_store(directory) == "etcd")
+  state.uses_etcd = should_use_etcd(options, previous_state);
+  if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;
+  }
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);
 
   Launch launch(directory, state, options.host.timeout_s);
-  place_control_plane(options, uses_etcd, launch.get_ports(), state);
+  place_control_plane(options, launch.get_ports(), state);
   directory.save_host_state(state);
   start_processes(directory, options, plan, launch);
   const NodeAddress& controller = state.controllers.front();
@@ -197,6 +203,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
         directory.get_key_path().string(), format_endpoint(controller.ip_address, controller.port));
   }
   finish_host_start(directory, state, launch, std::move(lock), options.host.skips_wait);
+  if (!options.host.skips_wait) warn_about_short_timeouts(directory, plan.timeouts);
   fmt::print(
       "started {} service cards and {} interface cards for {} connections\ndirectory: "
       "{}\ncontroller: {}\n",

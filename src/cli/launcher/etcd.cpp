@@ -29,7 +29,7 @@ std::string get_etcd_process_name(std::size_t member_index) {
 
 std::vector<std::size_t> list_local_etcd_members(const HostState& state) {
   std::vector<std::size_t> indexes;
-  for (std::size_t index = 0; index < state.etcd_members.size(); ++index) {
+  for (std::size_t index = 0; state.uses_etcd && index < state.etcd_members.size(); ++index) {
     if (state.etcd_members[index].ip_address == state.address.ip_address) indexes.push_back(index);
   }
   return indexes;
@@ -43,19 +43,20 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
   for (const EtcdMember& peer : state.etcd_members) {
     peers.push_back(get_etcd_process_name(peers.size()) + "=" + format_peer_url(peer));
   }
-  std::vector<std::string> arguments = {"etcd",
-                                        "--name=" + name,
-                                        "--data-dir=" + (directory.get_path() / name).string(),
-                                        "--listen-client-urls=" + format_etcd_client_url(member),
-                                        "--advertise-client-urls=" + format_etcd_client_url(member),
-                                        "--listen-peer-urls=" + format_peer_url(member),
-                                        "--initial-advertise-peer-urls=" + format_peer_url(member),
-                                        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                                        "--pre-vote",
-                                        "--heartbeat-interval=50",
-                                        "--election-timeout=500",
-                                        "--logger=zap",
-                                        "--log-level=warn"};
+  std::vector<std::string> arguments = {
+      "etcd",
+      "--name=" + name,
+      "--data-dir=" + (directory.get_path() / name).string(),
+      "--listen-client-urls=" + format_etcd_client_url(member),
+      "--advertise-client-urls=" + format_etcd_client_url(member),
+      "--listen-peer-urls=" + format_peer_url(member),
+      "--initial-advertise-peer-urls=" + format_peer_url(member),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--logger=zap",
+      "--log-level=error"};  // At "warn", etcd 3.4 logs every gateway request over TLS.
   const TlsFiles files = directory.get_tls_files();
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.insert(arguments.end(), {prefix + "client-cert-auth",

@@ -11,6 +11,9 @@ namespace {
 
 using nlohmann::json;
 
+/// Lets `join` and `up` start at the same time on different hosts.
+constexpr std::uint32_t kContactTimeoutSeconds = 15;
+
 /// Returns the index of the controller that `up --controller-peers` placed at this host's address.
 std::optional<std::size_t> find_local_controller(const HostState& state) {
   const std::string& ip_address = state.address.ip_address;
@@ -23,6 +26,7 @@ std::optional<std::size_t> find_local_controller(const HostState& state) {
 
 void start_local_controller(std::size_t index, const DaemonConfig& source, HostState& state,
                             Launch& launch) {
+  state.uses_etcd = true;
   state.controllers[index].host = state.address.host;
   for (const NodeAddress& controller : state.controllers) {
     state.etcd_members.push_back(make_adjacent_etcd_member(controller));
@@ -43,10 +47,13 @@ void start_local_controller(std::size_t index, const DaemonConfig& source, HostS
 DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminClient client,
                                      const Launch& launch) {
   json files;
-  launch.wait_until("the controller answers", [&] {
-    files = client.call_any_controller("/v1/bootstrap");
-    return true;
-  });
+  launch.wait_until(
+      "the controller answers",
+      [&] {
+        files = client.call_any_controller("/v1/bootstrap");
+        return true;
+      },
+      kContactTimeoutSeconds);
   DaemonConfig config =
       parse_daemon_config(files.at("config").get<std::string>(), "the controller's configuration",
                           MemberRole::kController);

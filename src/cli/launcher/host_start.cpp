@@ -69,7 +69,7 @@ std::string install_policy(const ClusterDirectory& directory, const std::string&
 
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options) {
-  if (!state.etcd_members.empty()) launch.restart_etcd_member(index);
+  if (state.uses_etcd) launch.restart_etcd_member(index);
   DaemonConfig config = launch.make_config(MemberRole::kController, id);
   config.address = state.controllers.at(index);
   config.controller = options;
@@ -81,12 +81,17 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
   update_client_config(directory, state, nlohmann::json::array());
   AdminClient client = directory.connect();
   lock = {};  // `down` may end a long wait.
-  if (skips_wait) {
+  try {
     launch.wait_until("a controller answers",
                       [&] { return client.call_any_controller("/v1/leader").is_object(); });
+    if (!skips_wait) launch.wait_until_serving(client);
     launch.commit();
-  } else {
-    launch.wait_until_serving(client);
+  } catch (const std::exception&) {
+    if (!launch.is_committed() &&
+        directory.load_host_state().start_generation == state.start_generation) {
+      std::filesystem::remove(directory.get_path() / kClientConfigFileName);
+    }
+    throw;
   }
   lock = directory.acquire_lock();
   update_client_config(directory, state, client.call_any_controller("/v1/members"));

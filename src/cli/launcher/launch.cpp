@@ -1,7 +1,6 @@
 #include "cli/launcher/launch.h"
 
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -44,7 +43,6 @@ Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::u
       timeout_s_(timeout_s),
       ports_(state.address.ip_address, state.address.port) {
   raise_open_file_limit();
-  ::umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
   set_interrupt_handler([](int /*signal_number*/) { is_interrupted = 1; });
 }
@@ -52,7 +50,12 @@ Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::u
 Launch::~Launch() {
   try {
     std::vector<std::string> names;
-    for (const auto& [name, process] : processes_) names.push_back(name);
+    for (const auto& [name, process] : processes_) {
+      // Meanwhile, `down` and another `up` may have given the name to a different process.
+      if (!is_committed_ && read_pid_file(directory_.get_pid_path(name)).pid == process.pid) {
+        names.push_back(name);
+      }
+    }
     if (!is_committed_) directory_.remove_processes(names);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flowring: cannot stop the started processes: %s\n", error.what());
@@ -132,11 +135,12 @@ void Launch::check_processes() const {
   }
 }
 
-void Launch::wait_until(const std::string& description,
-                        const std::function<bool()>& condition) const {
+void Launch::wait_until(const std::string& description, const std::function<bool()>& condition,
+                        std::uint32_t max_timeout_s) const {
+  const std::uint32_t timeout_s = std::min(timeout_s_, max_timeout_s);
   const TimePoint start_time = Clock::now();
   std::string last_error;
-  while (Clock::now() - start_time < std::chrono::seconds(timeout_s_)) {
+  while (Clock::now() - start_time < std::chrono::seconds(timeout_s)) {
     check_processes();
     try {
       if (condition()) return;
@@ -148,7 +152,7 @@ void Launch::wait_until(const std::string& description,
     std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - start_time) / 10, 5ms, 250ms));
   }
   throw std::runtime_error(
-      fmt::format("timed out after {} s waiting until {}{}", timeout_s_, description, last_error));
+      fmt::format("timed out after {} s waiting until {}{}", timeout_s, description, last_error));
 }
 
 json Launch::wait_until_serving(AdminClient& client) {

@@ -35,11 +35,13 @@ class Launch {
   void restart_etcd_member(std::size_t member_index);
 
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
-  void wait_until(const std::string& description, const std::function<bool()>& condition) const;
+  void wait_until(const std::string& description, const std::function<bool()>& condition,
+                  std::uint32_t max_timeout_s = UINT32_MAX) const;
   /// Waits until the daemons are members and rebalancing has ended. Returns its summary.
   nlohmann::json wait_until_serving(AdminClient& client);
 
   void commit() { is_committed_ = true; }
+  bool is_committed() const { return is_committed_; }
 
  private:
   void replace_process(const std::string& name, std::vector<std::string> arguments,

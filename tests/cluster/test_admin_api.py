@@ -1,0 +1,93 @@
+"""Authentication and input validation of the HTTP API and of etcd."""
+
+import http.client
+import json
+import ssl
+import subprocess
+
+import pytest
+
+
+def send_request(connection, method, path, body=None, token=None):
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    connection.request(method, path, body, headers)
+    response = connection.getresponse()
+    return response.status, json.load(response)
+
+
+def call_controller(cluster, *arguments, **options):
+    connection = http.client.HTTPConnection(cluster.get_controller_endpoint())
+    return send_request(connection, *arguments, **options)
+
+
+@pytest.fixture
+def namespace_prefix():
+    """Returns the command prefix of a private network namespace that has 192.0.2.1 and .2."""
+    script = (
+        "ip link set lo up && ip address add 192.0.2.1 dev lo && "
+        "ip address add 192.0.2.2 dev lo && echo ready && exec cat"
+    )
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this user cannot create a network namespace")
+        yield "nsenter", "--target", holder.pid, "--user", "--net", "--preserve-credentials"
+
+
+def test_requests_need_the_token(cluster):
+    token = cluster.run("key", "token").stdout.strip()
+    for path in ["/v1/status", "/v1/policy", "/v1/settings", "/v1/members", "/v1/bootstrap"]:
+        assert call_controller(cluster, "GET", path)[0] == 401
+        assert call_controller(cluster, "GET", path, token="0" * len(token))[0] == 401
+        assert call_controller(cluster, "GET", path, token=token)[0] == 200
+    assert call_controller(cluster, "POST", "/v1/cards/remove")[0] == 401
+
+
+def test_malformed_requests_are_rejected(cluster):
+    token = cluster.run("key", "token").stdout.strip()
+    for path, body, expected_status in [
+        ("/v1/policy", "table", 400),
+        ("/v1/settings", "{", 400),
+        ("/v1/settings", "[" * 100_000, 400),
+        ("/v1/settings?timeout_s=x", "{}", 400),
+        ("/v1/settings", '{"max_hold_ms": -1}', 409),
+        ("/v1/cards/remove", "{}", 400),
+        ("/v1/cards/remove", '{"ids": [4294967297]}', 400),
+        ("/v1/cards/weight", '{"id": 1, "weight": -1}', 409),
+    ]:
+        status, content = call_controller(cluster, "POST", path, body, token)
+        assert status == expected_status and content["error"], (path, content)
+    assert len(cluster.get_status()["service_cards"]) == 4
+
+
+def test_etcd_needs_a_certificate_of_its_cluster(start_cluster):
+    cluster = start_cluster("--metadata-store", "etcd")
+    other_cluster = start_cluster()
+    port = cluster.get_host_state()["etcd_members"][0]["client_port"]
+
+    def get_version(tls_directory):
+        context = ssl.create_default_context(cafile=cluster.directory / "tls/ca.pem")
+        if tls_directory:
+            context.load_cert_chain(tls_directory / "host.pem", tls_directory / "host.key")
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
+        return send_request(connection, "GET", "/version")
+
+    assert get_version(cluster.directory / "tls")[0] == 200
+    for tls_directory in [None, other_cluster.directory / "tls"]:
+        with pytest.raises((ssl.SSLError, ConnectionResetError)):
+            get_version(tls_directory)
+
+
+def test_key_authenticates_tls_off_loopback(namespace_prefix, create_cluster, tmp_path):
+    first_host = create_cluster(namespace_prefix)
+    assert "https://192.0.2.1:7400" in first_host.run_up("--address", "192.0.2.1").stdout
+    second_host = create_cluster(namespace_prefix)
+    second_host.run("key", "generate", tmp_path / "other.key")
+    arguments = (
+        "join", "192.0.2.1", "--address", "192.0.2.2", "--host", "second",
+        "--service-cards", 1, "--interface-cards", 0, "--key-file",
+    )
+    errors = second_host.run_failing(*arguments, tmp_path / "other.key")
+    assert "does not match the cluster key" in errors
+    second_host.run(*arguments, first_host.directory / "cluster.key")
+    assert len(second_host.get_status()["service_cards"]) == 5

@@ -1,0 +1,51 @@
+"""Daemons in the foreground, with hand-written configuration files."""
+
+import pytest
+
+from cluster import wait_until
+
+CONFIG = """id = 100  # Unique in the cluster.
+key_file = "cluster.key"
+{extra_line}
+[[controllers]]
+host = "{host}"
+ip_address = "{ip_address}"
+port = {port}
+"""
+
+
+def write_config(cluster, extra_line=""):
+    """Writes the file with a byte order mark and CRLF, as a Windows editor does."""
+    text = CONFIG.format(extra_line=extra_line, **cluster.get_host_state()["controllers"][0])
+    path = cluster.directory / "card.toml"
+    path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+    return path
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_card_exits_cleanly(cluster, is_removed):
+    card = cluster.start("service-card", "--config", write_config(cluster))
+    wait_until(lambda: card.pid in [member["pid"] for member in cluster.get_members()])
+    if is_removed:
+        cluster.run("card", "remove", 100)
+    else:
+        card.terminate()
+    assert "service card 100 stopped" in card.communicate(timeout=60)[1]
+    assert card.returncode == 0
+
+
+def test_errors_name_the_line_and_key(cluster):
+    messages = {
+        "wieght = 2": "line 3: unknown key 'wieght'",
+        "mtu = 100": "line 3: mtu=100 must be an integer from 1280 to 65535",
+        "weight = nan": "line 3: weight=nan must be a number",
+        'transport = "tcp"': "line 3: transport='tcp' must be one of auto, udp",
+        "cpus = 3": "line 3: cpus must be an array",
+        "host = ": "line 3",
+        f"port = {cluster.get_member(1)['port']}": "in use",
+    }
+    for line, message in messages.items():
+        path = write_config(cluster, line)
+        assert message in cluster.run_failing("service-card", "--config", path)
+    path.write_text("")
+    assert "'id' is required" in cluster.run_failing("controller", "--config", path)

@@ -1,0 +1,64 @@
+"""join and host drains. Each host is a directory with its own loopback address."""
+
+from cluster import finish_traffic, is_process_running, wait_until
+
+CARD_COUNTS = ("--service-cards", 2, "--interface-cards", 1)
+
+
+def get_host_options(index):
+    return "--host", f"host{index}", "--address", f"127.0.0.{index}"
+
+
+def test_joined_host_serves_commands_and_drains(start_cluster, create_cluster):
+    first_host = start_cluster(*get_host_options(1))
+    second_host = create_cluster()
+    second_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    generator = second_host.start_traffic(5)
+    addition = second_host.run_json("card", "add")
+    assert first_host.get_member(addition["id"])["host"] == "host2"
+
+    def get_states():
+        return {card["state"] for card in second_host.get_members() if card["host"] == "host2"}
+
+    second_host.run("card", "drain", "--host", "host2")
+    assert get_states() == {"drained"}
+    second_host.run("card", "resume", "--host", "host2")
+    assert get_states() == {"active"}
+    first_host.run("card", "remove", "--host", "host2")
+    assert get_states() == set()
+    wait_until(lambda: not any(map(is_process_running, second_host.get_pids().values())))
+    assert "restarted 0" in second_host.run("restart", "--rolling").stdout
+    finish_traffic(generator)
+
+
+def test_spread_control_plane_survives_the_first_host(start_cluster, create_cluster):
+    first_host = start_cluster(
+        *get_host_options(1), *CARD_COUNTS, "--total-service-cards", 6,
+        "--controller-peers", "127.0.0.2,127.0.0.3", "--no-wait",
+    )
+    hosts = {index: create_cluster() for index in (2, 3)}
+    launchers = [
+        host.start(*first_host.get_join_arguments(), *get_host_options(index), *CARD_COUNTS)
+        for index, host in hosts.items()
+    ]
+    for launcher in launchers:
+        assert launcher.wait(timeout=120) == 0, launcher.stderr.read()
+    controllers = hosts[2].wait_until_balanced()["controllers"]
+    assert [controller["host"] for controller in controllers] == ["host1", "host2", "host3"]
+    finish_traffic(hosts[3].start_traffic(1))
+
+    first_host.run("down")
+    hosts[2].run("card", "remove", "--host", "host1", "--force")
+    status = hosts[3].wait_until_balanced()
+    assert len(status["service_cards"]) == 4
+    assert status["lost_partition_count"] == 0
+    assert status["connection_count"] >= 19_000
+
+
+def test_join_with_another_key_is_refused(cluster, create_cluster, tmp_path):
+    host = create_cluster()
+    key_path = tmp_path / "other.key"
+    host.run("key", "generate", key_path)
+    errors = host.run_failing("join", cluster.get_controller_endpoint(), "--key-file", key_path)
+    assert "not this cluster's" in errors
+    assert host.get_pids() == {}

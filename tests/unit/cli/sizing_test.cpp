@@ -1,0 +1,113 @@
+#include "cli/launcher/sizing.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/text_file.h"
+#include "cli/launcher/cpu_layout.h"
+
+namespace flowring {
+namespace {
+
+Machine make_machine(std::uint32_t core_count, std::uint64_t memory_bytes = 120'000'000'000) {
+  Machine machine{std::vector<int>(core_count), core_count, memory_bytes};
+  std::iota(machine.cpus.begin(), machine.cpus.end(), 0);
+  return machine;
+}
+
+std::vector<DaemonConfig> place_cards(const CpuLayout& layout, CardCounts counts,
+                                      const std::vector<DaemonConfig>& existing_cards = {}) {
+  std::vector<DaemonConfig> cards(counts.get_total());
+  for (std::size_t index = counts.service; index < cards.size(); ++index) {
+    cards[index].role = MemberRole::kInterfaceCard;
+  }
+  assign_cpus(layout, existing_cards, cards);
+  return cards;
+}
+
+TEST(SizingTest, MemoryCheckAcceptsTheChassisOnlyWhereItFits) {
+  for (const std::uint32_t card_count : {16, 48}) {
+    const std::uint64_t limit = compute_record_limit(350'000'000, card_count);
+    EXPECT_GE(limit * (card_count - 1), 784'000'000U);
+    EXPECT_NO_THROW(check_memory(make_machine(32), {card_count, 12}, limit, card_count));
+    EXPECT_THROW(
+        check_memory(make_machine(32, 60'000'000'000), {card_count, 12}, limit, card_count),
+        std::runtime_error);
+  }
+}
+
+TEST(SizingTest, OneCardCanHoldAllOfATinyCapacity) { EXPECT_GE(compute_record_limit(10, 4), 10U); }
+
+TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
+  for (const std::uint32_t core_count : {1, 2, 32}) {
+    for (const std::uint32_t card_count : {0, 4, 48, 1000}) {
+      for (const bool is_remote : {false, true}) {
+        const Settings settings = apply_setting_values(
+            {}, choose_timeouts(make_machine(core_count), {card_count, 12}, is_remote));
+        EXPECT_EQ(settings == Settings{}, core_count == 32 && card_count <= 48 && !is_remote);
+      }
+    }
+  }
+}
+
+TEST(MachineTest, LimitsOfAncestorCgroupsApply) {
+  const std::filesystem::path root = testing::TempDir() + "/machine-" + std::to_string(::getpid());
+  const auto write_file = [&](const std::string& path, const std::string& text) {
+    std::filesystem::create_directories((root / path).parent_path());
+    write_text_file(root / path, text);
+  };
+  write_file("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 8000 kB\n");
+  write_file("proc/self/cgroup", "4:memory:/job\n0::/parent/child\n");
+  write_file("sys/fs/cgroup/parent/child/memory.max", "max\n");
+  write_file("sys/fs/cgroup/parent/child/cpu.max", "max 100000\n");
+  EXPECT_EQ(inspect_machine(root).available_memory_bytes, 8000U * 1024);
+  EXPECT_EQ(inspect_machine(root).core_count, inspect_machine(root).cpus.size());
+  write_file("sys/fs/cgroup/parent/memory.max", "5000\n");
+  write_file("sys/fs/cgroup/parent/cpu.max", "50000 100000\n");
+  EXPECT_EQ(inspect_machine(root).available_memory_bytes, 5000U);
+  EXPECT_EQ(inspect_machine(root).core_count, 1U);
+  write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000\n");
+  EXPECT_EQ(inspect_machine(root).available_memory_bytes, 3000U);
+  std::filesystem::remove_all(root);
+}
+
+TEST(CpuLayoutTest, CardsThatFitGetACoreEach) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
+  EXPECT_EQ(layout.client_cpus, (std::vector{28, 29, 30, 31}));
+  const std::vector<DaemonConfig> cards = place_cards(layout, {16, 12});
+  for (int index = 0; index < 28; ++index) {
+    EXPECT_EQ(cards[index].cpus, std::vector{index});
+    EXPECT_TRUE(cards[index].dedicated_cpu);
+  }
+  EXPECT_TRUE(place_cards(layout, {1, 0}, cards)[0].cpus.empty());
+}
+
+TEST(CpuLayoutTest, OtherCardsShareCoresEvenly) {
+  const std::vector<DaemonConfig> cards =
+      place_cards(plan_cpu_layout(make_machine(32), {48, 12}), {48, 12});
+  for (int index = 0; index < 60; ++index) {
+    EXPECT_EQ(cards[index].cpus, std::vector{index < 48 ? index % 16 : index - 32});
+    EXPECT_EQ(cards[index].dedicated_cpu, index >= 48);
+  }
+}
+
+TEST(CpuLayoutTest, SmallClustersAndSmallMachinesAreNotPinned) {
+  EXPECT_TRUE(plan_cpu_layout(make_machine(32), {8, 4}).service_cpus.empty());
+  EXPECT_TRUE(plan_cpu_layout(make_machine(2), {4, 2}).service_cpus.empty());
+}
+
+TEST(CpuLayoutTest, OverridesAreParsedOrRejected) {
+  const auto plan = [](const char* text) {
+    return plan_cpu_layout(make_machine(8), {6, 2}, {text, "", ""});
+  };
+  EXPECT_EQ(plan("0-2,5").service_cpus, (std::vector{0, 1, 2, 5}));
+  EXPECT_EQ(plan("0-2,5").client_cpus, (std::vector{3, 4, 6, 7}));
+  EXPECT_TRUE(plan("none").interface_cpus.empty());
+  for (const char* text : {"3-1", "x", "1-", "-1", "0,,1", "0-2000000000"}) {
+    EXPECT_THROW(plan(text), std::invalid_argument) << text;
+  }
+}
+
+}  // namespace
+}  // namespace flowring
