@@ -29,9 +29,16 @@ build_packages=(
   zlib1g-dev
 )
 test_packages=(
+  bind9-dnsutils
+  conntrack
+  curl
+  dnsmasq-base
   etcd-client
   etcd-server
+  ethtool
+  iperf3
   iproute2
+  iputils-ping
   libbenchmark-dev
   libgmock-dev
   libgtest-dev

@@ -7,6 +7,7 @@
 
 #include "client/client_config.h"
 #include "client/client_core.h"
+#include "client/client_transport.h"
 #include "packet/packet_parser.h"
 #include "transport/duty_cycle.h"
 
@@ -24,22 +25,13 @@ TimePoint compute_deadline(Timeout timeout) {
   return Clock::now() + std::clamp<Timeout>(timeout, Timeout::zero(), kMaxTimeout);
 }
 
-TransportConfig make_transport_config(const std::filesystem::path& cluster_directory,
-                                      const ClientConfig& config) {
-  return {.node_id = generate_node_id(),
-          .address = {.host = config.host, .ip_address = config.ip_address},
-          .cluster_key = load_cluster_key(cluster_directory / "cluster.key"),
-          .uses_shared_memory = config.uses_shared_memory,
-          .mtu = config.mtu};
-}
-
 }  // namespace
 
 class Client::Implementation {
  public:
   Implementation(const std::filesystem::path& cluster_directory, const ClientConfig& config,
                  const ClientOptions& options)
-      : transport(make_transport_config(cluster_directory, config)),
+      : transport(make_client_transport_config(cluster_directory, config)),
         core({config.interface_cards, options.max_pending_packet_count}, transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
 

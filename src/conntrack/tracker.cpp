@@ -13,15 +13,6 @@ constexpr std::uint8_t kOppositeQueryFlag = 0x04;
 constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
-/// Converts the make_icmp_port() of a request to that of its reply.
-std::uint16_t get_icmp_reply_port(std::uint16_t request_port) {
-  constexpr unsigned kIcmpv4EchoType = 8;
-  const unsigned request_type = request_port >> 8U;
-  return make_icmp_port(
-      static_cast<std::uint8_t>(request_type == kIcmpv4EchoType ? 0 : request_type + 1),
-      static_cast<std::uint8_t>(request_port));
-}
-
 template <typename Address>
 PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, bool is_reversed,
                             TrackingState state, PacketKind kind = PacketKind::kData) {

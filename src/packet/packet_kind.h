@@ -16,4 +16,13 @@ constexpr bool is_stateless(PacketKind kind) {
          kind == PacketKind::kTruncated;
 }
 
+/// Converts the make_icmp_port() of a request to that of its reply.
+constexpr std::uint16_t get_icmp_reply_port(std::uint16_t request_port) {
+  constexpr unsigned kIcmpv4EchoType = 8;
+  const unsigned request_type = request_port >> 8U;
+  return make_icmp_port(
+      static_cast<std::uint8_t>(request_type == kIcmpv4EchoType ? 0 : request_type + 1),
+      static_cast<std::uint8_t>(request_port));
+}
+
 }  // namespace flowring

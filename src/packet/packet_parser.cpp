@@ -4,18 +4,11 @@
 
 #include "packet/fragment_extent.h"
 #include "packet/ip_header.h"
+#include "packet/link_header.h"
 #include "packet/tcp_udp_header.h"
 
 namespace flowring {
 namespace {
-
-constexpr std::uint16_t kIpv4EtherType = 0x0800;
-constexpr std::uint16_t kIpv6EtherType = 0x86DD;
-
-struct LinkHeader {
-  std::size_t length;
-  std::uint16_t ether_type;
-};
 
 PacketView get_frame_view(const CapturedFrame& frame) {
   return {frame.bytes, std::max<std::size_t>(frame.original_length, frame.bytes.size())};
@@ -52,7 +45,7 @@ std::uint16_t get_loopback_ether_type(PacketView frame) {
 std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView frame) {
   switch (link_type) {
     case 1:  // LINKTYPE_ETHERNET
-      return LinkHeader{14, frame.read_uint16(12)};
+      return read_ethernet_header(frame);
     case 113:  // LINKTYPE_LINUX_SLL
       return LinkHeader{16, frame.read_uint16(14)};
     case 276:  // LINKTYPE_LINUX_SLL2
@@ -69,14 +62,6 @@ std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView f
     default:
       return std::nullopt;
   }
-}
-
-LinkHeader skip_vlan_tags(LinkHeader header, PacketView frame) {
-  while (header.ether_type == 0x8100 || header.ether_type == 0x88A8 ||
-         header.ether_type == 0x9100) {
-    header = {header.length + 4, frame.read_uint16(header.length + 2)};
-  }
-  return header;
 }
 
 template <typename Address>

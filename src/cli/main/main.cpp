@@ -21,6 +21,8 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_settings_command,
     register_restart_command,
     register_key_command,
+    register_conntrack_command,
+    register_bridge_command,
     register_daemon_commands,
     register_replay_command,
     register_generate_command,

@@ -1,0 +1,83 @@
+"""Three private network namespaces in a row: subscriber, firewall and server. Requires root.
+
+The namespaces have no names and no link to the host, and end with their processes.
+"""
+
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+
+# By IP version. The example policy admits what a subscriber opens, and nothing that a server opens.
+SUBSCRIBER_ADDRESSES = {4: "100.64.0.1", 6: "2001:db8:1000::1"}
+SERVER_ADDRESSES = {4: "203.0.113.1", 6: "2001:db8:2000::1"}
+FIREWALL_DEVICES = ("inside", "outside")
+COMMAND_TIMEOUT_S = 120
+
+
+class Namespace:
+    def __init__(self, cleanup: ExitStack) -> None:
+        self._cleanup = cleanup
+        self.command_prefix: tuple[str, ...] = ()
+        holder = self.start("unshare", "--net", "sh", "-c", "echo; exec cat")
+        if holder.stdout is None or not holder.stdout.readline():
+            raise PermissionError("cannot create a network namespace")
+        self.pid = holder.pid
+        self.command_prefix = ("nsenter", f"--net=/proc/{self.pid}/ns/net")
+        self.configure("link set lo up")
+
+    def start(self, *command: object) -> subprocess.Popen[str]:
+        """Starts a process that is killed together with the namespace."""
+        process = self._cleanup.enter_context(subprocess.Popen(
+            [*self.command_prefix, *map(str, command)], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, text=True))
+        self._cleanup.callback(process.kill)
+        return process
+
+    def run(self, *command: object, check: bool = True,
+            input_text: str = "") -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [*self.command_prefix, *map(str, command)], input=input_text, stdout=subprocess.PIPE,
+            text=True, check=check, timeout=COMMAND_TIMEOUT_S)
+
+    def configure(self, *ip_commands: str) -> None:
+        self.run("ip", "-batch", "-", input_text="\n".join(ip_commands))
+
+    def start_server(self, port: int, *command: object) -> None:
+        """Returns once `command` listens on `port`."""
+        process = self.start(*command)
+        deadline = time.monotonic() + COMMAND_TIMEOUT_S
+        while not self.run("ss", "-Hlntu", f"sport = :{port}").stdout:
+            if process.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"{command} does not listen on port={port}")
+            time.sleep(0.02)
+
+    def add_addresses(self, device: str, addresses: dict[int, str]) -> None:
+        self.configure(
+            f"link set {device} up", f"address add {addresses[4]}/32 dev {device}",
+            f"address add {addresses[6]}/32 dev {device} nodad", f"route add default dev {device}")
+
+
+@dataclass(frozen=True)
+class Topology:
+    subscriber: Namespace
+    firewall: Namespace
+    server: Namespace
+
+    def add_addresses(self, device: str = "eth0") -> None:
+        self.subscriber.add_addresses(device, SUBSCRIBER_ADDRESSES)
+        self.server.add_addresses(device, SERVER_ADDRESSES)
+
+
+@contextmanager
+def create_topology() -> Iterator[Topology]:
+    """Joins each host's eth0 to one of FIREWALL_DEVICES. Nothing forwards between those yet."""
+    with ExitStack() as cleanup:
+        topology = Topology(Namespace(cleanup), Namespace(cleanup), Namespace(cleanup))
+        for device, host in zip(FIREWALL_DEVICES, (topology.subscriber, topology.server)):
+            topology.firewall.configure(
+                f"link add {device} type veth peer eth0 netns {host.pid}",
+                f"link set {device} addrgenmode none", f"link set {device} up")
+            host.configure("link set eth0 up")
+        yield topology

@@ -1,0 +1,60 @@
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/count.h"
+#include "cli/stop_signal.h"
+#include "daemon/process_resources.h"
+#include "traffic/bridge/bridge.h"
+
+namespace flowring {
+namespace {
+
+void print_counts(const std::string& device_name, const bridge::FrameCounts& frame_counts) {
+  fmt::print("device={}", device_name);
+  for (std::size_t index = 0; index < bridge::kOutcomeNames.size(); ++index) {
+    fmt::print(" {}={}", bridge::kOutcomeNames[index], frame_counts.counts[index]);
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+
+void register_bridge_command(CLI::App& app, GlobalOptions& options) {
+  const auto arguments = std::make_shared<bridge::BridgeOptions>();
+  bridge::ClassifierOptions& classifier = arguments->classifier;
+  CLI::App* command =
+      app.add_subcommand("bridge", "Forward the accepted packets between two Ethernet devices");
+  command->footer("Requires CAP_NET_RAW. Prints each device's frame counts on SIGINT or SIGTERM.");
+  command->add_option("DEVICE", arguments->device_names[0], "One device")->required();
+  command->add_option("OTHER_DEVICE", arguments->device_names[1], "The other device")->required();
+  command->add_option("--threads", arguments->thread_count, "Threads for each direction")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command
+      ->add_option("--buffer-size", arguments->buffer_bytes,
+                   "Bytes, for each thread, of frames that await a verdict")
+      ->transform(expand_count)
+      ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
+      ->default_str("64M");
+  CLI::Option* zone = command->add_option("--zone", classifier.zone, "The zone of every packet");
+  command->add_flag("--vlan-zones", classifier.uses_vlan_zones, "Use the outer VLAN id as the zone")
+      ->excludes(zone);
+  command
+      ->add_option("--pass-ether-type", classifier.passed_ether_types,
+                   "Also forward frames of these non-IP EtherTypes, such as 0x88cc,0x8809")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command->add_flag("--filter-neighbor-discovery", classifier.filters_neighbor_discovery,
+                    "Let the policy decide IPv6 neighbor and multicast listener discovery");
+  command->callback([arguments, &options] {
+    arguments->directory = options.directory;
+    raise_open_file_limit();
+    const auto counts = bridge::run_bridge(*arguments, install_stop_signal_handler());
+    print_counts(arguments->device_names[0], counts[0]);
+    print_counts(arguments->device_names[1], counts[1]);
+  });
+}
+
+}  // namespace flowring

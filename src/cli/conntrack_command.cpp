@@ -1,0 +1,183 @@
+#include <fmt/core.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/count.h"
+#include "cli/launcher/cluster_directory.h"
+#include "cli/stop_signal.h"
+#include "daemon/process_resources.h"
+#include "inspect/filter_parser.h"
+#include "inspect/operations.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+
+struct ConntrackArguments {
+  /// The short option of the operation, such as 'L'.
+  char operation = 0;
+  FilterArguments filter;
+  std::set<std::string> output_formats;
+  std::string event_mask = "ALL";
+  std::size_t buffer_bytes = 16'000'000;
+};
+
+/// Returns the count of `action`, for one reason or for all.
+std::uint64_t count_verdicts(const json& card, const std::string& action,
+                             std::string_view reason = {}) {
+  const json counts = card.at("verdict_counts").value(action, json::object());
+  std::uint64_t total = 0;
+  for (const auto& item : counts.items()) {
+    total += reason.empty() || item.key() == reason ? item.value().get<std::uint64_t>() : 0;
+  }
+  return total;
+}
+
+void print_statistics(const json& status, bool is_json) {
+  for (const json& card : status.at("service_cards")) {
+    const nlohmann::ordered_json counters = {
+        {"cpu", card.at("id")},
+        {"found", count_verdicts(card, "accept", "established")},
+        {"invalid",
+         count_verdicts(card, "drop", "invalid") + count_verdicts(card, "drop", "unknown")},
+        {"insert", count_verdicts(card, "accept", "new")},
+        {"insert_failed", 0},
+        {"drop", count_verdicts(card, "refused")},
+        {"early_drop", 0},
+        {"error", count_verdicts(card, "timeout")},
+        {"search_restart", 0},
+        {"clash_resolve", 0},
+        {"chaintoolong", 0},
+    };
+    std::string line;
+    for (const auto& item : counters.items()) {
+      const std::string field = item.key() + "=" + item.value().dump();
+      line += line.empty() ? fmt::format("{:8}\t", field) : field + " ";
+    }
+    write_standard_output((is_json ? counters.dump() : line) + "\n");
+  }
+}
+
+/// Returns whether `count` is positive.
+bool print_summary(std::uint64_t count, std::string_view noun, std::string_view participle) {
+  fmt::print(stderr, "flowring conntrack: {} flow {} have been {}.\n", count, noun, participle);
+  return count != 0;
+}
+
+/// Returns false if the operation needs a matching record and found none.
+bool run_operation(const ConntrackArguments& arguments, const Query& query,
+                   std::uint8_t event_mask) {
+  const auto fetch_status = [&] {
+    return ClusterDirectory(query.directory).connect().get("/v1/status");
+  };
+  switch (arguments.operation) {
+    case 'G':
+      return print_summary(show_record_details(query), "entries", "shown");
+    case 'D':
+      return print_summary(delete_matching_records(query, true), "entries", "deleted");
+    case 'L':
+      print_summary(list_records(query), "entries", "shown");
+      break;
+    case 'F':
+      delete_matching_records(query, false);
+      fmt::print(stderr, "flowring conntrack: connection tracking table has been emptied.\n");
+      break;
+    case 'C':
+      write_standard_output(fetch_status().at("connection_count").dump() + "\n");
+      break;
+    case 'S':
+      print_statistics(fetch_status(), query.format.is_json);
+      break;
+    default:
+      const EventCounts counts =
+          follow_events(query, event_mask, arguments.buffer_bytes, install_stop_signal_handler());
+      if (counts.missed_count != 0) {
+        print_summary(counts.missed_count, "events", "missed");
+      }
+      print_summary(counts.shown_count, "events", "shown");
+  }
+  return true;
+}
+
+bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::path& directory) {
+  const char operation = arguments.operation;
+  for (const auto& [name, value] : arguments.filter) {
+    if (operation == 'C' || operation == 'S' || (operation == 'F' && name != "--family")) {
+      throw CLI::ValidationError(fmt::format("{} is not valid with -{}", name, operation));
+    }
+  }
+  const auto& formats = arguments.output_formats;
+  Query query{directory,
+              {},
+              {formats.contains("json"), formats.contains("extended"),
+               formats.contains("timestamp") && operation == 'E'}};
+  std::uint8_t event_mask = 0;
+  try {
+    query.filter =
+        operation == 'G' ? parse_tuple_filter(arguments.filter) : parse_filter(arguments.filter);
+    event_mask = parse_event_mask(arguments.event_mask);
+  } catch (const std::invalid_argument& error) {
+    throw CLI::ValidationError(error.what());
+  }
+  raise_open_file_limit();
+  return run_operation(arguments, query, event_mask);
+}
+
+void add_operations(CLI::App& command, ConntrackArguments& arguments) {
+  CLI::App* group = command.add_option_group("Operations")->require_option(1);
+  const auto add_operation = [&](const std::string& names, const std::string& description) {
+    return group->add_flag_callback(
+        names, [&arguments, letter = names[1]] { arguments.operation = letter; }, description);
+  };
+  add_operation("-L,--dump", "List the matching records");
+  add_operation("-G,--get", "Show one tuple's record, with its owner, replica and rule");
+  add_operation("-D,--delete", "Delete and print the matching records");
+  add_operation("-F,--flush", "Delete every record");
+  add_operation("-C,--count,--counter", "Print the number of records");
+  add_operation("-S,--stats", "Print each service card's counters");
+  CLI::Option* events = add_operation("-E,--event", "Print events until SIGINT or SIGTERM");
+  command.add_option("-e,--event-mask", arguments.event_mask, "List of NEW, UPDATES and DESTROY")
+      ->capture_default_str()
+      ->needs(events);
+  command
+      .add_option("-b,--buffer-size", arguments.buffer_bytes,
+                  "Bytes of events, at 48 each, that may wait for standard output")
+      ->transform(expand_count)
+      ->default_str("16M")
+      ->needs(events);
+}
+
+}  // namespace
+
+void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
+  const auto arguments = std::make_shared<ConntrackArguments>();
+  CLI::App* command = app.add_subcommand(
+      "conntrack", "List, delete and follow connections, with the options of conntrack(8)");
+  add_operations(*command, *arguments);
+  command->add_option("TABLE")->check(CLI::IsMember({"conntrack"}));
+  command->add_option("-o,--output", arguments->output_formats, "List of output formats")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"extended", "timestamp", "json"}));
+  command->add_flag_callback(
+      "--json", [arguments] { arguments->output_formats.insert("json"); },
+      "Print one JSON value per line");
+  for (const FilterOption& option : get_filter_options()) {
+    const std::string name(option.name);
+    command
+        ->add_option_function<std::string>(
+            std::string(option.aliases) + name,
+            [arguments, name](const std::string& value) { arguments->filter[name] = value; },
+            std::string(option.description))
+        ->group("Filters");
+  }
+  command->callback([arguments, &options] {
+    options.exit_code = run_conntrack(*arguments, options.directory) ? EXIT_SUCCESS : EXIT_FAILURE;
+  });
+}
+
+}  // namespace flowring

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+flowring_add_module(inspect flowring_client flowring_cluster)
+target_link_libraries(flowring_inspect PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,107 @@
+#include "inspect/cluster_reader.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+/// Shorter than the three log entries between a card's join and its first partition.
+constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+constexpr std::chrono::seconds kConnectTimeout(5);
+constexpr std::chrono::seconds kReconnectTimeout(30);
+
+}  // namespace
+
+void ClusterReader::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  for (const InboundMessage& message : messages) {
+    const ByteReader reader(message.bytes);
+    const auto* header = ByteReader(reader).read_value<MessageHeader>();
+    if (header != nullptr && header->type == MessageType::kCardList) {
+      handle_card_list(reader, now);
+    } else if (header != nullptr) {
+      handle_card_message(message.sender, header->type, reader, now);
+    }
+  }
+}
+
+void ClusterReader::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  const bool is_discovered = event.kind == PeerEvent::Kind::kDiscovered;
+  if (interface_card_ == (is_discovered ? kNoNode : event.peer)) {
+    interface_card_ = is_discovered ? event.peer : kNoNode;
+    is_reply_awaited_ = false;
+    next_request_time_ = now;
+  }
+}
+
+TimePoint ClusterReader::process_timeouts(TimePoint now) {
+  const std::chrono::seconds timeout = list_version_ == 0 ? kConnectTimeout : kReconnectTimeout;
+  if (progress_timer_.has_expired(now, timeout)) {
+    throw std::runtime_error(fmt::format(
+        "none of {} interface cards named a service card within {} s: the cluster is not running "
+        "or not reachable, or has another key",
+        interface_cards_.size(), timeout.count()));
+  }
+  if (now >= next_request_time_) {
+    request_card_list(now);
+  }
+  return cards_.empty() ? next_request_time_ : std::min(next_request_time_, send_requests(now));
+}
+
+void ClusterReader::request_card_list(TimePoint now) {
+  next_request_time_ = now + kRetryInterval;
+  if (std::exchange(is_reply_awaited_, false) || interface_card_ == kNoNode) {
+    interface_card_ = kNoNode;
+    for (const NodeAddress& address : interface_cards_) {
+      sink_.discover_peer(address);
+    }
+    return;
+  }
+  const bool is_first_page = next_cards_.empty();
+  const CardListHeader request{{.type = MessageType::kCardListRequest},
+                               is_first_page ? list_version_ : 0,
+                               is_first_page ? kNoNode : next_cards_.rbegin()->first,
+                               request_id_};
+  sink_.send_message(interface_card_, Channel::kControl, {to_bytes(request)});
+  is_reply_awaited_ = true;
+}
+
+void ClusterReader::handle_card_list(ByteReader reader, TimePoint now) {
+  const auto* reply = reader.read_value<CardListHeader>();
+  if (reply == nullptr || reply->request_id != request_id_ ||
+      reply->list_version < std::max<std::uint64_t>(next_list_version_, 1)) {
+    return;
+  }
+  ++request_id_;
+  is_reply_awaited_ = false;
+  const bool is_last_page = reply->previous_node_id == kNoNode;
+  next_request_time_ = is_last_page ? now + kPollInterval : now;
+  if (next_cards_.empty()) {
+    next_list_version_ = reply->list_version;
+  }
+  while (const auto* card = reader.read_value<CardAddress>()) {
+    next_cards_[card->node_id] = card->card_id;
+    if (!cards_.contains(card->node_id)) {
+      sink_.add_peer(card->node_id, {card->host.to_string(), card->ip_address.to_string(),
+                                     static_cast<std::uint16_t>(card->port)});
+    }
+  }
+  if (is_last_page && next_list_version_ != list_version_) {
+    for (const auto& [node_id, card_id] : cards_) {
+      if (!next_cards_.contains(node_id)) {
+        sink_.remove_peer(node_id);
+      }
+    }
+    cards_ = std::exchange(next_cards_, {});
+    list_version_ = next_list_version_;
+    handle_card_change();
+  }
+  if (!cards_.empty()) {
+    progress_timer_.record_progress();
+  }
+}
+
+}  // namespace flowring

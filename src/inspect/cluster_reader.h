@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/inspection_messages.h"
+#include "wire/silence_timer.h"
+#include "wire/state_machine.h"
+
+namespace flowring {
+
+/// Detects a lack of progress. A stall of this process, such as a blocked write, does not count.
+class ProgressTimer {
+ public:
+  void record_progress() { silent_tick_count_ = 0; }
+  bool has_expired(TimePoint now, Duration timeout) {
+    silent_tick_count_ += timer_.consume_tick(now, timeout) ? 1 : 0;
+    return SilenceTimer::is_overdue(silent_tick_count_);
+  }
+
+ private:
+  SilenceTimer timer_;
+  std::uint32_t silent_tick_count_ = 0;
+};
+
+/// The base of the state machines that read from service cards. It keeps the list of those cards
+/// current by polling an interface card. process_timeouts() throws std::runtime_error if none
+/// answers.
+class ClusterReader : public StateMachine {
+ public:
+  /// `sink` must outlive the reader.
+  ClusterReader(std::vector<NodeAddress> interface_cards, MessageSink& sink)
+      : sink_(sink), interface_cards_(std::move(interface_cards)) {}
+
+  void handle_messages(std::span<const InboundMessage> messages, TimePoint now) final;
+  void handle_peer_event(const PeerEvent& event, TimePoint now) final;
+  TimePoint process_timeouts(TimePoint now) final;
+
+ protected:
+  using CardIds = std::map<NodeId, CardId>;
+
+  /// Returns the service cards that are not confirmed dead.
+  const CardIds& get_cards() const { return cards_; }
+  MessageSink& get_sink() const { return sink_; }
+
+  virtual void handle_card_message(NodeId card, MessageType type, ByteReader reader,
+                                   TimePoint now) = 0;
+  /// Called after get_cards() may have changed.
+  virtual void handle_card_change() {}
+  /// As process_timeouts(). Called only while get_cards() is not empty.
+  virtual TimePoint send_requests(TimePoint now) = 0;
+
+ private:
+  void request_card_list(TimePoint now);
+  void handle_card_list(ByteReader reader, TimePoint now);
+
+  MessageSink& sink_;
+  std::vector<NodeAddress> interface_cards_;
+  NodeId interface_card_ = kNoNode;
+  std::uint64_t request_id_ = 0;
+  bool is_reply_awaited_ = false;
+  TimePoint next_request_time_ = TimePoint::min();
+  ProgressTimer progress_timer_;
+
+  CardIds cards_;
+  std::uint64_t list_version_ = 0;
+  // The list whose pages are arriving.
+  CardIds next_cards_;
+  std::uint64_t next_list_version_ = 0;
+};
+
+}  // namespace flowring

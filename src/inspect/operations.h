@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "inspect/event_printer.h"
+
+// The operations of `flowring conntrack` on the cluster whose client.toml and cluster.key are in
+// `directory`. They block, print records to standard output, and throw std::runtime_error if the
+// cluster does not answer.
+
+namespace flowring {
+
+struct Query {
+  std::filesystem::path directory;
+  RecordFilter filter;
+  OutputFormat format;
+};
+
+// These return the number of matching records.
+std::uint64_t list_records(const Query& query);
+/// `query.filter` comes from parse_tuple_filter().
+std::uint64_t show_record_details(const Query& query);
+/// Prints each record, if `is_printed`, after its deletion is replicated.
+std::uint64_t delete_matching_records(const Query& query, bool is_printed);
+
+/// Runs until `is_stopped` is true.
+EventCounts follow_events(const Query& query, std::uint8_t event_mask, std::size_t buffer_bytes,
+                          const std::atomic<bool>& is_stopped);
+
+}  // namespace flowring

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/inspection_messages.h"
+
+namespace flowring {
+
+struct OutputFormat {
+  /// One JSON object per line, in place of the lines of conntrack(8).
+  bool is_json = false;
+  /// A text line starts with the address family.
+  bool is_extended = false;
+  /// An event has the time at which the reader received it.
+  bool has_timestamp = false;
+};
+
+/// Formats records and events, one per line. Not thread-safe.
+class RecordFormatter {
+ public:
+  explicit RecordFormatter(const OutputFormat& format) : format_(format) {}
+
+  /// The result is valid until the next call.
+  std::string_view format_records(std::span<const RecordSummary> records,
+                                  std::chrono::system_clock::time_point receive_time = {});
+
+  /// Returns the line of `record` with `details` at its end.
+  std::string format_details(const RecordSummary& record, const RecordDetails& details);
+
+ private:
+  OutputFormat format_;
+  std::vector<char> buffer_;
+};
+
+/// Writes all of `text` to standard output, unbuffered. Throws std::system_error.
+void write_standard_output(std::string_view text);
+
+}  // namespace flowring

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "inspect/cluster_reader.h"
+
+namespace flowring {
+
+/// Reads the matching records of a range of the ring from their owners, with several cursors in
+/// parallel. Each position is read once, so a connection that exists throughout the scan appears
+/// exactly once, wherever it moves. process_timeouts() throws if a position stays unreadable.
+class TableScan final : public ClusterReader {
+ public:
+  TableScan(const ScanRequest& request, std::vector<NodeAddress> interface_cards,
+            MessageSink& sink);
+
+  bool is_finished() const { return cursors_.empty(); }
+
+  /// Returns the records received since the last clear_records(). Call both after every duty cycle.
+  std::span<const RecordSummary> get_records() const { return records_; }
+  void clear_records() { records_.clear(); }
+
+  /// Set once a record has arrived, if the request has ScanRequest::kDetailsFlag.
+  const std::optional<RecordDetails>& get_details() const { return details_; }
+
+ private:
+  struct Cursor {
+    /// The positions that remain to be read.
+    PositionRange range;
+    NodeId card = kNoNode;
+    bool is_reply_awaited = false;
+    bool was_redirected = false;
+    TimePoint next_request_time = TimePoint::min();
+  };
+
+  void handle_card_message(NodeId card, MessageType type, ByteReader reader,
+                           TimePoint now) override;
+  TimePoint send_requests(TimePoint now) override;
+  NodeId choose_random_card();
+
+  ScanRequest request_;
+  std::vector<Cursor> cursors_;
+  std::minstd_rand random_engine_;
+  ProgressTimer progress_timer_;
+  std::vector<RecordSummary> records_;
+  std::optional<RecordDetails> details_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace flowring::bridge {
+
+/// The layout of `struct virtio_net_hdr`, whose Linux header is not valid C++. It describes the
+/// checksum and the segmentation that the transmitting device must still perform.
+struct OffloadHeader {
+  static constexpr std::uint8_t kNeedsChecksumFlag = 1;
+
+  std::uint8_t flags = 0;
+  std::uint8_t segmentation_type = 0;
+  std::uint16_t header_length = 0;
+  std::uint16_t segment_size = 0;
+  std::uint16_t checksum_start = 0;
+  std::uint16_t checksum_offset = 0;
+};
+static_assert(sizeof(OffloadHeader) == 10);
+
+/// An Ethernet frame, or several segments of one flow that offloading has combined.
+struct Frame {
+  OffloadHeader offload;
+  std::vector<std::byte> bytes;
+};
+
+struct VlanTag {
+  std::uint16_t ether_type = 0;
+  std::uint16_t control_information = 0;
+};
+
+/// Copies a received frame, and restores the outer VLAN tag if the kernel has removed one.
+/// `bytes` must hold at least an Ethernet header.
+Frame make_frame(OffloadHeader offload, ByteSpan bytes, std::optional<VlanTag> removed_tag);
+
+}  // namespace flowring::bridge

@@ -1,0 +1,298 @@
+"""Real packets through `flowring bridge`, between private network namespaces."""
+
+import itertools
+import json
+import os
+import random
+import re
+import signal
+import struct
+import sys
+
+import pytest
+
+from cluster import COMMAND_TIMEOUT_S, REPOSITORY_DIRECTORY, wait_until
+from synthetic_packets import Direction
+
+sys.path.append(str(REPOSITORY_DIRECTORY / "bench"))
+from driver.bridge_topology import (  # noqa: E402
+    FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES, create_topology,
+)
+
+SENDER_SCRIPT = """
+import socket, sys
+link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+for frame in sys.argv[1:]:
+    link.sendto(bytes.fromhex(frame), ("eth0", 0))
+"""
+RECEIVER_SCRIPT = """
+import socket, struct
+link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+link.setsockopt(263, 8, 1)  # PACKET_AUXDATA
+link.settimeout(30)
+link.bind(("eth0", 3))
+print(flush=True)
+while True:
+    frame, control, _, _ = link.recvmsg(2000, 100)
+    status, vlan, tag_type = struct.unpack("I12xHH", control[0][2])
+    tag = struct.pack("!HH", tag_type, vlan) if status & 0x10 else b""
+    print((frame[:12] + tag + frame[12:]).hex(), flush=True)
+"""
+MAC_ADDRESSES = bytes.fromhex("020000000002 020000000001")
+
+
+@pytest.fixture
+def topology():
+    try:
+        with create_topology() as topology:
+            topology.add_addresses()
+            yield topology
+    except PermissionError as error:
+        pytest.skip(f"requires root: {error}")
+
+
+@pytest.fixture
+def cluster(topology, create_cluster):
+    cluster = create_cluster(topology.firewall.command_prefix)
+    cluster.run_up()
+    return cluster
+
+
+def start_bridge(cluster, *options):
+    bridge = cluster.start("bridge", *options, *FIREWALL_DEVICES)
+    assert bridge.stderr.readline() == "bridging inside and outside\n"
+    return bridge
+
+
+def stop_bridge(bridge):
+    """Returns the counts of the inside and the outside device."""
+    bridge.terminate()
+    output, errors = bridge.communicate(timeout=COMMAND_TIMEOUT_S)
+    assert bridge.returncode == 0, errors
+    return [
+        {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", line)}
+        for line in output.splitlines()
+    ]
+
+
+def serve_file(host, directory, size, port=80):
+    content = random.Random(size).randbytes(size)
+    (directory / "file").write_bytes(content)
+    script = (
+        "import http.server, os, socket, socketserver, sys; os.chdir(sys.argv[1]);"
+        "socketserver.TCPServer.address_family = socket.AF_INET6;"
+        f"socketserver.TCPServer(('::', {port}), http.server.SimpleHTTPRequestHandler)"
+        ".serve_forever()"
+    )
+    host.start_server(port, sys.executable, "-c", script, directory)
+    return content
+
+
+def make_curl_command(address, directory, *options, port=80):
+    url = f"http://[{address}]:{port}/file" if ":" in address else f"http://{address}:{port}/file"
+    return "curl", "-sSf", "--noproxy", "*", "-o", directory / "download", *options, url
+
+
+def can_ping(host, address, *options, timeout_s=30):
+    return host.run("ping", "-c1", f"-w{timeout_s}", *options, address, check=False).returncode == 0
+
+
+def exchange_frames(sender, receiver, frames, expected_count):
+    """Sends `frames`, and returns the first `expected_count` that arrive."""
+    listener = receiver.start(sys.executable, "-c", RECEIVER_SCRIPT)
+    listener.stdout.readline()
+    sender.run(sys.executable, "-c", SENDER_SCRIPT, *(frame.hex() for frame in frames))
+    lines = (line for line in listener.stdout if line.startswith(MAC_ADDRESSES.hex()))
+    return {bytes.fromhex(line) for line in itertools.islice(lines, expected_count)}
+
+
+def build_frame(payload, *words):
+    """`words` are the VLAN tags and the EtherType."""
+    return MAC_ADDRESSES + struct.pack(f"!{len(words)}H", *words) + payload
+
+
+@pytest.mark.parametrize("version", [4, 6])
+def test_subscriber_reaches_server(topology, cluster, tmp_path, version):
+    subscriber, server, address = topology.subscriber, topology.server, SERVER_ADDRESSES[version]
+    content = serve_file(server, tmp_path, 5_000_000)
+    server.start_server(
+        53, "dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts",
+        "--address=/flowring.test/192.0.2.9",
+    )
+    server.start_server(5201, "iperf3", "--server")
+    bridge = start_bridge(cluster, "--threads", 2)
+
+    assert can_ping(subscriber, address)
+    assert can_ping(subscriber, address, "-s20000")  # 14 fragments each way.
+    assert subscriber.run("dig", "+short", f"@{address}", "flowring.test").stdout == "192.0.2.9\n"
+    subscriber.run(*make_curl_command(address, tmp_path))
+    assert (tmp_path / "download").read_bytes() == content
+    report = json.loads(subscriber.run("iperf3", "-J", "-P4", "-n100M", "-c", address).stdout)
+    assert report["end"]["sum_received"]["bytes"] > 50_000_000
+    report = json.loads(
+        subscriber.run("iperf3", "-J", "-uR", "-l100", "-b8M", "-t1", "-c", address).stdout
+    )
+    assert report["end"]["sum_received"]["bytes"] > 0
+    assert report["end"]["streams"][0]["udp"]["out_of_order"] == 0
+    for counts in stop_bridge(bridge):
+        assert counts["forwarded"] > 0
+        assert counts["transmit_error"] == counts["unsupported"] == 0
+
+
+@pytest.mark.parametrize("version", [4, 6])
+def test_unsolicited_and_denied_connections_are_blocked(topology, cluster, tmp_path, version):
+    serve_file(topology.subscriber, tmp_path, 10)
+    serve_file(topology.server, tmp_path, 10, port=23)
+    bridge = start_bridge(cluster)
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[version])
+
+    assert not can_ping(topology.server, SUBSCRIBER_ADDRESSES[version], timeout_s=1)
+    for host, address, port in [
+        (topology.server, SUBSCRIBER_ADDRESSES[version], 80),
+        (topology.subscriber, SERVER_ADDRESSES[version], 23),
+    ]:
+        command = make_curl_command(address, tmp_path, "--connect-timeout", 1, port=port)
+        assert host.run(*command, check=False).returncode == 28  # A timeout.
+    assert cluster.run("conntrack", "-L", "-p", "tcp").stdout == ""
+    inside, outside = stop_bridge(bridge)
+    assert inside["dropped"] >= 1 and outside["dropped"] >= 2
+
+
+def test_download_survives_added_card_and_killed_owner(topology, cluster, tmp_path):
+    content = serve_file(topology.server, tmp_path, 100_000_000)
+    start_bridge(cluster)
+    os.mkfifo(tmp_path / "download")  # The download advances only while the test reads it.
+    address = SERVER_ADDRESSES[4]
+    curl = topology.subscriber.start(
+        *make_curl_command(address, tmp_path, "--local-port", 40000, "-m", COMMAND_TIMEOUT_S)
+    )
+
+    def get_owner():
+        record = cluster.run_json(
+            "conntrack", "-G", "-p", "tcp", "-s", SUBSCRIBER_ADDRESSES[4], "-d", address,
+            "--sport", 40000, "--dport", 80,
+        )
+        assert record["state"] == "ESTABLISHED"
+        return cluster.get_member(record["owner"])
+
+    with open(tmp_path / "download", "rb") as download:
+        chunks = [download.read(1_000_000)]
+        addition = cluster.start("card", "add")
+
+        def read_until_added():
+            chunks.append(download.read(100_000 if len(chunks) < 200 else 0))
+            return addition.poll() is not None
+
+        wait_until(read_until_added)
+        assert addition.returncode == 0
+        owner = get_owner()
+        chunks.append(download.read(5_000_000))
+        os.kill(owner["pid"], signal.SIGKILL)
+        chunks.append(download.read(15_000_000))
+        assert get_owner()["id"] != owner["id"]
+        chunks.append(download.read())
+    assert curl.wait() == 0
+    assert b"".join(chunks) == content
+
+
+@pytest.mark.parametrize(
+    "host_features, firewall_features",
+    [("tx on", "tx off"), ("tx off", "gro off"), ("tx off", "gro on tx off")],
+    ids=["segmented on output", "no offload", "combined on input"],
+)
+def test_offloads_keep_checksums_valid(
+    topology, cluster, tmp_path, host_features, firewall_features
+):
+    for host, device in zip((topology.subscriber, topology.server), FIREWALL_DEVICES):
+        host.run("ethtool", "-K", "eth0", "rx", "off", *host_features.split())
+        topology.firewall.run("ethtool", "-K", device, *firewall_features.split())
+    content = serve_file(topology.server, tmp_path, 10_000_000)
+    bridge = start_bridge(cluster)
+    for address in SERVER_ADDRESSES.values():
+        topology.subscriber.run(*make_curl_command(address, tmp_path))
+        assert (tmp_path / "download").read_bytes() == content
+    counters = json.loads(topology.subscriber.run("nstat", "-asjz", "TcpInCsumErrors").stdout)
+    assert counters["kernel"] == {"TcpInCsumErrors": 0}
+    assert [counts["transmit_error"] for counts in stop_bridge(bridge)] == [0, 0]
+
+
+def test_vlan_tags_are_kept_and_select_zones(topology, cluster):
+    bridge = start_bridge(cluster, "--vlan-zones")
+    flow = Direction("100.64.0.9", "203.0.113.9")
+    queries = [
+        build_frame(flow.build_udp(), 0x8100, 0xA000 | 10, 0x0800),
+        build_frame(flow.build_udp(), 0x88A8, 20, 0x8100, 10, 0x0800),
+    ]
+    assert exchange_frames(topology.subscriber, topology.server, queries, 2) == set(queries)
+    reply = flow.get_reverse().build_udp()
+    replies = [build_frame(reply, 0x8100, vlan, 0x0800) for vlan in (30, 20, 10)]
+    assert exchange_frames(topology.server, topology.subscriber, replies, 2) == set(replies[1:])
+    assert stop_bridge(bridge)[1]["dropped"] == 1
+
+
+def test_only_arp_and_listed_ether_types_bypass_the_policy(topology, cluster):
+    bridge = start_bridge(cluster, "--pass-ether-type", "0x88cc")
+    blocked = [build_frame(bytes(50), *words) for words in [[0x8847], [0x8100, 5, 0x8864], [50]]]
+    passed = [build_frame(bytes(50), *words) for words in [[0x88CC], [0x8100, 5, 0x0806]]]
+    assert exchange_frames(topology.server, topology.subscriber, blocked + passed, 2) == set(passed)
+    assert stop_bridge(bridge)[1]["not_ip"] == len(blocked)
+
+
+def test_fails_closed_and_recovers(topology, cluster):
+    bridge = start_bridge(cluster)
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
+    cluster.run("down")
+    assert not can_ping(topology.subscriber, SERVER_ADDRESSES[4], timeout_s=2)
+    cluster.run_up()
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
+    topology.firewall.configure("link set inside down", "link set inside up")
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
+    bridge.kill()
+    bridge.wait()
+    assert not can_ping(topology.subscriber, SERVER_ADDRESSES[4], timeout_s=1)
+
+
+def test_unusable_devices_are_reported(topology, cluster):
+    assert "does not exist" in cluster.run_failing("bridge", "inside", "absent")
+    assert "not an Ethernet device" in cluster.run_failing("bridge", "inside", "lo")
+    assert "given twice" in cluster.run_failing("bridge", "inside", "inside")
+    assert "not IPv4" in cluster.run_failing("bridge", "--pass-ether-type=0x800", *FIREWALL_DEVICES)
+    topology.firewall.configure("link add br0 type bridge", "link set inside master br0")
+    assert "bypass the policy" in cluster.run_failing("bridge", *FIREWALL_DEVICES)
+    topology.firewall.configure("link delete br0")
+    bridge = start_bridge(cluster)
+    topology.firewall.configure("link delete outside")
+    assert "no longer exists" in bridge.communicate(timeout=COMMAND_TIMEOUT_S)[1]
+    assert bridge.returncode == 1
+
+
+def test_conntrack_lines_equal_the_kernels(topology, cluster, tmp_path):
+    subscriber = topology.subscriber
+    subscriber.run(
+        "nft", "table inet t { chain c { type filter hook output priority 0; ct state new; }; }"
+    )
+    serve_file(topology.server, tmp_path, 10)
+    start_bridge(cluster)
+    script = """
+import socket, sys
+address = sys.argv[1]
+family = socket.AF_INET6 if ":" in address else socket.AF_INET
+connection = socket.create_connection((address, 80))
+socket.socket(family, socket.SOCK_DGRAM).sendto(b"query", (address, 9))
+socket.socket(family, socket.SOCK_RAW, 253).sendto(bytes(20), (address, 0))
+print(flush=True)
+sys.stdin.read()
+"""
+    for address in SERVER_ADDRESSES.values():
+        assert can_ping(subscriber, address)
+        subscriber.start(sys.executable, "-c", script, address).stdout.readline()
+
+    def list_lines(host, *options):
+        output = host.run("conntrack", "-L", *options).stdout
+        output = re.sub(r"\d+( [A-Z_]+)? src=(.*) use=\d+", r"TIMEOUT\1 src=\2", output)
+        return sorted(output.splitlines())
+
+    wait_until(lambda: len(list_lines(cluster)) == 8)
+    for options in ["", "-o extended", "-f ipv6", "-u UNREPLIED", "-p tcp --state ESTABLISHED",
+                    "-s 100.64.0.0/10", "-p icmp --icmp-type 8", "-p udp --reply-port-src 9"]:
+        assert list_lines(cluster, *options.split()) == list_lines(subscriber, *options.split())
