@@ -17,8 +17,8 @@ using generator::FloodKind;
 using generator::GeneratorOptions;
 using generator::Profile;
 
-/// The CPU seconds of each card process, by card id and pid.
-using CpuSample = std::map<std::pair<int, int>, double>;
+/// The CPU seconds of each card process, by card id and pid. A card that did not answer has none.
+using CpuSample = std::map<std::pair<int, int>, std::optional<double>>;
 
 volatile std::sig_atomic_t is_stop_requested = 0;
 
@@ -32,7 +32,7 @@ CpuSample fetch_cpu_sample(const std::filesystem::path& directory) {
   CpuSample sample;
   for (const char* list_name : {"service_cards", "interface_cards"}) {
     for (const nlohmann::json& card : status.at(list_name)) {
-      sample[{card.at("id").get<int>(), card.at("pid").get<int>()}] = card.at("cpu_seconds");
+      sample[{card.at("id").get<int>(), card.at("pid").get<int>()}] = card.at("fresh").get<bool>() ? std::optional(card.at("cpu_seconds").get<double>()) : std::nullopt;
     }
   }
   return sample;
@@ -44,7 +44,9 @@ std::optional<double> subtract_cpu_samples(std::future<CpuSample> start,
   CpuSample start_sample = start.get();
   double cpu_seconds = 0;
   for (const auto& [process, seconds] : end.get()) {
-    cpu_seconds += std::max(0.0, seconds - start_sample[process]);
+    // A process that is not in the first sample started during the measurement.
+const std::optional<double> start_seconds = start_sample.try_emplace(process, 0).first->second;
+cpu_seconds += seconds && start_seconds ? *seconds - *start_seconds : 0;
   }
   return cpu_seconds;
 } catch (const std::exception& error) {

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
 constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
 constexpr Duration kProgressInterval = 50ms;
+constexpr Verdict kUnavailableVerdict = make_verdict(Action::kRefused, Reason::kUnavailable);
 constexpr Duration kMaxWait = 1ms;
 /// A phase without a fixed duration is abandoned if the cluster decides no packet, or leaves one
 /// without a result, for this long.
@@ -188,7 +189,7 @@ class Worker {
     const Counters totals = statistics_.compute_totals();
     const std::uint64_t decided_count = totals.get_action_count(Action::kAccept) +
                                         totals.get_action_count(Action::kDrop) +
-                                        totals.get_action_count(Action::kRefused);
+                                        totals.get_action_count(Action::kRefused) - totals.verdict_counts[static_cast<std::size_t>(kUnavailableVerdict)];
     if (decided_count != decided_count_) {
       decided_count_ = decided_count;
       last_decision_time_ = now_;
