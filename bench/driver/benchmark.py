@@ -43,7 +43,7 @@ class Load:
     warm_up_s: float = 2
     # None selects the layout's count.
     connection_count: float | None = None
-    generate_arguments: Sequence[str] = ()
+    profile_arguments: Sequence[str] = ()
     # Each has the form NAME=VALUE.
     settings: Sequence[str] = ()
 
@@ -84,7 +84,7 @@ class Benchmark:
                 f"--connections={load.connection_count or self.layout.connection_count}",
                 f"--packet-rate={'max' if math.isinf(load.rate) else round(load.rate)}",
                 f"--warm-up={load.warm_up_s}", f"--duration={load.duration_s}",
-                f"--seed={options.seed}", *load.generate_arguments,
+                f"--seed={options.seed}", *load.profile_arguments,
                 *shlex.split(options.generate_arguments), accepted_exit_codes=REPORT_EXIT_CODES)
             status = json.loads(cluster.run_command("status", "--json"))
         measurement = Measurement({**json.loads(output), "status": status})
@@ -99,6 +99,6 @@ class Benchmark:
              f"--relays={self.layout.interface_card_count}",
              f"--servers={self.layout.service_card_count}",
              f"--cpus={','.join(map(str, get_available_cpus()))}",
-             "--rate=50000", "--window=4096", "--duration=5"],
+             "--rate=10000", "--window=4096", "--duration=5"],
             stdout=subprocess.PIPE, text=True, check=True)
         print(f"empty echo: {process.stdout.strip()}", flush=True)

@@ -46,8 +46,8 @@ def measure_table_growth(benchmark: Benchmark, profile: str) -> Measurement:
     new_connection_count = 2 * benchmark.layout.connection_count
     return benchmark.measure_main_load(Load(
         duration_s=60, warm_up_s=0, settings=["unconfirmed_quota_percent=100"],
-        generate_arguments=[f"--profile={profile}",
-                            f"--max-new-connections={new_connection_count}"]))
+        profile_arguments=[f"--profile={profile}",
+                           f"--max-new-connections={new_connection_count}"]))
 
 
 def measure_first_packets(options: Options) -> Result:

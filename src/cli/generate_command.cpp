@@ -32,7 +32,9 @@ CpuSample fetch_cpu_sample(const std::filesystem::path& directory) {
   CpuSample sample;
   for (const char* list_name : {"service_cards", "interface_cards"}) {
     for (const nlohmann::json& card : status.at(list_name)) {
-      sample[{card.at("id").get<int>(), card.at("pid").get<int>()}] = card.at("fresh").get<bool>() ? std::optional(card.at("cpu_seconds").get<double>()) : std::nullopt;
+      sample[{card.at("id").get<int>(), card.at("pid").get<int>()}] =
+          card.at("fresh").get<bool>() ? std::optional(card.at("cpu_seconds").get<double>())
+                                       : std::nullopt;
     }
   }
   return sample;
@@ -45,8 +47,8 @@ std::optional<double> subtract_cpu_samples(std::future<CpuSample> start,
   double cpu_seconds = 0;
   for (const auto& [process, seconds] : end.get()) {
     // A process that is not in the first sample started during the measurement.
-const std::optional<double> start_seconds = start_sample.try_emplace(process, 0).first->second;
-cpu_seconds += seconds && start_seconds ? *seconds - *start_seconds : 0;
+    const std::optional<double> start_seconds = start_sample.try_emplace(process, 0).first->second;
+    cpu_seconds += seconds && start_seconds ? *seconds - *start_seconds : 0;
   }
   return cpu_seconds;
 } catch (const std::exception& error) {

@@ -187,9 +187,10 @@ class Worker {
 
   void update_progress() {
     const Counters totals = statistics_.compute_totals();
-    const std::uint64_t decided_count = totals.get_action_count(Action::kAccept) +
-                                        totals.get_action_count(Action::kDrop) +
-                                        totals.get_action_count(Action::kRefused) - totals.verdict_counts[static_cast<std::size_t>(kUnavailableVerdict)];
+    const std::uint64_t decided_count =
+        totals.get_action_count(Action::kAccept) + totals.get_action_count(Action::kDrop) +
+        totals.get_action_count(Action::kRefused) -
+        totals.verdict_counts[static_cast<std::size_t>(kUnavailableVerdict)];
     if (decided_count != decided_count_) {
       decided_count_ = decided_count;
       last_decision_time_ = now_;
