@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: install_packages.sh [build] [demo] [test] [lint] [fuzz]
+# Usage: install_packages.sh [build] [demo] [test] [lint] [fuzz] [bench]
 set -euo pipefail
 
 build_packages=(
@@ -49,6 +49,7 @@ test_packages=(
 demo_packages=(jq)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
 fuzz_packages=(clang libclang-rt-14-dev)
+bench_packages=(libdpdk-dev python3-matplotlib redis-server redis-tools)
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
@@ -65,8 +66,9 @@ for group in "${@:-build}"; do
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     fuzz) packages+=("${fuzz_packages[@]}") ;;
+    bench) packages+=("${bench_packages[@]}") ;;
     *)
-      echo "group=$group must be build, test, lint or fuzz" >&2
+      echo "group=$group must be build, test, lint, fuzz or bench" >&2
       exit 2
       ;;
   esac

@@ -1,0 +1,150 @@
+// T3: lookups and record updates per second on one core, beside DPDK's rte_hash.
+// Usage: table_lookup [RECORD_COUNT]
+
+#include <algorithm>
+#include <cstdlib>
+#include <random>
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "base/clock.h"
+#include "dpdk_table.h"
+#include "table/batch_lookup.h"
+#include "table/record_table.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kTraceLength = std::size_t{8} << 20U;
+constexpr int kRoundCount = 5;
+/// About the number of partitions that one of 48 cards holds.
+constexpr std::uint32_t kTableCount = 2048;
+
+template <typename Address>
+using Requests = std::pmr::vector<Request<Address>>;
+
+template <typename Address>
+class FlowringTable {
+ public:
+  /// `occupancy` is the number of records over the card's record limit.
+  FlowringTable(std::span<const Request<Address>> keys, double occupancy)
+      : context_(arena_, HashKey{7},
+                 static_cast<std::uint64_t>(static_cast<double>(keys.size()) / occupancy)) {
+    tables_.reserve(kTableCount);
+    while (tables_.size() < kTableCount) {
+      tables_.emplace_back(context_);
+    }
+    for (const Request<Address>& request : keys) {
+      const FlowHash hash = compute_hash(request.key);
+      RecordTable<Address>& table = tables_[get_partition(hash, kTableCount)];
+      table.insert_entry(table.get_view().find_slot(request.key, hash),
+                         {request.key, {{}, 0, RecordState::kReplied, 0, 0, 0}}, hash);
+    }
+    for (const RecordTable<Address>& table : tables_) {
+      views_.push_back(table.get_view());
+    }
+  }
+
+  FlowHash compute_hash(const FlowKey<Address>& key) const {
+    return context_.hasher.compute_hash(key);
+  }
+  double get_bytes_per_record() const {
+    return static_cast<double>(arena_.get_used_size()) / static_cast<double>(context_.entry_count);
+  }
+
+  std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
+    std::array<Lookup<Address>, 256> lookups;
+    std::size_t hit_count = 0;
+    for (const Request<Address>* request = trace.data(); request != trace.data() + trace.size();) {
+      for (Lookup<Address>& lookup : lookups) {
+        lookup = {request, &views_[get_partition(request->hash, kTableCount)], 0, 0};
+        ++request;
+      }
+      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
+        if (slot.value.is_live()) {
+          update_steady_record(slot.value, lookup.request->is_reversed(), lookup.request->sequence,
+                               now_ms);
+          ++hit_count;
+        }
+      });
+    }
+    return hit_count;
+  }
+
+ private:
+  Arena arena_{std::size_t{16} << 30U};
+  TableContext context_;
+  std::vector<RecordTable<Address>> tables_;
+  std::vector<TableView<Address>> views_;
+};
+
+/// Returns millions of lookups per second. Hashing is not timed: the interface card does it.
+template <typename Table, typename Address>
+double measure_rate(Table& table, Requests<Address>& trace) {
+  for (Request<Address>& request : trace) {
+    request.hash = table.compute_hash(request.key);
+  }
+  const TimePoint start_time = Clock::now();
+  FLOWRING_CHECK(table.update_records(trace, to_tick_ms(start_time)) == trace.size());
+  return static_cast<double>(trace.size()) / to_seconds(Clock::now() - start_time) / 1e6;
+}
+
+/// Prints the range of `rates` and returns their median.
+double report_rates(std::string_view name, std::vector<double> rates) {
+  std::sort(rates.begin(), rates.end());
+  const double median = rates[rates.size() / 2];
+  fmt::print("  {:28} {:5.1f} M/s ({:.1f}-{:.1f})\n", name, median, rates.front(), rates.back());
+  return median;
+}
+
+/// Returns the ratio of Flowring's rate to the better of rte_hash's.
+template <typename Address>
+double compare_tables(Arena& arena, int socket_id, std::size_t record_count) {
+  std::mt19937_64 random(std::random_device{}());
+  Requests<Address> keys(record_count, &arena);
+  for (Request<Address>& request : keys) {
+    std::array<std::uint64_t, sizeof request.key / sizeof(std::uint64_t)> words;
+    std::generate(words.begin(), words.end(), std::ref(random));
+    request.key = std::bit_cast<FlowKey<Address>>(words);
+    request.key.flags = 0;
+  }
+  Requests<Address> trace(kTraceLength, &arena);
+  std::generate(trace.begin(), trace.end(), [&] { return keys[random() % record_count]; });
+
+  // 225 M records in a chassis with a capacity of 350 M fill 56% of each card's record limit.
+  FlowringTable<Address> typical(keys, 0.56);
+  FlowringTable<Address> full(keys, 1);
+  DpdkTable<Address> lean(arena, socket_id, keys, 1.05);
+  DpdkTable<Address> roomy(arena, socket_id, keys, 1.4);
+  std::array<std::vector<double>, 4> rates;
+  for (int round = 0; round < kRoundCount; ++round) {
+    rates[0].push_back(measure_rate(typical, trace));
+    rates[1].push_back(measure_rate(full, trace));
+    rates[2].push_back(measure_rate(lean, trace));
+    rates[3].push_back(measure_rate(roomy, trace));
+  }
+  fmt::print("IPv{}: {:.1f} bytes per record at capacity\n", sizeof(Address) == 4 ? 4 : 6,
+             full.get_bytes_per_record());
+  const double rate = report_rates("Flowring", rates[0]);
+  report_rates("Flowring, at capacity", rates[1]);
+  return rate / std::max({report_rates("rte_hash, capacity 1.05", rates[2]),
+                          report_rates("rte_hash, capacity 1.4", rates[3])});
+}
+
+}  // namespace
+}  // namespace flowring
+
+int main(int argument_count, char** arguments) try {
+  using namespace flowring;
+  const std::size_t record_count = argument_count > 1 ? std::stoul(arguments[1]) : 6'000'000;
+  Arena arena(std::size_t{64} << 30U);
+  const int socket_id =
+      initialize_dpdk(arena, (32 + record_count * 300 / kHugePageSize) * kHugePageSize);
+  const double ipv4_ratio = compare_tables<Ipv4Address>(arena, socket_id, record_count);
+  const double ipv6_ratio = compare_tables<Ipv6Address>(arena, socket_id, record_count);
+  fmt::print("T3: {:.2f} (IPv4) and {:.2f} (IPv6) times rte_hash\n", ipv4_ratio, ipv6_ratio);
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return EXIT_FAILURE;
+}
