@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace flowring {
 namespace {
 
@@ -67,7 +69,7 @@ void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
   Lookup<Address>* lookup = lookups.data() + lookups.size() - requests.size();
   for (const Request<Address>& request : requests) {
     const TableView<Address>* view = views + get_partition(request.hash, partition_count);
-    __builtin_prefetch(view);
+    prefetch_line(view);
     *lookup++ = {&request, view, first_tag++, 0};
   }
 }

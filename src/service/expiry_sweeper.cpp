@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace flowring {
 namespace {
 
@@ -73,7 +75,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
       blocked_since_.reset();
       return false;
     }
-    __builtin_prefetch(&slots[std::min(slot_index_ + kPrefetchDistance, slots.size() - 1)]);
+    prefetch_line(&slots[std::min(slot_index_ + kPrefetchDistance, slots.size() - 1)]);
     Slot<Address>& slot = slots[slot_index_];
     while (slot.value.state == RecordState::kTombstone &&
            replicator_.can_drop_tombstone(partition, slot.value)) {

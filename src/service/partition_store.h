@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "conntrack/tracker.h"
 #include "service/partition.h"
 #include "table/arena.h"
@@ -28,8 +29,8 @@ class PartitionStore {
   Partition* find_partition(PartitionId id) const { return partitions_[id].get(); }
   void prefetch_partition(PartitionId id) const {
     if (const Partition* partition = find_partition(id)) {
-      __builtin_prefetch(&partition->copy);
-      __builtin_prefetch(&partition->term);
+      prefetch_line(&partition->copy);
+      prefetch_line(&partition->term);
     }
   }
   Partition& create_partition(PartitionId id, RingVersion created_version);

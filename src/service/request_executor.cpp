@@ -1,6 +1,7 @@
 #include "service/request_executor.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace flowring {
 namespace {
@@ -231,9 +232,7 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
   };
   for (const HeldRequest& held : requests) {
     std::visit(
-        [&](const auto& request) {
-          __builtin_prefetch(get_view(request).get_home_slot(request.hash));
-        },
+        [&](const auto& request) { prefetch_line(get_view(request).get_home_slot(request.hash)); },
         held.request);
   }
   for (const HeldRequest& held : requests) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace flowring {
 namespace {
 
@@ -40,8 +42,8 @@ void StreamReceiver::prefetch_next_items(ByteReader& reader, std::size_t count) 
   const auto prefetch_entry = [&]<typename Address>(const EntryItem<Address>& item) {
     const Slot<Address>* home =
         store_.get_views<Address>()[item.header.partition].get_home_slot(item.header.argument);
-    __builtin_prefetch(home, 1);
-    __builtin_prefetch(home + kSlotsPerBucket<Address>, 1);
+    prefetch_line(home);
+    prefetch_line(home + kSlotsPerBucket<Address>);
     store_.prefetch_partition(item.header.partition);
   };
   const auto prefetch_item = [&](const auto& item) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/prefetch.h"
 #include "table/table_view.h"
 
 namespace flowring {
@@ -29,7 +30,7 @@ inline void run_lookups(std::span<Lookup<Address>> lookups, Visitor&& visit) {
   constexpr std::size_t kCompareDistance = 16;
 
   const auto prefetch_home = [](const Lookup<Address>& lookup) {
-    __builtin_prefetch(lookup.table->get_home_slot(lookup.request->hash), 1);
+    prefetch_line(lookup.table->get_home_slot(lookup.request->hash));
   };
   const auto compare_home = [](Lookup<Address>& lookup) {
     const Slot<Address>* home = lookup.table->get_home_slot(lookup.request->hash);
@@ -43,8 +44,8 @@ inline void run_lookups(std::span<Lookup<Address>> lookups, Visitor&& visit) {
     }
     lookup.distance = distance;
     const std::size_t stride = is_displaced * kSlotsPerBucket<Address>;
-    __builtin_prefetch(home + stride, 1);
-    __builtin_prefetch(home + 2 * stride, 1);
+    prefetch_line(home + stride);
+    prefetch_line(home + 2 * stride);
   };
 
   const std::size_t count = lookups.size();

@@ -1,5 +1,6 @@
 #include "service/inspection/record_scanner.h"
 
+#include "base/prefetch.h"
 #include "policy/policy.h"
 #include "service/inspection/remaining_time.h"
 
@@ -117,7 +118,7 @@ void RecordScanner::scan_table(const Partition& partition, const RecordTable<Add
   const Slot<Address>* last_home_slot = view.get_home_slot(static_cast<FlowHash>(range.end - 1));
   for (const Slot<Address>* slot = view.get_home_slot(static_cast<FlowHash>(range.begin));
        slot < last_home_slot || slot->value.state != RecordState::kEmpty; ++slot) {
-    __builtin_prefetch(slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot));
+    prefetch_line(slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot));
     if (!is_connection(slot->value.state)) {
       continue;
     }

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "transport/link.h"
 
 // A single-producer, single-consumer queue of messages in shared memory.
@@ -145,7 +146,7 @@ class QueueReader {
   QueueReader(QueueMemory& memory, QueueReleaseCount& release_count)
       : memory_(&memory), shared_release_count_(&release_count) {}
 
-  void prefetch_header() const { __builtin_prefetch(&memory_->bytes[offset_]); }
+  void prefetch_header() const { prefetch_line(&memory_->bytes[offset_]); }
 
   bool has_message() const {
     return memory_->get_header(offset_).load(std::memory_order_relaxed).sequence == sequence_;
@@ -175,7 +176,7 @@ class QueueReader {
       prefetch_header();
       const std::uint32_t prefetch_size = std::min(entry_size, kMaxPrefetchSize);
       for (std::uint32_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
-        __builtin_prefetch(entry + line);
+        prefetch_line(entry + line);
       }
       handle_message(ByteSpan(entry + sizeof(QueueEntryHeader), header.message_size));
       byte_count += entry_size;
