@@ -63,12 +63,13 @@ packages=()
 for group in "${@:-build}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
+    demo) packages+=("${demo_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     fuzz) packages+=("${fuzz_packages[@]}") ;;
     bench) packages+=("${bench_packages[@]}") ;;
     *)
-      echo "group=$group must be build, test, lint, fuzz or bench" >&2
+      echo "group=$group must be build, demo, test, lint, fuzz or bench" >&2
       exit 2
       ;;
   esac
