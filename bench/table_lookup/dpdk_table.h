@@ -11,10 +11,7 @@
 #include <vector>
 
 #include "base/check.h"
-<<<<<<< Updated upstream
-=======
 #include "base/prefetch.h"
->>>>>>> Stashed changes
 #include "conntrack/tracker.h"
 #include "table/arena.h"
 #include "table/page_prefaulter.h"
@@ -87,11 +84,7 @@ class DpdkTable {
         hit_count += rte_hash_lookup_with_hash_bulk_data(
             table_, keys.data(), hashes.data(), kBurstSize, &hit_mask, found[parity].data());
         for (const void* record : found[parity]) {
-<<<<<<< Updated upstream
-          __builtin_prefetch(record, 1);
-=======
           prefetch_line(record);
->>>>>>> Stashed changes
         }
       }
       for (std::size_t index = 0; start != 0 && index < kBurstSize; ++index) {

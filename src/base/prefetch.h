@@ -1,0 +1,9 @@
+#pragma once
+
+namespace flowring {
+
+/// Starts loading the cache line of `address`, which need not be valid. Unlike
+/// __builtin_prefetch(), it counts as a side effect: GCC deletes calls to a function that has none.
+inline void prefetch_line(const void* address) { asm volatile("prefetcht0 %a0" : : "p"(address)); }
+
+}  // namespace flowring
