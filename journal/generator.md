@@ -49,3 +49,18 @@ Matching and timing the verdicts is now 45% of the time, descriptors 19% and ran
   the age of each pending batch.
 - The default connection rate was first derived from the packets sent. With every connection failed,
   nothing was sent, so nothing was opened again. At a fixed rate it now follows the clock.
+- The benchmark driver's `--generate-arguments` also replaced T4's profile, so T4 first measured the
+  `mobile` load. Its summary showed 150 packets for each connection.
+
+## On a real cluster
+
+One worker drove 36 M packets a second through 4 interface and 6 service cards (300 k connections,
+window 64 k, one run on a busy machine). About 40% of its time was the generator, and about 45% the
+client library and the links. So 13 ns a packet is not reached, and 300 M needs about eight such
+workers. The largest two items, 17% and 12%, are the same job done twice: the generator and the client
+library each match a verdict with its batch.
+
+The first closed-loop run found wrong verdicts in the product. With three of four cards suspected, a
+handshake ACK was dropped as invalid after its SYN-ACK had been accepted, and a replied UDP connection
+was `new` again. The second is visible only because the checker compares the reason as well as the
+action.

@@ -95,7 +95,7 @@ std::string_view describe_outcome(const Statistics& statistics) {
     return "FAILED: the cluster stopped answering";
   }
   if (exit_code == kUnansweredExitCode) {
-    return "FAILED: unanswered packets";
+    return "FAILED: unanswered packets or refused probes";
   }
   return statistics.compute_totals().get_action_count(Action::kRefused) > 0
              ? "no wrong verdict, but packets were refused"
@@ -109,7 +109,10 @@ int get_exit_code(const Statistics& statistics) {
   if (totals[Counters::kWrongVerdict] > 0) {
     return kWrongVerdictExitCode;
   }
-  return totals.get_unanswered_count() > 0 || statistics.is_aborted ? kUnansweredExitCode : 0;
+  const bool is_probe_incomplete =
+      statistics.is_aborted ||
+      statistics.get_counters(Phase::kProbing).get_action_count(Action::kRefused) > 0;
+  return totals.get_unanswered_count() > 0 || is_probe_incomplete ? kUnansweredExitCode : 0;
 }
 
 std::string format_json_report(const Report& report) {

@@ -216,6 +216,14 @@ TEST_F(GeneratorTest, RefusedConnectionsCarryNoFurtherPackets) {
   EXPECT_NEAR(totals[Counters::kProbedSession], 1000, 100);
 }
 
+TEST_F(GeneratorTest, FailsIfTheProbesAreRefused) {
+  cluster.intercept_packet = [&](bool) {
+    return cluster.load_start ? std::optional(kRefusedVerdict) : std::nullopt;
+  };
+  EXPECT_EQ(run_workers(), kUnansweredExitCode);
+  EXPECT_EQ(totals[Counters::kProbedSession], 0U);
+}
+
 TEST_F(GeneratorTest, AbortsIfEveryPacketTimesOut) {
   options.connection_count = 100'000'000;
   options.window_size = 100;
