@@ -16,3 +16,6 @@ endforeach()
 target_link_libraries(traffic_test PRIVATE flowring_conntrack)
 
 add_subdirectory(simulation)
+
+# Readers are tested against the production cards in simulated time.
+target_link_libraries(inspect_test PRIVATE simulation)

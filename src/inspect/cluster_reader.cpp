@@ -8,9 +8,10 @@
 namespace flowring {
 namespace {
 
-/// Shorter than the three log entries between a card's join and its first partition.
+/// Usually shorter than the time between a card's join and its first partition.
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+constexpr Duration kRotationInterval = std::chrono::seconds(5);
 constexpr std::chrono::seconds kConnectTimeout(5);
 constexpr std::chrono::seconds kReconnectTimeout(30);
 
@@ -29,11 +30,15 @@ void ClusterReader::handle_messages(std::span<const InboundMessage> messages, Ti
 }
 
 void ClusterReader::handle_peer_event(const PeerEvent& event, TimePoint now) {
-  const bool is_discovered = event.kind == PeerEvent::Kind::kDiscovered;
-  if (interface_card_ == (is_discovered ? kNoNode : event.peer)) {
-    interface_card_ = is_discovered ? event.peer : kNoNode;
-    is_reply_awaited_ = false;
+  const bool is_source = std::count(sources_.begin(), sources_.end(), event.peer) != 0;
+  if (sources_.empty() ||
+      (event.peer == sources_.front() && event.kind != PeerEvent::Kind::kDiscovered)) {
     next_request_time_ = now;
+  }
+  if (event.kind == PeerEvent::Kind::kExited) {
+    std::erase(sources_, event.peer);
+  } else if (event.kind == PeerEvent::Kind::kDiscovered && !is_source) {
+    sources_.push_back(event.peer);
   }
 }
 
@@ -53,19 +58,26 @@ TimePoint ClusterReader::process_timeouts(TimePoint now) {
 
 void ClusterReader::request_card_list(TimePoint now) {
   next_request_time_ = now + kRetryInterval;
-  if (std::exchange(is_reply_awaited_, false) || interface_card_ == kNoNode) {
-    interface_card_ = kNoNode;
+  const bool has_timed_out = std::exchange(is_reply_awaited_, false);
+  if (has_timed_out || sources_.empty()) {
     for (const NodeAddress& address : interface_cards_) {
       sink_.discover_peer(address);
     }
+  }
+  if (sources_.empty()) {
     return;
+  }
+  // Even a card that answers is replaced, because it may be cut off from the log.
+  if (has_timed_out || now >= next_rotation_time_) {
+    next_rotation_time_ = now + kRotationInterval;
+    std::rotate(sources_.begin(), sources_.begin() + 1, sources_.end());
   }
   const bool is_first_page = next_cards_.empty();
   const CardListHeader request{{.type = MessageType::kCardListRequest},
                                is_first_page ? list_version_ : 0,
                                is_first_page ? kNoNode : next_cards_.rbegin()->first,
                                request_id_};
-  sink_.send_message(interface_card_, Channel::kControl, {to_bytes(request)});
+  sink_.send_message(sources_.front(), Channel::kControl, {to_bytes(request)});
   is_reply_awaited_ = true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -56,7 +57,9 @@ class ClusterReader : public StateMachine {
 
   MessageSink& sink_;
   std::vector<NodeAddress> interface_cards_;
-  NodeId interface_card_ = kNoNode;
+  /// The discovered interface cards. The first is polled.
+  std::deque<NodeId> sources_;
+  TimePoint next_rotation_time_ = TimePoint::min();
   std::uint64_t request_id_ = 0;
   bool is_reply_awaited_ = false;
   TimePoint next_request_time_ = TimePoint::min();

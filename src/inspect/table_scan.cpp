@@ -44,7 +44,8 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
   if (is_redirect && (card != cursor->card || !cursor->is_reply_awaited)) {
     return;
   }
-  cursor->card = reply->next_owner;
+  // A card that is cut off from the log may name itself forever.
+  cursor->card = is_redirect && reply->next_owner == card ? kNoNode : reply->next_owner;
   cursor->is_reply_awaited = false;
   cursor->next_request_time = is_redirect && cursor->was_redirected ? now + kRedirectInterval : now;
   cursor->was_redirected = is_redirect;

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "inspect/event_follower.h"
+#include "inspect/table_scan.h"
+#include "simulation/simulation.h"
+
+namespace flowring::simulation {
+
+/// The simulator identifies a flow by its zone.
+using FlowIndexes = std::multiset<std::uint16_t>;
+
+template <typename Reader>
+class ReaderProcess final : public Process {
+ public:
+  template <typename... Arguments>
+  ReaderProcess(Cluster& cluster, std::uint32_t port, Arguments&... arguments)
+      : Process(cluster.network, "reader", cluster.make_address(port)),
+        reader(arguments...,
+               {cluster.make_address(kFirstInterfaceCardId),
+                cluster.make_address(kFirstInterfaceCardId + 1)},
+               *this) {}
+
+  Reader reader;
+
+ private:
+  StateMachine& get_state_machine() override { return reader; }
+};
+
+/// A simulated cluster of production cards, with readers.
+class ReaderFixture {
+ public:
+  explicit ReaderFixture(const ClusterConfig& config = {.settings = {}}, std::uint64_t seed = 1)
+      : environment(seed), simulation(environment, config) {}
+
+  /// Opens unreplied UDP flows of both families.
+  FlowIndexes open_flows(std::size_t flow_count, std::uint16_t port = 443) {
+    FlowIndexes indexes;
+    while (indexes.size() < flow_count) {
+      Flow& flow = simulation.clients.add_flow({FlowType::kUdp, indexes.size() % 3 == 0, port});
+      simulation.clients.submit_packet(flow, {}, 0);
+      indexes.insert(flow.index);
+    }
+    simulation.wait_for_results();
+    return indexes;
+  }
+
+  template <typename Reader, typename... Arguments>
+  ReaderProcess<Reader>& start_reader(Arguments&&... arguments) {
+    const auto port = static_cast<std::uint32_t>(5000 + readers_.size());
+    readers_.push_back(std::make_unique<ReaderProcess<Reader>>(cluster, port, arguments...));
+    return static_cast<ReaderProcess<Reader>&>(*readers_.back());
+  }
+
+  Environment environment;
+  Simulation simulation;
+  Cluster& cluster = simulation.cluster;
+
+ private:
+  std::vector<std::unique_ptr<Process>> readers_;
+};
+
+}  // namespace flowring::simulation

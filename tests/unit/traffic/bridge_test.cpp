@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "support/packet_builder.h"
+#include "traffic/bridge/frame_classifier.h"
+#include "traffic/bridge/pending_frames.h"
+
+namespace flowring::bridge {
+namespace {
+
+using namespace test_packets;
+
+/// `words` are the VLAN tags and the EtherType.
+std::vector<std::byte> make_ethernet_frame(std::initializer_list<std::uint64_t> words,
+                                           const Bytes& payload = Bytes(46)) {
+  const Bytes bytes = join_bytes({Bytes(12, 2), encode_integers(2, words), payload});
+  return concatenate_bytes({std::as_bytes(std::span(bytes))});
+}
+
+std::vector<std::byte> make_icmpv6_frame(std::uint8_t type, IpFields fields,
+                                         bool is_multicast = false) {
+  fields.protocol = 58;
+  Bytes packet = make_ip_packet<Ipv6Address>(fields, join_bytes({{type}, Bytes(23)}));
+  packet[24] = is_multicast ? 0xFF : packet[24];
+  return make_ethernet_frame({0x86DD}, packet);
+}
+
+bool bypasses_policy(ByteSpan frame, const ClassifierOptions& options = {}) {
+  const ParsedPacket packet = classify_frame(frame, options);
+  const auto* verdict = std::get_if<Verdict>(&packet);
+  return verdict != nullptr && get_action(*verdict) == Action::kAccept;
+}
+
+TEST(FrameClassifier, only_arp_and_listed_ether_types_bypass_the_policy) {
+  for (std::uint64_t type = 0; type <= UINT16_MAX; ++type) {
+    ASSERT_EQ(bypasses_policy(make_ethernet_frame({type})), type == 0x0806);
+    ASSERT_EQ(bypasses_policy(make_ethernet_frame({0x88A8, 1, 0x8100, 2, type}), {{0x88CC}}),
+              type == 0x0806 || type == 0x88CC);
+  }
+  EXPECT_FALSE(bypasses_policy({}));
+  EXPECT_THROW(check_classifier_options({{0x8100}}), std::invalid_argument);
+}
+
+TEST(FrameClassifier, only_on_link_discovery_bypasses_the_policy) {
+  for (std::uint8_t type = 1; type != 0; ++type) {
+    EXPECT_EQ(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 255})),
+              type >= 133 && type <= 136);
+    EXPECT_EQ(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 1}, true)),
+              (type >= 130 && type <= 132) || type == 143);
+    EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 1})));
+    EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 254}, true)));
+    EXPECT_FALSE(
+        bypasses_policy(make_icmpv6_frame(type, {.has_more_fragments = true, .hop_limit = 255})));
+    EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 255}),
+                                 {.passed_ether_types = {}, .filters_neighbor_discovery = true}));
+  }
+}
+
+TEST(Frame, restored_vlan_tag_moves_the_offload_offsets) {
+  const OffloadHeader offload{OffloadHeader::kNeedsChecksumFlag, 1, 66, 1448, 34, 16};
+  const Frame frame = make_frame(offload, make_ethernet_frame({0x0800}), VlanTag{0x8100, 0xA00A});
+  EXPECT_EQ(frame.bytes, make_ethernet_frame({0x8100, 0xA00A, 0x0800}));
+  EXPECT_EQ(frame.offload.header_length, 70);
+  EXPECT_EQ(frame.offload.checksum_start, 38);
+  EXPECT_EQ(frame.offload.checksum_offset, 16);
+}
+
+/// These tests identify a frame by its size.
+Frame make_sized_frame(std::size_t size) { return {{}, std::vector<std::byte>(size)}; }
+
+TEST(PendingFrames, accepted_frames_leave_in_flow_order) {
+  constexpr std::size_t kFlowCount = 7;
+  std::mt19937 random_engine(1);
+  PendingFrames pending(100'000);
+  for (int round = 0; round < 50; ++round) {
+    std::map<std::size_t, std::vector<std::size_t>> expected_sizes;
+    std::vector<std::pair<PendingFrames::FrameId, bool>> verdicts;
+    for (std::size_t size = 0; size < 200; ++size) {
+      const bool is_accepted = random_engine() % 4 != 0;
+      verdicts.emplace_back(pending.add_frame(make_sized_frame(size), size % kFlowCount).value(),
+                            is_accepted);
+      if (is_accepted) {
+        expected_sizes[size % kFlowCount].push_back(size);
+      }
+    }
+    std::shuffle(verdicts.begin(), verdicts.end(), random_engine);
+    std::vector<Frame> output;
+    for (const auto& [id, is_accepted] : verdicts) {
+      pending.set_verdict(id, is_accepted, output);
+    }
+    decltype(expected_sizes) sizes;
+    for (const Frame& frame : output) {
+      sizes[frame.bytes.size() % kFlowCount].push_back(frame.bytes.size());
+    }
+    ASSERT_EQ(sizes, expected_sizes);
+  }
+}
+
+TEST(PendingFrames, undecided_flow_and_orphan_fragments_delay_no_other_flow) {
+  PendingFrames pending(100'000);
+  EXPECT_TRUE(pending.add_frame(make_sized_frame(20'000), std::nullopt));
+  EXPECT_FALSE(pending.add_frame(make_sized_frame(20'000), std::nullopt));
+  EXPECT_TRUE(pending.add_frame(make_sized_frame(50'000), 1));
+  EXPECT_FALSE(pending.add_frame(make_sized_frame(50'000), 1));
+  std::vector<Frame> output;
+  pending.set_verdict(pending.add_frame(make_sized_frame(60), 2).value(), true, output);
+  EXPECT_EQ(output.size(), 1);
+}
+
+}  // namespace
+}  // namespace flowring::bridge
