@@ -60,12 +60,17 @@ void run_up_command(UpArguments& arguments, const GlobalOptions& options) {
   start_cluster(ClusterDirectory(options.directory), cluster);
 }
 
-void run_down_command(const GlobalOptions& options) {
+void run_down_command(const GlobalOptions& options, bool skips_wait) {
   const ClusterDirectory directory(options.directory);
   std::size_t stopped_count = 0;
   if (directory.has_host_state()) {
     const FileDescriptor lock = directory.acquire_lock();
+    std::vector<ProcessHandle> processes;
+    for (const std::string& name : directory.list_process_names()) {
+      processes.push_back(read_pid_file(directory.get_pid_path(name)));
+    }
     stopped_count = stop_host(directory);
+    if (!skips_wait) wait_until_reaped(processes);
   }
   fmt::print("stopped {} processes\n", stopped_count);
 }
@@ -122,9 +127,11 @@ void register_join_command(CLI::App& app, GlobalOptions& options) {
 }
 
 void register_down_command(CLI::App& app, GlobalOptions& options) {
-  app.add_subcommand("down", "Stop the cluster's processes on this host")->callback([&options] {
-    run_down_command(options);
-  });
+  CLI::App& command = *app.add_subcommand("down", "Stop the cluster's processes on this host");
+  const CLI::Option* no_wait_flag =
+      command.add_flag("--no-wait")
+          ->description("Do not wait for init to reap the exited processes");
+  command.callback([no_wait_flag, &options] { run_down_command(options, !no_wait_flag->empty()); });
 }
 
 void register_restart_command(CLI::App& app, GlobalOptions& options) {

@@ -146,4 +146,4 @@ class Cluster:
         for process in self._processes:
             process.kill()
             process.wait()
-        self.run("down")
+        self.run("down", "--no-wait")

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spawn.h>
-#include <sys/wait.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,7 +24,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTerminateTimeout = 3s;
 constexpr Duration kKillTimeout = 60s;
-constexpr Duration kReapTimeout = 200ms;
+constexpr Duration kReapTimeout = 2500ms;
 
 struct ProcessStatus {
   std::string start_stamp;  ///< Empty if there is no such process.
@@ -49,7 +49,6 @@ ProcessStatus read_process_status(pid_t pid) {
 /// Returns whether the process is running, or has exited and is still in the process table.
 bool is_listed(const ProcessHandle& process) {
   if (process.pid <= 0) return false;
-  ::waitpid(process.pid, nullptr, WNOHANG);
   return read_process_status(process.pid).start_stamp == process.start_stamp;
 }
 
@@ -130,6 +129,9 @@ void stop_processes(const std::vector<ProcessHandle>& processes) {
   if (!remaining.empty()) {
     throw std::runtime_error(fmt::format("pid={} did not exit after SIGKILL", remaining[0].pid));
   }
+}
+
+void wait_until_reaped(const std::vector<ProcessHandle>& processes) {
   wait_while(is_listed, processes, kReapTimeout);
 }
 

@@ -37,4 +37,8 @@ bool is_running(const ProcessHandle& process);
 /// Sends SIGTERM and SIGCONT, and SIGKILL after a timeout. Returns when all have exited.
 void stop_processes(const std::vector<ProcessHandle>& processes);
 
+/// Waits briefly for init to remove exited processes from the process table. In some containers it
+/// does so only periodically, or never.
+void wait_until_reaped(const std::vector<ProcessHandle>& processes);
+
 }  // namespace flowring
