@@ -123,7 +123,7 @@ class Replay {
          ++submitted_count_) {
       const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
       PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
-      if (!client_.submit(slot.get_ingress_index(), slot.packet, slot_index)) {
+      if (!client_.submit(slot.get_ingress_index() % ingress_count_, slot.packet, slot_index)) {
         return;
       }
       slot.submit_time = now_;
@@ -159,6 +159,9 @@ class Replay {
   CaptureReader& reader_;
   Client& client_;
   const ReplayOptions& options_;
+  /// The client batches and orders packets by ingress index, so the indexes are few and never
+  /// change.
+  const std::size_t ingress_count_ = std::max<std::size_t>(client_.get_ingress_count(), 2);
   ResultWriter writer_;
   PacketScheduler scheduler_;
   FragmentMatcher matcher_{scheduler_};
