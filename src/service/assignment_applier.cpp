@@ -120,7 +120,7 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
   if (!partition.copy.is_complete()) {
     requester_.add_partition(partition);
     if (role == PartitionRole::kOwner) {
-      reporter_.report_recovery(partition.id);
+      reporter_.report_recovery(partition);
     }
   }
 }

@@ -16,9 +16,8 @@ void CopyRequester::add_partition(const Partition& partition) {
 void CopyRequester::handle_complete_copy(const Partition& partition) {
   // Writes queue behind the entries in flight, which take about a millisecond to insert.
   constexpr std::size_t kMaxEntriesInFlight = 32768;
-  constexpr std::size_t kEntriesPerEmptyPartition = 32;
-  window_ = std::max(kMinWindow, kMaxEntriesInFlight / (partition.copy.get_entry_count() +
-                                                        kEntriesPerEmptyPartition));
+  window_ = std::clamp(kMaxEntriesInFlight / (partition.copy.get_entry_count() + 1), kMinWindow,
+                       kMaxWindow);
 }
 
 TimePoint CopyRequester::send_requests(TimePoint now) {
@@ -26,13 +25,17 @@ TimePoint CopyRequester::send_requests(TimePoint now) {
     window_ = kMinWindow;
     return TimePoint::max();
   }
-  // A request to a silent card stays valid, but stops counting against the window.
-  while (!requested_.empty() &&
-         (find_incomplete_partition(requested_.front()) == nullptr ||
-          now - requested_.front().request_time > state_.get_settings().suspicion_timeout)) {
-    requested_.pop_front();
+  for (; !requested_.empty(); requested_.pop_front()) {
+    if (find_incomplete_partition(requested_.front()) != nullptr) {
+      if (now - requested_.front().request_time < state_.get_settings().suspicion_timeout) {
+        break;
+      }
+      // The request stays valid. A wider window passes over the other requests to a silent card.
+      window_ = std::min(window_ + 2, kMaxWindow);
+    }
   }
-  for (; !unrequested_.empty() && requested_.size() < window_ && store_.has_resident_headroom();
+  for (; !unrequested_.empty() && requested_.size() < window_ &&
+         store_.get_resident_headroom() >= kMinHeadroomForBackfill;
        unrequested_.pop_front()) {
     if (const Partition* partition = find_incomplete_partition(unrequested_.front())) {
       request_entries(*partition);

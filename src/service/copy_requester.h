@@ -36,6 +36,7 @@ class CopyRequester {
   void request_entries(const Partition& partition);
 
   static constexpr std::size_t kMinWindow = 4;
+  static constexpr std::size_t kMaxWindow = 1024;
 
   const ClusterState& state_;
   const PartitionStore& store_;

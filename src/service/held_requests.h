@@ -1,11 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
-#include <map>
-#include <utility>
 #include <variant>
 #include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "packet/flow_key.h"
 #include "service/reply_writer.h"
@@ -35,30 +34,61 @@ class HeldRequests {
   bool has_group(std::uint32_t group) const { return groups_.contains(group); }
   std::size_t get_request_count() const { return request_count_; }
 
-  std::vector<HeldRequest> extract_group(std::uint32_t group) {
-    auto node = groups_.extract(group);
-    if (node.empty()) {
-      return {};
-    }
-    request_count_ -= node.mapped().size();
-    return std::move(node.mapped());
+  /// Returns nullptr if the group is empty.
+  const RequestOrigin* find_oldest_origin(std::uint32_t group) const {
+    const auto found = groups_.find(group);
+    return found == groups_.end() ? nullptr : &found->second.front().origin;
   }
 
-  /// Returns the groups for which `is_selected(group, oldest_request_origin)` is true.
+  /// Moves the requests of `group` to the end of `output`.
+  void extract_group(std::uint32_t group, std::vector<HeldRequest>& output) {
+    if (const auto found = groups_.find(group); found != groups_.end()) {
+      output.insert(output.end(), found->second.begin(), found->second.end());
+      request_count_ -= found->second.size();
+      groups_.erase(found);
+    }
+  }
+
+  /// Makes the next pass over the groups start as soon as the current one ends.
+  void schedule_pass() { next_pass_time_ = TimePoint::min(); }
+  TimePoint get_next_step_time(TimePoint now) const {
+    if (request_count_ == 0) {
+      return TimePoint::max();
+    }
+    return unvisited_groups_.empty() ? std::max(next_pass_time_, now) : now;
+  }
+
+  /// Continues a pass, one of which starts every `interval`, by a bounded step. Extracts the groups
+  /// for which `can_progress(group, oldest_origin)` is true.
   template <typename Predicate>
-  std::vector<std::uint32_t> find_groups(Predicate&& is_selected) const {
-    std::vector<std::uint32_t> selected_groups;
-    for (const auto& [group, requests] : groups_) {
-      if (is_selected(group, requests.front().origin)) {
-        selected_groups.push_back(group);
+  std::vector<HeldRequest> extract_ready_groups(Duration interval, TimePoint now,
+                                                Predicate&& can_progress) {
+    constexpr std::size_t kStepSize = 1024;
+    std::vector<HeldRequest> requests;
+    if (now < get_next_step_time(now)) {
+      return requests;
+    }
+    if (unvisited_groups_.empty()) {
+      next_pass_time_ = now + interval;
+      for (const auto& group : groups_) {
+        unvisited_groups_.push_back(group.first);
       }
     }
-    return selected_groups;
+    for (std::size_t count = 0; count + requests.size() < kStepSize && !unvisited_groups_.empty();
+         ++count, unvisited_groups_.pop_back()) {
+      const RequestOrigin* oldest = find_oldest_origin(unvisited_groups_.back());
+      if (oldest != nullptr && can_progress(unvisited_groups_.back(), *oldest)) {
+        extract_group(unvisited_groups_.back(), requests);
+      }
+    }
+    return requests;
   }
 
  private:
-  std::map<std::uint32_t, std::vector<HeldRequest>> groups_;
+  boost::unordered_flat_map<std::uint32_t, std::vector<HeldRequest>> groups_;
   std::size_t request_count_ = 0;
+  std::vector<std::uint32_t> unvisited_groups_;
+  TimePoint next_pass_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

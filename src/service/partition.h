@@ -81,6 +81,13 @@ constexpr bool is_assigned_owner(PartitionRole role) {
   return role == PartitionRole::kOwner || role == PartitionRole::kAwaitingRelease;
 }
 
+/// Why requests of a partition are held.
+enum class HoldState : std::uint8_t {
+  kNone,
+  kAwaitingAuthority,  ///< They can run as soon as the card may answer.
+  kAwaitingEntry,      ///< They found no record, and wait for a merge or for room.
+};
+
 /// Another card's live copy of a partition.
 struct RemoteCopy {
   PeerIndex peer = kNoPeer;
@@ -117,6 +124,7 @@ struct alignas(kCacheLineSize) Partition {
   PartitionId id;
   RingVersion term = 0;
   PartitionRole role = PartitionRole::kReplica;
+  HoldState hold_state = HoldState::kNone;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
   bool is_all_dirty = false;
   /// The backfill of that replica is in its stream.

@@ -13,6 +13,11 @@
 
 namespace flowring {
 
+/// Below these values of get_resident_headroom(), work that allocates waits, so that the polling
+/// thread does not wait for page faults.
+inline constexpr double kMinHeadroomForBackfill = 0.5;
+inline constexpr double kMinHeadroomForCreation = 0.25;
+
 /// Owns this card's live and retired copies, and keeps the record counts and the lookup views
 /// consistent with them. All mutations of a table go through it.
 class PartitionStore {
@@ -26,13 +31,10 @@ class PartitionStore {
     return static_cast<std::uint32_t>(partitions_.size());
   }
 
-  Partition* find_partition(PartitionId id) const { return partitions_[id].get(); }
-  void prefetch_partition(PartitionId id) const {
-    if (const Partition* partition = find_partition(id)) {
-      prefetch_line(&partition->copy);
-      prefetch_line(&partition->term);
-    }
+  PartitionId to_partition(FlowHash hash) const {
+    return get_partition(hash, get_partition_count());
   }
+  Partition* find_partition(PartitionId id) const { return partitions_[id].get(); }
   Partition& create_partition(PartitionId id, RingVersion created_version);
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
   void remove_partition(Partition& partition, bool is_retired);
@@ -65,8 +67,27 @@ class PartitionStore {
   const TableView<Address>* get_views() {
     return views_.get<Address>().data();
   }
-  /// Call after changing `is_all_dirty` or `remote_copies`.
+  /// Call after changing `hold_state`, `is_all_dirty` or `remote_copies`.
   void refresh_views(Partition& partition);
+
+  /// See TableView::find_slot().
+  template <typename Address>
+  Slot<Address>& find_slot(const FlowKey<Address>& key, FlowHash hash) {
+    return get_views<Address>()[to_partition(hash)].find_slot(key, hash);
+  }
+
+  /// Starts loading what a write of `key` touches.
+  template <typename Address>
+  void prefetch_slot(const FlowKey<Address>& /*key*/, FlowHash hash) {
+    const Slot<Address>* home = get_views<Address>()[to_partition(hash)].get_home_slot(hash);
+    prefetch_line(home);
+    prefetch_line(home + kSlotsPerBucket<Address>);
+    if (const Partition* partition = find_partition(to_partition(hash))) {
+      prefetch_line(&partition->copy);
+      prefetch_line(&partition->term);
+      prefetch_line(&partition->merged_sources);
+    }
+  }
 
   /// Stores `value` in `slot`, the result of find_slot() for `key`. Returns the entry's slot.
   template <typename Address>
@@ -120,8 +141,8 @@ class PartitionStore {
   }
   std::size_t get_retired_copy_count() const { return retired_copies_.size(); }
   const TableContext& get_table_context() const { return context_; }
-  /// Returns false while a large allocation would wait for page faults.
-  bool has_resident_headroom() const { return !arena_ || arena_->has_resident_headroom(); }
+  /// See Arena::get_resident_headroom().
+  double get_resident_headroom() const { return arena_ ? arena_->get_resident_headroom() : 1; }
 
  private:
   template <typename Address>

@@ -8,6 +8,7 @@ namespace {
 
 /// Reports that arise within this interval share a message.
 constexpr Duration kSendInterval = std::chrono::milliseconds(1);
+constexpr std::size_t kMaxRecoveriesPerReport = 4096;
 
 }  // namespace
 
@@ -35,7 +36,7 @@ TimePoint ProgressReporter::send_reports(TimePoint now) {
     repeat_unanswered_reports();
     next_repeat_time_ = TimePoint::max();
   }
-  if (!unanswered_.is_empty() || !recovering_partitions_.empty()) {
+  if (!unanswered_.is_empty() || !recoveries_.empty()) {
     next_repeat_time_ =
         std::min(next_repeat_time_, now + 2 * agent_.get_state().get_settings().suspicion_timeout);
   }
@@ -53,16 +54,22 @@ void ProgressReporter::repeat_unanswered_reports() {
     const Assignment& assignment = state.get_assignment(transfer.partition);
     return assignment.term != transfer.term || assignment.transfer_source == kNoNode;
   });
-  std::erase_if(recovering_partitions_, [&](PartitionId id) {
-    const Partition* partition = store_.find_partition(id);
-    return partition == nullptr || partition->role != PartitionRole::kOwner ||
-           partition->copy.is_complete();
-  });
   unanswered_.recoveries.clear();
-  for (const PartitionId id : recovering_partitions_) {
-    const Partition& partition = *store_.find_partition(id);
-    unanswered_.recoveries.push_back(
-        {id, partition.term, find_merge_sources(partition, state.get_assignment(id))});
+  for (std::size_t count = std::min(recoveries_.size(), kMaxRecoveriesPerReport); count > 0;
+       --count) {
+    PartitionReport::Recovery recovery = std::move(recoveries_.front());
+    recoveries_.pop_front();
+    const Partition* partition = store_.find_partition(recovery.partition);
+    if (partition == nullptr || partition->term != recovery.term || partition->copy.is_complete()) {
+      continue;
+    }
+    recovery.sources = find_merge_sources(*partition, state.get_assignment(recovery.partition));
+    if (std::ranges::all_of(recovery.sources, [&](const Copy& source) {
+          return state.is_confirmed_dead(source.holder);
+        })) {
+      unanswered_.recoveries.push_back(recovery);
+    }
+    recoveries_.push_back(std::move(recovery));
   }
   if (!unanswered_.is_empty()) {
     agent_.send_report(unanswered_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <deque>
 #include <vector>
 
 #include "cluster/member_agent.h"
@@ -23,8 +23,10 @@ class ProgressReporter {
   void report_active_transfer(const PartitionReport::ActiveTransfer& transfer) {
     unsent_.active_transfers.push_back(transfer);
   }
-  /// Reports the partition's sources for as long as this card is its incomplete owner.
-  void report_recovery(PartitionId partition) { recovering_partitions_.insert(partition); }
+  /// Reports the sources of an incomplete owner whenever all of them are confirmed dead.
+  void report_recovery(const Partition& partition) {
+    recoveries_.push_back({partition.id, partition.term, {}});
+  }
 
   /// Returns the latest time for the next call.
   TimePoint send_reports(TimePoint now);
@@ -36,7 +38,7 @@ class ProgressReporter {
   const PartitionStore& store_;
   PartitionReport unsent_;
   PartitionReport unanswered_;
-  std::set<PartitionId> recovering_partitions_;
+  std::deque<PartitionReport::Recovery> recoveries_;
   TimePoint next_send_time_ = TimePoint::min();
   TimePoint next_repeat_time_ = TimePoint::max();
 };

@@ -11,8 +11,7 @@ template <typename Address>
 void Replicator::drop_tombstones(TombstoneQueue<Address>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const Tombstone<Address>& tombstone = queue.front();
-    const PartitionId id = get_partition(tombstone.hash, store_.get_partition_count());
-    Partition* partition = store_.find_partition(id);
+    Partition* partition = store_.find_partition(store_.to_partition(tombstone.hash));
     if (partition == nullptr || !is_dropping_tombstones(*partition)) {
       continue;
     }
@@ -20,7 +19,7 @@ void Replicator::drop_tombstones(TombstoneQueue<Address>& queue) {
       return;
     }
     // The key may have been created, and even deleted again, since this write.
-    Slot<Address>& slot = store_.get_views<Address>()[id].find_slot(tombstone.key, tombstone.hash);
+    Slot<Address>& slot = store_.find_slot(tombstone.key, tombstone.hash);
     if (slot.value.state == RecordState::kTombstone && can_drop_tombstone(*partition, slot.value)) {
       store_.erase_entry(*partition, slot);
     }

@@ -18,9 +18,11 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
 template <typename Address>
 Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
                                const Decision& decision) {
+  // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
   const bool needs_write =
       decision.change == RecordChange::kCreate ||
-      (decision.change == RecordChange::kWrite && get_reason(decision.verdict) == Reason::kNew) ||
+      (decision.change == RecordChange::kWrite &&
+       (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
       request.get_kind() == PacketKind::kFragmentVerdict ||
       request.get_kind() == PacketKind::kDeleteRecord;
   if (needs_write) {
@@ -46,20 +48,36 @@ bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint no
 template <typename Address>
 Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<Address>& slot,
                                          const RequestOrigin& origin, TimePoint now) {
-  Partition* partition =
-      store_.find_partition(get_partition(request.hash, store_.get_partition_count()));
+  Partition* partition = store_.find_partition(store_.to_partition(request.hash));
+  if (partition == nullptr || partition->hold_state != HoldState::kAwaitingAuthority ||
+      !acquire_authority(*partition, now)) [[likely]] {
+    return run_request(request, slot, origin, now);
+  }
+  // The retry has not reached this partition yet, and its older requests must run first.
+  std::vector<HeldRequest> older_requests;
+  held_.extract_group(partition->id, older_requests);
+  set_hold_state(*partition, HoldState::kNone);
+  execute_held_requests(older_requests, now);
+  return run_request(request, store_.find_slot(request.key, request.hash), origin, now);
+}
+
+template <typename Address>
+Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Address>& slot,
+                                     const RequestOrigin& origin, TimePoint now) {
+  Partition* partition = store_.find_partition(store_.to_partition(request.hash));
   if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
     return kRedirectReply;
   }
   const bool needs_record = !is_stateless(request.get_kind());
   const bool is_live = needs_record && slot.value.is_live();
+  if (!acquire_authority(*partition, now)) {
+    return hold_request(*partition, HoldState::kAwaitingAuthority, {origin, request});
+  }
   // A miss waits for recovery (rule 10), and for any held request, which may create its record.
-  const bool is_undecided_miss =
-      needs_record && !is_live &&
+  if (needs_record && !is_live &&
       ((slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()) ||
-       held_.has_group(partition->id));
-  if (!acquire_authority(*partition, now) || is_undecided_miss) {
-    return hold_request(request, origin);
+       partition->hold_state != HoldState::kNone)) {
+    return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
   }
 
   const std::uint32_t now_ms = to_tick_ms(now);
@@ -82,7 +100,7 @@ Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<A
     if (const std::optional<Verdict> refusal =
             check_admission(*partition, request, decision.value.state, now)) {
       if (*refusal == kDeferredReply) {
-        return hold_request(request, origin);
+        return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
       }
       decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
     }
@@ -137,13 +155,17 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
   return decision.verdict;
 }
 
-/// Returns the refusal of a new record, kDeferredReply if more credit is on its way, or nothing.
+/// Returns the refusal of a new record, kDeferredReply if credit or memory is on its way, or
+/// nothing.
 template <typename Address>
 std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition,
                                                         const Request<Address>& request,
                                                         RecordState state, TimePoint now) {
   if (store_.get_free_record_count() == 0) {
     return make_verdict(Action::kRefused, Reason::kTableFull);
+  }
+  if (store_.get_resident_headroom() < kMinHeadroomForCreation) {
+    return kDeferredReply;
   }
   Occupancy occupancy{store_.get_owned_partition_count(),
                       store_.get_owned_counts().unconfirmed_count, store_.get_free_record_count()};
@@ -164,11 +186,25 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
   return reason ? std::optional(make_verdict(Action::kRefused, *reason)) : std::nullopt;
 }
 
-template <typename Address>
-Verdict RequestExecutor::hold_request(const Request<Address>& request,
-                                      const RequestOrigin& origin) {
-  held_.add_request(get_partition(request.hash, store_.get_partition_count()), {origin, request});
+Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
+                                      const HeldRequest& request) {
+  held_.add_request(partition.id, request);
+  if (partition.hold_state != HoldState::kAwaitingAuthority) {
+    set_hold_state(partition, hold_state);
+  }
   return kDeferredReply;
+}
+
+void RequestExecutor::set_hold_state(Partition& partition, HoldState hold_state) {
+  partition.hold_state = hold_state;
+  store_.refresh_views(partition);
+}
+
+void RequestExecutor::handle_merge(Partition& partition) {
+  if (partition.hold_state == HoldState::kAwaitingEntry) {
+    partition.hold_state = HoldState::kAwaitingAuthority;
+    schedule_retry();
+  }
 }
 
 template <typename Address>
@@ -182,63 +218,59 @@ Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
 }
 
 TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
-  if (held_.get_request_count() != 0 && now >= next_retry_time_) {
+  if (held_.get_request_count() != 0) {
     retry_partitions(now);
   }
   if (fragments_.get_request_count() != 0) {
     retry_fragments(now);
   }
-  return std::min(
-      held_.get_request_count() != 0 ? next_retry_time_ : TimePoint::max(),
-      fragments_.get_request_count() != 0 ? next_fragment_check_time_ : TimePoint::max());
+  return std::min(held_.get_next_step_time(now), fragments_.get_next_step_time(now));
 }
 
 void RequestExecutor::retry_partitions(TimePoint now) {
   const Settings& settings = state_.get_settings();
-  next_retry_time_ = now + settings.lease_duration / 4;
-  const auto can_progress = [&](PartitionId id, const RequestOrigin& oldest) {
-    const Partition* partition = store_.find_partition(id);
-    return partition == nullptr || !partition->accepts_requests(oldest.ring_version) ||
-           acquire_authority(*partition, now) || now - oldest.arrival_time >= settings.max_hold;
+  const auto end_hold = [&](PartitionId id, const RequestOrigin& oldest) {
+    Partition* partition = store_.find_partition(id);
+    if (partition == nullptr) {
+      return true;
+    }
+    const bool awaits_merge =
+        partition->hold_state == HoldState::kAwaitingEntry && !partition->copy.is_complete();
+    if (partition->accepts_requests(oldest.ring_version) &&
+        now - oldest.arrival_time < settings.max_hold &&
+        (!acquire_authority(*partition, now) || awaits_merge)) {
+      return false;
+    }
+    set_hold_state(*partition, HoldState::kNone);
+    return true;
   };
-  for (const PartitionId id : held_.find_groups(can_progress)) {
-    execute_held_requests(held_.extract_group(id), now);
-  }
+  execute_held_requests(held_.extract_ready_groups(settings.lease_duration / 4, now, end_hold),
+                        now);
 }
 
 void RequestExecutor::retry_fragments(TimePoint now) {
-  for (const FlowHash hash : std::exchange(written_fragment_hashes_, {})) {
-    execute_held_requests(fragments_.extract_group(hash), now);
-  }
-  if (now < next_fragment_check_time_) {
-    return;
-  }
   const Duration timeout = state_.get_settings().fragment_timeout;
-  next_fragment_check_time_ = now + timeout / 32;
   const auto can_progress = [&](FlowHash hash, const RequestOrigin& oldest) {
-    const PartitionId id = get_partition(hash, store_.get_partition_count());
     return now - oldest.arrival_time >= timeout ||
-           oldest.ring_version < state_.get_assignment(id).term;
+           oldest.ring_version < state_.get_assignment(store_.to_partition(hash)).term;
   };
-  for (const FlowHash hash : fragments_.find_groups(can_progress)) {
-    execute_held_requests(fragments_.extract_group(hash), now);
+  std::vector<HeldRequest> requests =
+      fragments_.extract_ready_groups(timeout / 32, now, can_progress);
+  for (const FlowHash hash : std::exchange(written_fragment_hashes_, {})) {
+    fragments_.extract_group(hash, requests);
   }
+  execute_held_requests(requests, now);
 }
 
 void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requests,
                                             TimePoint now) {
-  const auto get_view = [&]<typename Address>(const Request<Address>& request) {
-    return store_.get_views<Address>()[get_partition(request.hash, store_.get_partition_count())];
-  };
   for (const HeldRequest& held : requests) {
-    std::visit(
-        [&](const auto& request) { prefetch_line(get_view(request).get_home_slot(request.hash)); },
-        held.request);
+    std::visit([&](const auto& request) { store_.prefetch_slot(request.key, request.hash); },
+               held.request);
   }
   for (const HeldRequest& held : requests) {
     const auto execute = [&](const auto& request) {
-      return execute_request(request, get_view(request).find_slot(request.key, request.hash),
-                             held.origin, now);
+      return run_request(request, store_.find_slot(request.key, request.hash), held.origin, now);
     };
     // After `max_hold` the interface card has reported a timeout, so the request must not act.
     const bool is_late = now - held.origin.arrival_time >= state_.get_settings().max_hold;

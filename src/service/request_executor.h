@@ -36,11 +36,16 @@ class RequestExecutor {
   bool acquire_authority(const Partition& partition, TimePoint now);
 
   /// Call after any event that may let a held request run.
-  void schedule_retry() { next_retry_time_ = TimePoint::min(); }
+  void schedule_retry() { held_.schedule_pass(); }
   /// Call after assignments change, which also affects waiting fragments.
-  void schedule_full_retry() { next_retry_time_ = next_fragment_check_time_ = TimePoint::min(); }
+  void schedule_full_retry() {
+    held_.schedule_pass();
+    fragments_.schedule_pass();
+  }
+  /// Call after a merge adds entries to `partition` or completes it.
+  void handle_merge(Partition& partition);
 
-  /// Runs the held requests that can run. Call it before running newer requests.
+  /// Runs a bounded number of the held requests that can run.
   /// Returns the latest time for the next call.
   TimePoint retry_held_requests(TimePoint now);
 
@@ -49,7 +54,10 @@ class RequestExecutor {
 
  private:
   template <typename Address>
-  Verdict hold_request(const Request<Address>& request, const RequestOrigin& origin);
+  Verdict run_request(const Request<Address>& request, Slot<Address>& slot,
+                      const RequestOrigin& origin, TimePoint now);
+  Verdict hold_request(Partition& partition, HoldState hold_state, const HeldRequest& request);
+  void set_hold_state(Partition& partition, HoldState hold_state);
   template <typename Address>
   Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin);
   template <typename Address>

@@ -170,10 +170,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     return true;
   }
 
-  /// Runs the held requests, and only then the newer ones.
   void process_requests(TimePoint now) {
     if (agent_.is_joined()) {
-      retry_held_requests(now);
       cycle_request_count_ +=
           batch_processor_.process_batches(assignment_applier_.get_latest_term(), now);
     }
@@ -212,7 +210,13 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   }
 
   TimePoint flush_output(TimePoint now) {
-    const bool are_peers_flushed = peers_.flush_output(store_.get_free_record_count(), now);
+    // Little credit makes the owners wait, whereas none would make them refuse.
+    constexpr std::uint64_t kThrottledRecordCount = 64;
+    const std::uint64_t record_count =
+        std::min(store_.get_free_record_count(),
+                 store_.get_resident_headroom() < kMinHeadroomForCreation ? kThrottledRecordCount
+                                                                          : UINT64_MAX);
+    const bool are_peers_flushed = peers_.flush_output(record_count, now);
     const bool are_replies_flushed = replies_.flush_output(now);
     return are_peers_flushed && are_replies_flushed ? TimePoint::max()
                                                     : now + kBlockedOutputRetryInterval;

@@ -39,16 +39,9 @@ bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
 }
 
 void StreamReceiver::prefetch_next_items(ByteReader& reader, std::size_t count) {
-  const auto prefetch_entry = [&]<typename Address>(const EntryItem<Address>& item) {
-    const Slot<Address>* home =
-        store_.get_views<Address>()[item.header.partition].get_home_slot(item.header.argument);
-    prefetch_line(home);
-    prefetch_line(home + kSlotsPerBucket<Address>);
-    store_.prefetch_partition(item.header.partition);
-  };
   const auto prefetch_item = [&](const auto& item) {
     if constexpr (requires { item.key; }) {
-      prefetch_entry(item);
+      store_.prefetch_slot(item.key, item.header.argument);
     }
   };
   while (count > 0 && read_item(reader, prefetch_item)) {
@@ -115,7 +108,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
                        {{}, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, 0, 0});
   }
   if (is_merge) {
-    executor_.schedule_retry();
+    executor_.handle_merge(*partition);
   }
 }
 
@@ -160,7 +153,7 @@ void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
   partition.copy.covers_from = source_covers_from;
   if (partition.copy.is_complete()) {
     requester_.handle_complete_copy(partition);
-    executor_.schedule_retry();
+    executor_.handle_merge(partition);
   } else {
     requester_.add_partition(partition);  // Older retired copies have become sources.
   }

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include <fmt/core.h>
+#include <boost/interprocess/indexes/null_index.hpp>
 #include <boost/interprocess/managed_external_buffer.hpp>
 
 #include "table/page_prefaulter.h"
@@ -44,9 +45,17 @@ class HugePageMapping {
   void* address_;
 };
 
+/// Aligns every block. Aligning on request leaves tiny fragments, which slow down the allocator.
+constexpr std::size_t kBlockAlignment = 64;
+using BestFitAllocator = boost::interprocess::basic_managed_external_buffer<
+    char,
+    boost::interprocess::rbtree_best_fit<boost::interprocess::null_mutex_family, void*,
+                                         kBlockAlignment>,
+    boost::interprocess::null_index>;
+
 /// Returns how far beyond `used_size` pages are faulted in.
 std::size_t compute_headroom(std::size_t used_size) {
-  return std::clamp(used_size / 2, 2 * kHugePageSize, 32 * kHugePageSize);
+  return std::clamp(used_size / 2, 3 * kHugePageSize, 32 * kHugePageSize);
 }
 
 }  // namespace
@@ -56,8 +65,7 @@ struct Arena::Implementation {
 
   HugePageMapping mapping;
   std::span<std::byte> bytes = mapping.get_aligned_bytes();
-  boost::interprocess::managed_external_buffer allocator{boost::interprocess::create_only,
-                                                         bytes.data(), bytes.size()};
+  BestFitAllocator allocator{boost::interprocess::create_only, bytes.data(), bytes.size()};
   PagePrefaulter prefaulter{bytes};
   std::size_t used_size = 0;
 };
@@ -68,9 +76,9 @@ Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation
 
 Arena::~Arena() = default;
 
-bool Arena::has_resident_headroom() const {
-  const std::size_t used_size = implementation_->used_size;
-  return implementation_->prefaulter.get_missing_size() <= compute_headroom(used_size) / 2;
+double Arena::get_resident_headroom() const {
+  return 1 - static_cast<double>(implementation_->prefaulter.get_missing_size()) /
+                 static_cast<double>(compute_headroom(implementation_->used_size));
 }
 
 std::size_t Arena::get_used_size() const { return implementation_->used_size; }

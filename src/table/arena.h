@@ -15,8 +15,9 @@ class Arena final : public std::pmr::memory_resource {
   explicit Arena(std::size_t size);
   ~Arena() override;
 
-  /// Returns false while allocation is outpacing the background threads.
-  bool has_resident_headroom() const;
+  /// Returns the resident fraction of the headroom beyond the highest allocation. It falls below 1
+  /// while allocation outpaces the background threads, and below 0 once it has overtaken them.
+  double get_resident_headroom() const;
   /// Returns the end offset of the highest allocation so far.
   std::size_t get_used_size() const;
 

@@ -81,6 +81,9 @@ bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
 template <typename Address>
 void RecordTable<Address>::resize_table(std::uint32_t entry_count,
                                         std::uint32_t min_overflow_count) {
+  // Spare room in a small table saves several allocations.
+  constexpr std::uint32_t kMaxSpareCount = 8;
+  entry_count += std::min(entry_count, kMaxSpareCount);
   TableView<Address> target;
   target.bucket_count =
       1 + static_cast<std::uint32_t>(entry_count / context_->choose_load_factor() /
