@@ -6,3 +6,9 @@ target_link_libraries(simulation PUBLIC flowring_service flowring_interface flow
 
 add_executable(simulator simulator_main.cpp)
 target_link_libraries(simulator PRIVATE simulation)
+
+file(GLOB test_sources CONFIGURE_DEPENDS scenarios/*.cpp)
+add_executable(simulation_test ${test_sources})
+target_link_libraries(simulation_test PRIVATE simulation GTest::gmock_main)
+add_test(NAME simulation_scenario_test COMMAND simulation_test --gtest_filter=-RandomSeedTest.*)
+add_test(NAME simulation_seed_test COMMAND simulation_test --gtest_filter=RandomSeedTest.*)

@@ -47,7 +47,8 @@ void FaultInjector::start_concurrent_faults() {
           &FaultInjector::isolate_member, &FaultInjector::cut_link, &FaultInjector::split_network,
           &FaultInjector::delay_channel, &FaultInjector::withhold_log,
           &FaultInjector::suspect_member, &FaultInjector::suspect_member,
-          &FaultInjector::stop_store, &FaultInjector::roll_back_store}) {
+          &FaultInjector::reset_links, &FaultInjector::stop_store,
+          &FaultInjector::roll_back_store}) {
       enabled_injectors_.insert(enabled_injectors_.end(),
                                 random_.draw_element(std::array{0, 0, 1, 3}), injector);
     }
@@ -211,6 +212,14 @@ void FaultInjector::cut_link(MemberProcess& target) {
                       return (&sender == &target && &receiver == peer) ||
                              (is_symmetric && &sender == peer && &receiver == &target);
                     });
+}
+
+void FaultInjector::reset_links(MemberProcess& target) {
+  for (Process* peer : list_processes()) {
+    if (peer != &target && random_.draw_boolean(0.5)) {
+      cluster_.network.reset_link(target, *peer);
+    }
+  }
 }
 
 /// Holds back one channel of the messages of `target` to about half of its peers.

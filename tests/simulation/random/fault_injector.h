@@ -38,6 +38,7 @@ class FaultInjector {
   void fail_host(MemberProcess& target);
   void isolate_member(MemberProcess& target);
   void cut_link(MemberProcess& target);
+  void reset_links(MemberProcess& target);
   void split_network(MemberProcess& target);
   void delay_channel(MemberProcess& target);
   void withhold_log(MemberProcess& target);

@@ -32,6 +32,16 @@ void Network::close_link(Link& link, const Process& closer) {
   }
 }
 
+void Network::reset_link(Process& first, Process& second) {
+  Link& link = open_link(first, second);
+  for (const Stream& stream : link.streams) {
+    environment.count_probe("message_lost_in_reset", stream.unread_count);
+  }
+  environment.write_trace("the link between {} and {} is reset", first.name, second.name);
+  close_link(link, first);
+  first.receive_event({PeerEvent::Kind::kReset, second.node_id, {}});
+}
+
 Duration Network::draw_latency() {
   Random& random = environment.random;
   Duration latency = random.draw_duration(config.min_latency, config.max_latency);

@@ -71,6 +71,8 @@ class Network {
   Link& open_link(Process& first, Process& second);
   /// Discards the link's messages. The other process gets PeerEvent::Kind::kReset.
   void close_link(Link& link, const Process& closer);
+  /// As close_link(), but the transport ends the link, so both processes get the event.
+  void reset_link(Process& first, Process& second);
   /// Moves the first element of `output` into its stream.
   void transmit_delivery(std::list<Delivery>& output);
   void discover_peer(Process& requester, const NodeAddress& address);

@@ -1,0 +1,147 @@
+// Idle timers, the last reachable card, interface card failure and link resets.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class EdgeCaseTest : public Scenario {
+ protected:
+  const std::chrono::milliseconds idle_timeout_{
+      cluster_.config.settings.timeouts.tcp_established_ms};
+};
+
+TEST_F(EdgeCaseTest, planned_move_carries_the_idle_age) {
+  open_connection();
+  environment_.run_for(idle_timeout_ - 100ms);
+  add_complete_replica(c_);
+  commit_step(StepKind::kTransfer, c_);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  environment_.run_for(120ms);
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
+TEST_F(EdgeCaseTest, packet_after_the_backfill_counts_as_activity) {
+  open_connection();
+  add_complete_replica(c_);
+  environment_.run_for(500ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  commit_step(StepKind::kTransfer, c_);
+  environment_.run_for(idle_timeout_ - 20ms);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, packet_under_a_retired_owners_lease_counts_as_activity) {
+  open_connection();
+  environment_.run_for(30ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  isolate_with_ingress({&a_});
+  commit_repair(a_, c_);
+  environment_.run_for(15ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  environment_.run_for(idle_timeout_ - 10ms);
+  EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, confirmed_death_ends_the_wait_for_a_lease) {
+  open_connection();
+  a_.crash_process(false);
+  commit_repair(a_, c_);
+  const auto data = submit_packet(kData);
+  EXPECT_FALSE(flow_.operations[data].verdict);
+  commit_entry([&](EntryBuilder& builder) {
+    Member member = *builder.get_members().find_member(a_.node_id);
+    member.state = MemberState::kDead;
+    builder.update_member(member);
+  });
+  EXPECT_EQ(flow_.operations[data].verdict, kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, last_reachable_card_answers_but_changes_nothing) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
+  EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
+  environment_.run_for(3 * idle_timeout_);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, last_reachable_card_refuses_new_connections) {
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(decide_packet(kSyn), make_verdict(Action::kRefused, Reason::kUnavailable));
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
+// Such an owner needs no lease. That is safe because its successors cannot become complete without
+// its copy, which it gives out only after it has applied its retirement.
+TEST_F(EdgeCaseTest, successor_of_the_last_reachable_card_waits_for_it) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  const auto cut = isolate_with_ingress({&a_});
+  commit_entry([&](EntryBuilder& builder) {
+    set_suspected(builder, b_.node_id, false);
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, b_.node_id});
+  });
+  commit_repair(a_, c_);
+  const auto deletion = submit_packet(kDelete, kSecondIngress);
+  EXPECT_TRUE(stays_pending(deletion));
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(EdgeCaseTest, copy_that_a_snapshot_skipped_is_an_empty_source) {
+  open_connection();
+  a_.crash_process(false);
+  c_.pause_process();
+  withhold_log(c_);
+  commit_repair(b_, c_);
+  commit_repair(c_, d_);
+  commit_repair(a_, e_);
+  cluster_.injector.send_log(c_, true);
+  c_.resume_process();
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, interface_card_discards_old_packets_after_a_pause) {
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+  interface_.pause_process();
+  const auto syn = submit_packet(kSyn);
+  cut_link(simulation_.clients.get_process(0), interface_);  // The session seems to continue.
+  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
+  EXPECT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  interface_.resume_process();
+  environment_.run_for(10ms);
+  EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kDropUnknown);
+}
+
+TEST_F(EdgeCaseTest, link_reset_loses_no_write) {
+  const auto cut = cut_data(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  network_.reset_link(a_, b_);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
+  EXPECT_EQ(count_records(b_), 1);
+}
+
+TEST_F(EdgeCaseTest, link_reset_loses_no_lease_request) {
+  const auto cut = cut_link(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  network_.reset_link(a_, b_);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
+}
+
+TEST_F(EdgeCaseTest, suspected_card_is_not_removed_below_the_minimum_count) {
+  resume_controller();
+  cluster_.run_command(RemoveCardsCommand{{kFirstInterfaceCardId + 1}, ""});
+  interface_.pause_process();
+  EXPECT_TRUE(environment_.run_until(
+      [&] { return !cluster_.get_state().is_reachable(interface_.node_id); }, 1s));
+  EXPECT_THROW(cluster_.run_command(RemoveCardsCommand{{kFirstInterfaceCardId}, ""}), Violation);
+  interface_.resume_process();
+}
+
+}  // namespace
+}  // namespace flowring::simulation

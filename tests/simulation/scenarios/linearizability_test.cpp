@@ -1,0 +1,91 @@
+// Shows that the history check rejects each kind of wrong verdict.
+
+#include "simulation/checks/linearizability.h"
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class LinearizabilityTest : public testing::Test {
+ protected:
+  Operation& add_operation(const Packet& packet, Verdict verdict, Duration start,
+                           Duration duration = 1ms) {
+    return flow_.operations.emplace_back(
+        Operation{packet, 0, TimePoint(start), TimePoint(start + duration), verdict});
+  }
+
+  bool is_accepted() const {
+    try {
+      check_linearizability(flow_, {settings_.timeouts, settings_.max_hold, partition_, policy_});
+      return true;
+    } catch (const Violation&) {
+      return false;
+    }
+  }
+
+  const Settings settings_ = make_short_settings();
+  Flow flow_;
+  PartitionTimeline partition_;
+  PolicyTimeline policy_;
+};
+
+TEST_F(LinearizabilityTest, record_disappears_only_after_a_declared_loss) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kLookup, kDropUnknown, 450ms);
+  EXPECT_FALSE(is_accepted());
+  partition_.losses.set_condition(true, TimePoint(100ms));
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_handoff) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kLookup, kAcceptEstablished, 470ms);
+  EXPECT_FALSE(is_accepted());
+  partition_.handoffs.set_condition(true, TimePoint(100ms));
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, deleted_record_returns_only_through_a_late_attempt) {
+  add_operation(kSyn, kAcceptNew, 10ms).is_resent = true;
+  add_operation(kDelete, kAcceptEstablished, 20ms);
+  add_operation(kLookup, kAcceptEstablished, 30ms);
+  EXPECT_FALSE(is_accepted());
+  flow_.operations[0].is_resent_by_client = true;
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, timeout_may_have_an_effect_but_refusal_may_not) {
+  add_operation(kSyn, kTimeout, 10ms);
+  add_operation(kLookup, kAcceptEstablished, 20ms);
+  EXPECT_TRUE(is_accepted());
+  flow_.operations[0].verdict = make_verdict(Action::kRefused, Reason::kTableFull);
+  EXPECT_FALSE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, timeout_has_no_effect_once_it_is_resolved) {
+  add_operation(kSyn, kTimeout, 10ms);
+  add_operation(kLookup, kDropUnknown, 2000ms);
+  add_operation(kLookup, kAcceptEstablished, 2010ms);
+  EXPECT_FALSE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, only_packets_of_different_ingresses_may_be_reordered) {
+  add_operation(kSyn, kAcceptNew, 10ms, 10ms);
+  add_operation(kSynAck, kDropUnknown, 12ms);
+  EXPECT_FALSE(is_accepted());
+  flow_.operations[1].ingress_id = 1;
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, old_policy_applies_only_until_the_load_completes) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kSynAck, kAcceptEstablished, 30ms);
+  policy_.denials.set_condition(true, TimePoint(15ms));
+  EXPECT_TRUE(is_accepted());
+  policy_.permissions.set_condition(false, TimePoint(20ms));
+  EXPECT_FALSE(is_accepted());
+}
+
+}  // namespace
+}  // namespace flowring::simulation
