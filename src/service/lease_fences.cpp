@@ -26,6 +26,7 @@ bool LeaseFences::remove_ended_fences(TimePoint now) {
     }
     for (const PartitionRange range : fence.ranges) {
       add_fence_count(range, -1);
+      restart_idle_timers(range, now);
     }
     return true;
   };
@@ -43,6 +44,15 @@ TimePoint LeaseFences::get_next_expiry() const {
 bool LeaseFences::has_ended(const Fence& fence, TimePoint now) const {
   return now >= fence.expiry || state_.is_confirmed_dead(fence.old_owner) ||
          peers_.find_peer(fence.old_owner)->has_exited;
+}
+
+/// Rule 9: the old owner may have accepted packets until now.
+void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
+  for (PartitionId id = range.begin; id < range.end; ++id) {
+    if (Partition* partition = store_.find_partition(id)) {
+      partition->timers_restarted_at = now;
+    }
+  }
 }
 
 void LeaseFences::add_fence_count(PartitionRange range, int count) {
