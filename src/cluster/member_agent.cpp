@@ -95,6 +95,7 @@ class MemberAgent::Implementation {
     if (!agent_.state_.is_confirmed_dead(peer)) {
       sink_.add_peer(peer, agent_.state_.find_member(peer)->address);
     }
+    listener_.handle_link_reset(peer);
   }
 
   void fill_statistics(CardStatistics& statistics) {

@@ -26,6 +26,8 @@ class MemberAgent {
     virtual void handle_state_change(const StateChange& change, TimePoint now) = 0;
     /// Delivers a message that admit_message() held, once the log has caught up with it.
     virtual void handle_held_message(const InboundMessage& message, TimePoint now) = 0;
+    /// The agent has discarded the link to `peer`, with the effect of PeerEvent::Kind::kReset.
+    virtual void handle_link_reset(NodeId /*peer*/) {}
     virtual void fill_statistics(CardStatistics& statistics) = 0;
   };
 

@@ -36,6 +36,7 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
  private:
   void handle_state_change(const StateChange& change, TimePoint now) override;
   void handle_held_message(const InboundMessage& message, TimePoint now) override;
+  void handle_link_reset(NodeId peer) override { router_.reset_link(peer); }
 
   void handle_message(const InboundMessage& message, TimePoint now);
   /// These return false if the message is malformed.

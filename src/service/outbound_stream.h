@@ -9,38 +9,43 @@
 
 namespace flowring {
 
-/// The ordered, acknowledged items for one peer, packed into messages. The link retransmits, so an
-/// item is kept only until the link takes it.
+/// The ordered, acknowledged items for one peer, packed into messages. An item is kept until it is
+/// acknowledged, because a link that is reset loses its messages.
 class OutboundStream {
  public:
   /// `write_number` must exceed that of every earlier item.
   template <typename Item>
   void append_item(const Item& item, WriteNumber write_number) {
     if (last_chunk_ == nullptr || last_chunk_->size + sizeof item > last_chunk_->bytes.size()) {
-      last_chunk_ = chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>()).get();
+      add_chunk();
     }
     std::memcpy(last_chunk_->bytes.data() + last_chunk_->size, &item, sizeof item);
     last_chunk_->size += sizeof item;
     last_chunk_->last_write_number = appended_number_ = write_number;
   }
 
-  /// Calls `send(ByteSpan items, WriteNumber last)` for each message until it returns false.
+  /// Calls `send(ByteSpan items, std::uint64_t byte_offset, WriteNumber last)` for each message
+  /// until it returns false.
   template <typename Sender>
   void send_items(Sender&& send) {
     while (has_unsent_items()) {
-      Chunk& chunk = *chunks_.front();
-      if (!send(ByteSpan(chunk.bytes.data(), chunk.size), chunk.last_write_number)) {
+      Chunk& chunk = *chunks_[send_index_];
+      if (chunk.sent_size == chunk.size) {
+        ++send_index_;
+      } else if (send(ByteSpan(chunk.bytes.data(), chunk.size).subspan(chunk.sent_size),
+                      chunk.byte_offset + chunk.sent_size, chunk.last_write_number)) {
+        sent_number_ = chunk.last_write_number;
+        chunk.sent_size = chunk.size;
+      } else {
         return;
-      }
-      sent_number_ = chunk.last_write_number;
-      chunk.size = 0;
-      if (chunks_.size() > 1) {
-        chunks_.pop_front();
       }
     }
   }
 
-  void acknowledge_items(WriteNumber write_number) { acknowledged_number_ = write_number; }
+  /// Requires that `write_number` is unacknowledged.
+  void acknowledge_items(WriteNumber write_number);
+  /// Makes send_items() repeat the unacknowledged items, and possibly earlier ones.
+  void rewind_items();
 
   /// Returns true if no item up to `write_number` is unacknowledged.
   bool is_acknowledged(WriteNumber write_number) const {
@@ -49,20 +54,28 @@ class OutboundStream {
   bool is_drained() const { return acknowledged_number_ == appended_number_; }
   bool has_unsent_items() const { return sent_number_ != appended_number_; }
   /// Returns true if the link has not been taking messages as fast as they are built.
-  bool is_congested() const { return chunks_.size() > 4; }
-  WriteNumber get_sent_number() const { return sent_number_; }
+  bool is_congested() const { return chunks_.size() - send_index_ > 4; }
 
  private:
   struct Chunk {
+    /// The number of bytes in the stream before this chunk.
+    std::uint64_t byte_offset = 0;
     WriteNumber last_write_number = 0;
     std::size_t size = 0;
+    std::size_t sent_size = 0;
     std::array<std::byte, kMaxMessageSize - sizeof(StreamHeader)> bytes;
   };
+
+  void add_chunk();
+  /// Empties `chunk`, and makes it the one that takes the next item.
+  void continue_in_chunk(Chunk& chunk);
 
   WriteNumber appended_number_ = 0;
   WriteNumber sent_number_ = 0;
   WriteNumber acknowledged_number_ = 0;
   Chunk* last_chunk_ = nullptr;
+  /// The earlier chunks have been sent.
+  std::size_t send_index_ = 0;
   std::deque<std::unique_ptr<Chunk>> chunks_;
 };
 

@@ -19,22 +19,26 @@ struct CreateCredit {
   std::uint32_t added_count = 0;
 };
 
-/// kLeaseRequest, on Channel::kControl. At most one is unanswered.
+/// kLeaseRequest, on Channel::kControl. At most one is unanswered, but a reset repeats it.
 struct LeaseRequest {
   MessageHeader header;
+  std::uint64_t request_id = 0;
   std::int64_t duration_ns = 0;
 };
 
 /// kLeaseGrant, on Channel::kControl.
 struct LeaseGrant {
   MessageHeader header;
+  std::uint64_t request_id = 0;
   CreateCredit credit;
 };
 
 /// kStreamData, on Channel::kData. Followed by any number of items.
 struct StreamHeader {
   MessageHeader header;
-  /// The number of the last item in this or an earlier message.
+  /// The position of the first item in the stream. The receiver skips what it already has.
+  std::uint64_t byte_offset = 0;
+  /// The number of the last item in this message, if it has any.
   WriteNumber last_write_number = 0;
   /// Acknowledges the opposite stream.
   WriteNumber acknowledged_write_number = 0;
@@ -83,7 +87,7 @@ struct EntryItem {
   std::uint16_t reserved = 0;
 };
 
-static_assert(sizeof(LeaseRequest) == 16 && sizeof(LeaseGrant) == 16 && sizeof(StreamHeader) == 32);
+static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
 static_assert(sizeof(EntryItem<Ipv4Address>) == 40 && sizeof(EntryItem<Ipv6Address>) == 64);
 

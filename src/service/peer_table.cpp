@@ -59,6 +59,7 @@ void PeerTable::remove_former_members() {
 bool PeerTable::renew_lease(ServicePeer& peer, TimePoint now) {
   if (!peer.lease_request_time) {
     peer.lease_request_time = now;
+    ++peer.lease_request_id;
     peer.lease_request_duration = agent_.get_state().get_settings().lease_duration;
     peer.needs_lease_request = true;
     fresh_until_[peer.index] = peer.lease_expiry;
@@ -69,10 +70,14 @@ bool PeerTable::renew_lease(ServicePeer& peer, TimePoint now) {
 
 void PeerTable::handle_lease_request(ServicePeer& peer, const LeaseRequest& request) {
   peer.pending_grant_duration = std::chrono::nanoseconds(request.duration_ns);
+  peer.pending_grant_id = request.request_id;
   queue_output(peer);
 }
 
 void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
+  if (grant.request_id != peer.lease_request_id) {
+    return;
+  }
   if (const auto request_time = std::exchange(peer.lease_request_time, std::nullopt)) {
     peer.lease_expiry = *request_time + peer.lease_request_duration;
     fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;
@@ -81,17 +86,28 @@ void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
   }
 }
 
-void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& header) {
+void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& header,
+                                     ByteSpan new_items) {
   // Only an answer ends the silence: the peer's own writes still arrive across a one-way cut.
   if (!peer.stream.is_acknowledged(header.acknowledged_write_number)) {
     peer.stream.acknowledge_items(header.acknowledged_write_number);
     peer.silence = {};
   }
   update_credit(peer, header.credit);
-  if (header.last_write_number != peer.received_write_number) {
+  if (!new_items.empty()) {
+    peer.received_byte_count += new_items.size();
     peer.received_write_number = header.last_write_number;
     peer.needs_acknowledgement = true;
     queue_output(peer);
+  }
+}
+
+void PeerTable::handle_link_reset(NodeId node_id) {
+  if (ServicePeer* peer = find_peer(node_id)) {
+    peer->stream.rewind_items();
+    peer->needs_acknowledgement = true;
+    peer->needs_lease_request = peer->lease_request_time.has_value();
+    queue_output(*peer);
   }
 }
 
@@ -117,13 +133,13 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
   const CreateCredit credit{peer.received_create_count, credit_count};
 
   if (peer.needs_lease_request) {
-    const LeaseRequest request{make_header(MessageType::kLeaseRequest),
+    const LeaseRequest request{make_header(MessageType::kLeaseRequest), peer.lease_request_id,
                                peer.lease_request_duration / std::chrono::nanoseconds(1)};
     peer.needs_lease_request =
         !sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(request)});
   }
   if (const std::optional<Duration> duration = peer.pending_grant_duration) {
-    const LeaseGrant grant{make_header(MessageType::kLeaseGrant), credit};
+    const LeaseGrant grant{make_header(MessageType::kLeaseGrant), peer.pending_grant_id, credit};
     if (sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(grant)})) {
       // The holder's clock may be up to 1% slower than this one.
       peer.granted_until = std::max(peer.granted_until, now + *duration + *duration / 64);
@@ -131,8 +147,9 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     }
   }
 
-  const auto send_stream_message = [&](ByteSpan items, WriteNumber last_write_number) {
-    const StreamHeader header{make_header(MessageType::kStreamData), last_write_number,
+  const auto send_stream_message = [&](ByteSpan items, std::uint64_t byte_offset,
+                                       WriteNumber last_write_number) {
+    const StreamHeader header{make_header(MessageType::kStreamData), byte_offset, last_write_number,
                               peer.received_write_number, credit};
     const bool is_sent =
         sink_.send_message(peer.node_id, Channel::kData, {to_bytes(header), items});
@@ -141,7 +158,7 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
   };
   peer.stream.send_items(send_stream_message);
   if (peer.needs_acknowledgement) {
-    send_stream_message({}, peer.stream.get_sent_number());
+    send_stream_message({}, 0, 0);
   }
 
   if (!last_check_time_ && is_reply_awaited(peer)) {

@@ -27,6 +27,7 @@ struct ServicePeer {
   bool needs_lease_request = false;
   bool has_exited = false;
   WriteNumber received_write_number = 0;
+  std::uint64_t received_byte_count = 0;
 
   CreateCredit credit;
   std::uint32_t sent_create_count = 0;
@@ -39,10 +40,18 @@ struct ServicePeer {
   TimePoint lease_expiry = TimePoint::min();
   std::optional<TimePoint> lease_request_time;
   Duration lease_request_duration{};
+  std::uint64_t lease_request_id = 0;
 
   // The leases that this card grants.
   std::optional<Duration> pending_grant_duration;
+  std::uint64_t pending_grant_id = 0;
   TimePoint granted_until = TimePoint::min();
+
+  /// Returns the part of a message's `items` that continues the received stream.
+  ByteSpan select_new_items(const StreamHeader& header, ByteSpan items) const {
+    // After a gap the difference wraps around, so no item is new.
+    return items.subspan(std::min(received_byte_count - header.byte_offset, items.size()));
+  }
 
   bool has_create_credit() const {
     return sent_create_count - credit.received_count < credit.added_count;
@@ -70,8 +79,10 @@ class PeerTable {
 
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
-  /// Call after applying the message's items, which the next flush_output() acknowledges.
-  void handle_stream_header(ServicePeer& peer, const StreamHeader& header);
+  /// Call after applying `new_items`, which the next flush_output() acknowledges.
+  void handle_stream_header(ServicePeer& peer, const StreamHeader& header, ByteSpan new_items);
+  /// Repeats whatever the link to `node_id` may have lost.
+  void handle_link_reset(NodeId node_id);
 
   /// Appends `item` to the peer's stream and returns its number.
   template <typename Item>

@@ -59,8 +59,12 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     ServicePeer* peer = peers_.find_peer(event.peer);
     if (peer != nullptr && event.kind == PeerEvent::Kind::kExited) {
       peer->has_exited = true;
+    } else if (event.kind == PeerEvent::Kind::kReset) {
+      handle_link_reset(event.peer);
     }
   }
+
+  void handle_link_reset(NodeId peer) override { peers_.handle_link_reset(peer); }
 
   void handle_state_change(const StateChange& change, TimePoint now) override {
     store_.set_partition_count(state_.get_partition_count());
@@ -158,14 +162,17 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   bool handle_stream_message(ServicePeer& peer, ByteReader reader, TimePoint now) {
     const auto* header = reader.read_value<StreamHeader>();
-    if (header == nullptr ||
-        !stream_receiver_.apply_items(peer, reader.get_remaining_bytes(), now)) {
+    if (header == nullptr) {
+      return false;
+    }
+    const ByteSpan items = peer.select_new_items(*header, reader.get_remaining_bytes());
+    if (!stream_receiver_.apply_items(peer, items, now)) {
       return false;
     }
     if (!peer.has_create_credit()) {
       executor_.schedule_retry();
     }
-    peers_.handle_stream_header(peer, *header);
+    peers_.handle_stream_header(peer, *header, items);
     output_commit_.release_verdicts(peer.index);
     return true;
   }
