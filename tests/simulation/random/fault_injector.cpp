@@ -53,6 +53,7 @@ void FaultInjector::start_concurrent_faults() {
                                 random_.draw_element(std::array{0, 0, 1, 3}), injector);
     }
   }
+  avoids_loss_ = random_.draw_boolean(0.6);
   max_duration_ = random_.draw_element(std::array{60ms, 250ms, 800ms});
   trigger_probability_ = random_.draw_element(std::array{0.0, 0.2, 0.6});
   cluster_.store.unknown_outcome_probability = random_.draw_element(std::array{0.0, 0.0, 0.15});
@@ -125,8 +126,24 @@ std::vector<Process*> FaultInjector::list_processes() const {
   return processes;
 }
 
+bool FaultInjector::can_crash(const MemberProcess& target) const {
+  const auto survives_crash = [&](const AssignmentRun& run) {
+    const auto is_alive = [&](const Copy& copy) {
+      return cluster_.get_process(copy.holder).is_alive();
+    };
+    const Assignment& assignment = run.assignment;
+    return is_alive(assignment.owner) && !assignment.replicas.empty() &&
+           std::all_of(assignment.replicas.begin(), assignment.replicas.end(), is_alive) &&
+           std::all_of(assignment.retired_copies.begin(), assignment.retired_copies.end(),
+                       [&](const RetiredCopy& retired) { return is_alive(retired.copy); });
+  };
+  const auto& runs = cluster_.get_state().get_assignments().get_runs();
+  return target.is_alive() &&
+         (!avoids_loss_ || std::all_of(runs.begin(), runs.end(), survives_crash));
+}
+
 void FaultInjector::crash_member(MemberProcess& target) {
-  if (target.is_alive()) {
+  if (can_crash(target)) {
     target.crash_process(random_.draw_boolean(0.5));
     schedule_end([this, &target] { cluster_.start_member(target.get_config().card_id); });
   }
@@ -134,7 +151,7 @@ void FaultInjector::crash_member(MemberProcess& target) {
 
 /// The card never returns. The operator removes it by force and adds another.
 void FaultInjector::replace_member(MemberProcess& target) {
-  if (target.get_config().role != MemberRole::kServiceCard) {
+  if (target.get_config().role != MemberRole::kServiceCard || !can_crash(target)) {
     return;
   }
   target.crash_process(random_.draw_boolean(0.5));

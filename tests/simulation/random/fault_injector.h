@@ -30,6 +30,7 @@ class FaultInjector {
   MemberProcess& draw_holder(PartitionId partition);
   MemberProcess& draw_target();
   std::vector<Process*> list_processes() const;
+  bool can_crash(const MemberProcess& target) const;
 
   void crash_member(MemberProcess& target);
   void replace_member(MemberProcess& target);
@@ -58,6 +59,8 @@ class FaultInjector {
   double trigger_probability_ = 0;
   Duration max_duration_ = 600ms;
   TimePoint last_degraded_time_;
+  /// Spaces the crashes, because a declared loss excuses any missing record.
+  bool avoids_loss_ = false;
   bool is_stopped_ = false;
 };
 

@@ -93,8 +93,11 @@ TEST_F(PartitionStepTest, loss_is_not_declared_while_isolated_holders_may_answer
   EXPECT_TRUE(cluster_.get_state().is_confirmed_dead(d_.node_id));
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kTimeout);
+  EXPECT_FALSE(get_assignment().owner.is_complete);
+
+  // C and D may have saved writes, so the older copies are never merged.
   network_.remove_cut(cut);
-  EXPECT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+  expects_loss_ = true;
 }
 
 TEST_F(PartitionStepTest, cut_between_two_cards_with_heartbeats_is_repaired) {

@@ -27,9 +27,8 @@ void Scenario::TearDown() {
     }
   }
   simulation_.finish_run();
-  EXPECT_EQ(simulation_.monitor.get_partition_timeline(flow_.partition)
-                .losses.find_last_end(TimePoint::max()),
-            TimePoint::min());
+  const Periods& losses = simulation_.monitor.get_partition_timeline(flow_.partition).losses;
+  EXPECT_EQ(losses.has_overlap({}, environment_.get_time()), expects_loss_);
 }
 
 ServiceProcess& Scenario::get_card(std::size_t index) const {

@@ -80,6 +80,7 @@ class Scenario : public testing::Test {
   ServiceProcess& c_ = get_card(2);
   ServiceProcess& d_ = get_card(3);
   ServiceProcess& e_ = get_card(4);
+  bool expects_loss_ = false;
 
  private:
   /// Orders the cards as owner, replica, others.

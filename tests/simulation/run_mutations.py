@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Shows that the simulator detects the removal of each protocol mechanism.
+
+Each mutation is applied to a scratch copy of the sources, which is then built and run. Exits with
+status 1 if the unchanged sources fail, or if neither a seed nor a scenario detects a mutation.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
+PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces `original`, which must occur once in src/`path`, ignoring line breaks."""
+
+    path: str
+    original: str
+    replacement: str
+
+
+MUTATIONS = {
+    "lease": Edit(
+        "service/peer_table.cpp",
+        "fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;",
+        "fresh_until_[peer.index] = TimePoint::max();"),
+    "rule_3_wait": Edit("service/lease_fences.cpp", "peer->granted_until <= now", "now == now"),
+    "output_commit": Edit(
+        "service/request_executor.cpp", "if (output_commit_.defer_verdict(",
+        "return decision.verdict; if (output_commit_.defer_verdict("),
+    "rule_4_tombstone": Edit(
+        "service/stream_receiver.cpp",
+        "RecordState::kTombstone && partition->copy.is_complete()", "RecordState::kTombstone"),
+    "rule_6_tombstone": Edit(
+        "service/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
+    "write_term_check": Edit(
+        "service/stream_receiver.cpp", "item.term == partition.term", "true"),
+    "request_term_check": Edit("service/partition.h", "ring_version >= term", "ring_version > 0"),
+    "previous_term_write": Edit(
+        "service/stream_receiver.cpp", "item.term == assignment.previous_term", "false"),
+    "complete_miss": Edit(
+        "service/request_executor.cpp",
+        "slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()", "false"),
+    "complete_backfill": Edit(
+        "service/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
+    "dirty_after_repair": Edit(
+        "service/assignment_applier.cpp", "partition.is_all_dirty = role",
+        "partition.is_all_dirty = false && role"),
+    "late_merge_data": Edit(
+        "service/stream_receiver.cpp", "is_merge ? is_recovering(*partition)", "is_merge ? true"),
+    "idle_timer_restart": Edit(
+        "service/assignment_applier.cpp", "partition.timers_restarted_at = now;", "(void)now;"),
+    "reported_copy_name": Edit(
+        "controller/report_queue.cpp", "replica->created_version == item.created_version()",
+        "true"),
+    "reported_transfer_term": Edit(
+        "controller/report_queue.cpp", "assignment->term == item.term()", "true"),
+    "loss_awaits_retired_holders": Edit(
+        "controller/report_queue.cpp", "return is_dead(retired.copy.holder) ||", "return true ||"),
+}
+
+
+def copy_sources() -> None:
+    shutil.rmtree(SCRATCH_DIRECTORY, ignore_errors=True)
+    shutil.copytree(REPOSITORY_DIRECTORY, SCRATCH_DIRECTORY,
+                    ignore=shutil.ignore_patterns("build", ".git"))
+    subprocess.run(["cmake", "--preset", "release"], cwd=SCRATCH_DIRECTORY,
+                   stdout=subprocess.DEVNULL, check=True)
+
+
+def apply_edit(edit: Edit, text: str) -> str:
+    pattern = r"\s+".join(re.escape(word) for word in edit.original.split())
+    edited_text, match_count = re.subn(pattern, edit.replacement, text)
+    if match_count != 1:
+        sys.exit(f"src/{edit.path} has {match_count} occurrences of '{edit.original}'; expected 1")
+    return edited_text
+
+
+def detect_failures(name: str, seed_count: int, job_count: int) -> bool:
+    """Builds and runs the scratch copy, prints a summary, and returns whether anything failed."""
+    build = subprocess.run(
+        ["cmake", "--build", "build/release", "--parallel", str(job_count), "--target",
+         "simulator", "simulation_test"], cwd=SCRATCH_DIRECTORY, capture_output=True, text=True)
+    if build.returncode != 0:
+        sys.exit(build.stdout + build.stderr)
+    seeds = subprocess.run(
+        [PROGRAM_DIRECTORY / "simulator", f"--count={seed_count}", f"--jobs={job_count}"],
+        capture_output=True, text=True)
+    scenarios = subprocess.run(
+        [PROGRAM_DIRECTORY / "simulation_test", "--gtest_filter=-RandomSeedTest.*"],
+        capture_output=True, text=True)
+    failed_names = sorted(set(re.findall(r"FAILED  \] \w+\.([\w/]+)", scenarios.stdout)))
+    seed_lines = seeds.stdout.splitlines() or [f"exit status {seeds.returncode}"]
+    print(f"{name}: {seed_lines[-1].split(';')[0]}; {len(failed_names)} scenarios failed")
+    for line in seed_lines[:-1][:1] + failed_names[:3]:
+        print(f"    {line}")
+    sys.stdout.flush()
+    return seeds.returncode != 0 or scenarios.returncode != 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--mutation", action="append", choices=MUTATIONS, help="default: all")
+    parser.add_argument("--count", type=int, default=3000, help="the most seeds per mutation")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+
+    copy_sources()
+    if detect_failures("unchanged", options.count, options.jobs):
+        sys.exit("the unchanged sources fail")
+    undetected_names = []
+    for name in options.mutation or MUTATIONS:
+        path = SCRATCH_DIRECTORY / "src" / MUTATIONS[name].path
+        text = path.read_text()
+        path.write_text(apply_edit(MUTATIONS[name], text))
+        if not detect_failures(name, options.count, options.jobs):
+            undetected_names.append(name)
+        path.write_text(text)
+    if undetected_names:
+        sys.exit(f"undetected mutations: {', '.join(undetected_names)}")
+
+
+if __name__ == "__main__":
+    main()
