@@ -17,6 +17,7 @@ class ConnectionModel {
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
   bool has_record() const { return phase_ != Phase::kAbsent; }
+  bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;
   /// Returns a value that is equal exactly for equal states.
   std::uint64_t encode_state() const;

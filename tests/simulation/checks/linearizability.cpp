@@ -37,16 +37,15 @@ bool insert_candidate(Candidates& candidates, const Candidate& candidate) {
 
 /// An operation that was not refused.
 struct Step : Operation {
-  /// It had the effect that its verdict shows. False after a timeout, and for the last reachable
-  /// card, whose verdict must be possible but proves nothing about later ones.
-  bool is_durable = false;
+  /// The last reachable card may have answered it.
+  bool may_lack_replica = false;
   /// Until when an attempt without a verdict may take effect.
   TimePoint effect_end_time = {};
   /// A lower bound on the record's idle time when this packet was decided.
   Duration min_idle_time = {};
   std::uint64_t bit = 0;
 
-  bool has_hidden_attempts() const { return is_resent || !is_durable; }
+  bool has_hidden_attempts() const { return is_resent || !is_decided(); }
 };
 
 /// Searches lazily: operations take effect only when a result requires it.
@@ -55,9 +54,8 @@ class Checker {
   Checker(const Flow& flow, const FlowContext& context) : flow_(flow), context_(context) {
     for (const Operation& operation : flow.operations) {
       if (get_action(operation.verdict.value()) != Action::kRefused) {
-        steps_.push_back(
-            {operation, operation.is_decided() && !context.partition.single_copy.has_overlap(
-                                                      operation.start_time, operation.end_time)});
+        steps_.push_back({operation, context.partition.single_copy.has_overlap(
+                                         operation.start_time, operation.end_time)});
       }
     }
     for (Step& step : steps_) {
@@ -92,12 +90,12 @@ class Checker {
   /// An abandoned attempt may stay in an unacknowledged or retired copy for any time. It is
   /// resolved once a later packet has been decided with no retired copy in existence.
   TimePoint compute_effect_end(const Step& step) const {
-    if (step.is_durable && !step.is_resent_by_client) {
+    if (step.is_decided() && !step.is_resent_by_client) {
       return step.end_time;
     }
     const TimePoint last_attempt_time = step.end_time + 3 * context_.max_hold;
     for (const Step* later = &step; later != steps_.data() + steps_.size(); ++later) {
-      if (later->is_durable && later->start_time > last_attempt_time &&
+      if (later->is_decided() && later->start_time > last_attempt_time &&
           !context_.partition.handoffs.has_overlap(later->start_time, later->end_time)) {
         return later->end_time;
       }
@@ -141,16 +139,14 @@ class Checker {
         expand_candidate(candidate);
       }
     }
-    bool is_explained = false;
+
     for (auto [key, candidate] : std::exchange(candidates_, {})) {
-      const bool is_applied = (candidate.applied_mask & result.bit) != 0;
-      is_explained = is_explained || is_applied;
-      if (is_applied || !result.is_durable) {
+      if ((candidate.applied_mask & result.bit) != 0) {
         candidate.applied_mask &= ~result.bit;
         insert_candidate(candidates_, candidate);
       }
     }
-    if (!is_explained) {
+    if (candidates_.empty()) {
       throw Violation("wrong verdict: {}", format_operation(flow_, result));
     }
     used_mask_ &= ~std::exchange(result.bit, 0);
@@ -202,7 +198,11 @@ class Checker {
     if (context_.policy.denials.has_overlap(step.start_time, end_time)) {
       const Verdict verdict =
           ConnectionModel().apply_packet(flow_.type, step.packet, false).verdict;
-      add_result({{}, candidate.applied_mask, {}}, verdict == kAcceptNew ? kDropPolicy : verdict);
+      const Verdict denial = verdict == kAcceptNew ? kDropPolicy : verdict;
+      add_result({{}, candidate.applied_mask, {}}, denial);
+      if (step.may_lack_replica) {
+        add_result(candidate, denial);
+      }
     }
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
       return;
@@ -214,6 +214,11 @@ class Checker {
         result.activity_time = std::max(result.activity_time, step.start_time);
       }
       add_result(result, outcome.verdict);
+      // It may miss a close, but a handshake that it lets pass must not be forgotten.
+      if (step.may_lack_replica && candidate.model.is_past_handshake() &&
+          result.model.is_past_handshake()) {
+        add_result(candidate, outcome.verdict);
+      }
     }
   }
 

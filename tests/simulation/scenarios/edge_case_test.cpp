@@ -72,6 +72,12 @@ TEST_F(EdgeCaseTest, last_reachable_card_refuses_new_connections) {
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
+TEST_F(EdgeCaseTest, last_reachable_card_accepts_no_handshake_step_that_it_would_forget) {
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  commit_repair(b_, nullptr);
+  EXPECT_GT(get_action(decide_packet(kSynAck)), Action::kDrop);
+}
+
 // Such an owner needs no lease. That is safe because its successors cannot become complete without
 // its copy, which it gives out only after it has applied its retirement.
 TEST_F(EdgeCaseTest, successor_of_the_last_reachable_card_waits_for_it) {
