@@ -43,6 +43,7 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_compiled_policy_version(statistics.compiled_policy_version);
   message.set_busy_seconds(statistics.busy_seconds);
   message.set_request_cycle_count(statistics.request_cycle_count);
+  message.set_packets_per_second(statistics.packets_per_second);
   message.set_clock_seconds(statistics.clock_seconds);
   for (const PartitionLoad& load : statistics.hottest_partitions) {
     proto::PartitionLoad& item = *message.add_hottest_partitions();
@@ -76,6 +77,7 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.compiled_policy_version = message.compiled_policy_version();
   statistics.busy_seconds = message.busy_seconds();
   statistics.request_cycle_count = message.request_cycle_count();
+  statistics.packets_per_second = message.packets_per_second();
   statistics.clock_seconds = message.clock_seconds();
   for (const proto::PartitionLoad& load : message.hottest_partitions()) {
     statistics.hottest_partitions.push_back(

@@ -67,6 +67,8 @@ struct CardStatistics {
   std::uint64_t request_cycle_count = 0;
   /// A service card's monotonic clock, for deriving rates from two reports.
   double clock_seconds = 0;
+  /// A service card's estimated rate, from the same sample as `hottest_partitions`.
+  std::uint64_t packets_per_second = 0;
   std::vector<PartitionLoad> hottest_partitions;
 
   // The remaining fields are sent only if `is_detailed`, and need not be filled otherwise.

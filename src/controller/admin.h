@@ -82,6 +82,13 @@ struct MemberStatus {
   CardStatistics statistics;
 };
 
+struct HotConnection {
+  CardId card_id = 0;
+  PartitionLoad load;
+  /// Of all packets of the cluster.
+  double packet_fraction = 0;
+};
+
 struct ClusterStatus {
   RingVersion ring_version = 0;
   RingVersion policy_version = 0;
@@ -94,6 +101,8 @@ struct ClusterStatus {
   std::uint32_t moving_partition_count = 0;
   /// Partitions with all copies on one host.
   std::uint32_t same_host_partition_count = 0;
+  /// Connections that are too hot for any placement.
+  std::vector<HotConnection> hot_connections;
   /// The newest incarnation of each card, by card id.
   std::vector<MemberStatus> service_cards;
   std::vector<MemberStatus> interface_cards;

@@ -20,6 +20,7 @@ void Rebalancer::add_failover_steps(EntryBuilder& builder) {
 
 void Rebalancer::add_planned_steps(EntryBuilder& builder, TimePoint now) {
   ring_manager_.update_tokens(builder, now);
+  ring_manager_.shift_load(peers_, summary_, moving_partition_count_ == 0, builder, now);
   if (reports_.is_empty() && moving_partition_count_ == 0) {
     return;
   }

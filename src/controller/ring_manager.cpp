@@ -22,6 +22,14 @@ std::uint64_t compute_input_hash(std::vector<RingCard> cards, const Settings& se
   return compute_stable_hash(text);
 }
 
+PlannerOptions make_planner_options(const Settings& settings, std::uint32_t partition_count) {
+  return {.partition_count = partition_count, .virtual_node_count = settings.virtual_node_count};
+}
+
+double get_max_record_excess(const Settings& settings) {
+  return settings.max_load_shift_percent / 100.0;
+}
+
 }  // namespace
 
 void RingManager::update_inputs() {
@@ -64,7 +72,7 @@ void RingManager::update_tokens(EntryBuilder& builder, TimePoint now) {
     return;
   }
   if (plan_ && plan_->input_hash == input_hash_) {
-    builder.set_tokens(plan_->tokens, input_hash_);
+    add_planned_tokens(*plan_, builder);
     return;
   }
   // Cards that start together get one plan, so that no partition moves twice.
@@ -73,6 +81,65 @@ void RingManager::update_tokens(EntryBuilder& builder, TimePoint now) {
     start_planning(active_cards_, state_.get_tokens(), state_.get_settings(),
                    state_.get_partition_count());
   }
+}
+
+void RingManager::add_planned_tokens(const RingPlan& plan, EntryBuilder& builder) {
+  builder.set_tokens(plan.tokens, plan.input_hash);
+  record_factors_ = plan.record_factors;
+}
+
+void RingManager::shift_load(const PeerTable& peers, const AssignmentSummary& summary,
+                             bool is_settled, EntryBuilder& builder, TimePoint now) {
+  const bool is_unchanged =
+      std::exchange(sampled_version_, state_.get_version()) == state_.get_version();
+  const PlanResult plan = std::exchange(load_plan_, nullptr);
+  if (!is_settled || !is_unchanged || is_planning_ || has_stale_tokens() || !builder.is_empty() ||
+      state_.get_settings().max_load_shift_percent == 0) {
+    load_monitor_.discard_samples(now);
+  } else if (plan) {
+    const bool is_usable = plan->load_version == state_.get_version() && !plan->tokens.empty();
+    if (is_usable) {
+      add_planned_tokens(*plan, builder);
+    }
+    load_monitor_.handle_plan_result(is_usable, now);
+  } else if (load_monitor_.is_sample_due(now)) {
+    std::vector<CardTraffic> traffic =
+        load_monitor_.add_sample(collect_reports(peers, summary), now);
+    if (!traffic.empty()) {
+      start_load_planning(std::move(traffic));
+    }
+  }
+}
+
+/// Returns nothing while an active card is suspected or holds no partition.
+std::vector<LoadMonitor::CardReport> RingManager::collect_reports(
+    const PeerTable& peers, const AssignmentSummary& summary) const {
+  std::vector<LoadMonitor::CardReport> reports;
+  for (const RingCard& card : active_cards_) {
+    const Member& member = *state_.find_card(card.id);
+    const auto usage = summary.usage_by_node.find(member.node_id);
+    if (member.is_suspected || usage == summary.usage_by_node.end()) {
+      return {};
+    }
+    reports.push_back(
+        {card.weight, usage->second.owned_count, &peers.get_record(member.node_id).statistics});
+  }
+  return reports;
+}
+
+void RingManager::start_load_planning(std::vector<CardTraffic> traffic) {
+  is_planning_ = true;
+  const Settings& settings = state_.get_settings();
+  listener_.start_plan_task([cards = active_cards_, traffic = std::move(traffic),
+                             tokens = state_.get_tokens(),
+                             max_excess = get_max_record_excess(settings),
+                             options = make_planner_options(settings, state_.get_partition_count()),
+                             input_hash = input_hash_, version = state_.get_version()] {
+    LoadShift shift =
+        plan_load_shift(cards, traffic, tokens, max_excess, options).value_or(LoadShift{});
+    return std::make_shared<const RingPlan>(
+        RingPlan{input_hash, std::move(shift.tokens), std::move(shift.record_factors), version});
+  });
 }
 
 PlanResult RingManager::take_initial_plan(std::vector<RingCard> cards, const Settings& settings,
@@ -89,18 +156,20 @@ void RingManager::start_planning(std::vector<RingCard> cards, std::vector<Token>
     return;
   }
   const std::uint64_t input_hash = compute_input_hash(cards, settings);
-  const PlannerOptions options{.partition_count = partition_count,
-                               .virtual_node_count = settings.virtual_node_count};
   listener_.start_plan_task(
-      [cards = std::move(cards), tokens = std::move(tokens), options, input_hash] {
+      [cards = std::move(cards), factors = record_factors_, tokens = std::move(tokens),
+       max_excess = get_max_record_excess(settings),
+       options = make_planner_options(settings, partition_count), input_hash] {
+        LoadShift shift = plan_shifted_tokens(cards, factors, tokens, max_excess, options);
         return std::make_shared<const RingPlan>(
-            RingPlan{input_hash, plan_tokens(cards, tokens, options)});
+            RingPlan{input_hash, std::move(shift.tokens), std::move(shift.record_factors)});
       });
 }
 
 void RingManager::handle_plan_result(PlanResult result) {
   is_planning_ = false;
-  plan_ = std::move(result);
+  PlanResult& destination = result->load_version != 0 ? load_plan_ : plan_;
+  destination = std::move(result);
 }
 
 }  // namespace flowring

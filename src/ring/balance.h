@@ -18,6 +18,9 @@ struct Imbalance {
 Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement,
                             std::span<const double> partition_costs = {});
 
+/// Returns the highest Imbalance::owned just after the replicas of any one card are promoted.
+double measure_failover_imbalance(std::span<const RingCard> up_cards, const Placement& placement);
+
 /// Both are fractions of the partition count.
 struct Movement {
   /// Partitions whose owner changes.

@@ -59,6 +59,7 @@ ConnectionSampler::Candidate* ConnectionSampler::count_sample(FlowHash hash) {
 
 void ConnectionSampler::finish_window() {
   packet_rate_per_sample_ = kMeanGap / to_seconds(now_ - std::exchange(window_start_time_, now_));
+  packet_rate_ = window_sample_count_ * packet_rate_per_sample_;
   const std::uint32_t min_count =
       std::max(kMinSampleCount, std::exchange(window_sample_count_, 0) / kMinShareDivisor);
   std::erase_if(candidates_,
@@ -75,6 +76,7 @@ void ConnectionSampler::finish_window() {
 
 void ConnectionSampler::fill_statistics(std::uint32_t partition_count,
                                         CardStatistics& statistics) const {
+  statistics.packets_per_second = static_cast<std::uint64_t>(packet_rate_);
   statistics.clock_seconds = to_seconds(now_.time_since_epoch());
   for (const Candidate& candidate : hot_candidates_) {
     PartitionLoad& load = statistics.hottest_partitions.emplace_back();

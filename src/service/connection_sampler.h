@@ -35,7 +35,7 @@ class ConnectionSampler {
     }
   }
 
-  /// Sets `clock_seconds`, and `hottest_partitions` from the last finished window.
+  /// Sets `clock_seconds`, and the rates of the last finished window.
   void fill_statistics(std::uint32_t partition_count, CardStatistics& statistics) const;
 
  private:
@@ -69,6 +69,7 @@ class ConnectionSampler {
   /// Of the last finished window, hottest first.
   std::vector<Candidate> hot_candidates_;
   double packet_rate_per_sample_ = 0;
+  double packet_rate_ = 0;
 };
 
 }  // namespace flowring

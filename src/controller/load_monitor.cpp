@@ -1,0 +1,200 @@
+#include "controller/load_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSampleInterval = 500ms;
+/// Lets heartbeats that were sent after the last move arrive.
+constexpr Duration kSettlingDuration = 200ms;
+
+/// Below these, a card is neither overloaded nor measurable.
+constexpr double kMinBusyFraction = 0.2;
+constexpr double kMinPacketRate = 50'000;
+
+constexpr double kOverloadRatio = 1.08;
+constexpr std::uint32_t kOverloadIntervalCount = 4;
+/// Records return to a card whose load and record count are both below this fraction of the mean.
+constexpr double kUnderloadRatio = 0.9;
+constexpr std::uint32_t kUnderloadIntervalCount = 20;
+
+/// The fixed cost of a duty cycle, in packets.
+constexpr double kCycleCostInPackets = 64;
+/// A card is slow if its utilization per packet is this multiple of the median card's.
+constexpr double kMinSlowdown = 1.35;
+/// Utilization can grow with the square of the packet rate, so one step corrects only this power of
+/// its ratio.
+constexpr double kSlowdownExponent = 0.75;
+constexpr double kMaxSlowdownStep = 1.8;
+
+/// After this many consecutive shifts, the pause before the next doubles, up to
+/// 2^kMaxBackoffExponent s.
+constexpr std::uint32_t kUndelayedShiftCount = 3;
+constexpr std::uint32_t kMaxBackoffExponent = 7;
+constexpr std::uint32_t kBackoffResetIntervalCount = 60;
+
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
+}
+
+}  // namespace
+
+// A polling card is busy all the time long before it is saturated: it runs more and smaller
+// batches. Its batch size at utilization u is then kCycleCostInPackets * u / (1 - u).
+LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
+                                                    const CardStatistics& end) {
+  const double duration_s = end.clock_seconds - start.clock_seconds;
+  const auto packet_count = static_cast<double>(end.packet_count - start.packet_count);
+  const auto cycle_count = static_cast<double>(end.request_cycle_count - start.request_cycle_count);
+  Interval interval;
+  interval.packet_rate = packet_count / duration_s;
+  interval.busy_fraction = (end.busy_seconds - start.busy_seconds) / duration_s;
+  const double packets_in_service =
+      interval.busy_fraction * packet_count / std::max(cycle_count, 1.0);
+  interval.utilization = packets_in_service / (packets_in_service + kCycleCostInPackets);
+  interval.hot_partitions = end.hottest_partitions;
+  return interval;
+}
+
+void LoadMonitor::compute_loads(std::span<const CardReport> reports,
+                                std::span<Interval> intervals) {
+  const bool is_idle = std::none_of(intervals.begin(), intervals.end(), [](const Interval& item) {
+    return item.busy_fraction >= kMinBusyFraction && item.packet_rate >= kMinPacketRate;
+  });
+  std::vector<double> weights;
+  std::vector<double> rates;
+  std::vector<double> utilizations;
+  for (std::size_t index = 0; index < intervals.size(); ++index) {
+    Interval& interval = intervals[index];
+    if (is_idle) {
+      // Traffic in proportion to the records, so that only they need evening out.
+      interval = {};
+      interval.packet_rate = reports[index].owned_partition_count;
+    }
+    interval.packet_rate = std::max(interval.packet_rate, 1.0);
+    weights.push_back(reports[index].weight);
+    rates.push_back(interval.packet_rate / reports[index].weight);
+    utilizations.push_back(std::max(interval.utilization, kMinBusyFraction / kCycleCostInPackets));
+  }
+  const double median_weight = compute_median(weights);
+  const double median_rate = compute_median(rates);
+  const double median_utilization = compute_median(utilizations);
+
+  double total_rate = 0;
+  double total_speed = 0;
+  for (std::size_t index = 0; index < intervals.size(); ++index) {
+    Interval& interval = intervals[index];
+    const double rate_ratio = rates[index] / median_rate;
+    // A card with a higher weight may be that much busier: the operator has asked for it.
+    const double utilization_ratio =
+        utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
+    interval.max_load = std::max(
+        rate_ratio, std::min(std::pow(utilization_ratio, kSlowdownExponent), kMaxSlowdownStep));
+    interval.load = utilization_ratio > kMinSlowdown * rate_ratio ? interval.max_load : rate_ratio;
+    total_rate += interval.packet_rate;
+    total_speed += interval.packet_rate / interval.load;
+  }
+  for (Interval& interval : intervals) {
+    interval.load *= total_speed / total_rate;
+    interval.max_load *= total_speed / total_rate;
+  }
+}
+
+std::vector<CardTraffic> LoadMonitor::add_sample(std::span<const CardReport> reports,
+                                                 TimePoint now) {
+  next_sample_time_ = now + kSampleInterval;
+  std::vector<Interval> intervals;
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    const CardStatistics& start = histories_[index].last_statistics;
+    if (reports[index].statistics->clock_seconds <= start.clock_seconds) {
+      return {};
+    }
+    intervals.push_back(measure_interval(start, *reports[index].statistics));
+  }
+  histories_.resize(reports.size());
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    histories_[index].last_statistics = *reports[index].statistics;
+  }
+  std::vector<CardTraffic> traffic;
+  if (!intervals.empty() && record_intervals(reports, std::move(intervals))) {
+    std::transform(histories_.begin(), histories_.end(), std::back_inserter(traffic),
+                   summarize_history);
+  }
+  return traffic;
+}
+
+bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
+                                   std::vector<Interval> intervals) {
+  compute_loads(reports, intervals);
+  double total_weight = 0;
+  double partition_count = 0;
+  for (const CardReport& report : reports) {
+    total_weight += report.weight;
+    partition_count += report.owned_partition_count;
+  }
+  bool needs_plan = false;
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    CardHistory& history = histories_[index];
+    const Interval& interval = history.intervals.emplace_back(std::move(intervals[index]));
+    if (history.intervals.size() > kOverloadIntervalCount) {
+      history.intervals.pop_front();
+    }
+    const double fair_count = partition_count * reports[index].weight / total_weight;
+    const bool is_underloaded = interval.max_load < kUnderloadRatio &&
+                                reports[index].owned_partition_count < kUnderloadRatio * fair_count;
+    const bool is_overloaded =
+        interval.load > kOverloadRatio && interval.busy_fraction >= kMinBusyFraction;
+    history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;
+    history.underloaded_interval_count =
+        is_underloaded ? history.underloaded_interval_count + 1 : 0;
+    needs_plan |= history.overloaded_interval_count >= kOverloadIntervalCount ||
+                  history.underloaded_interval_count >= kUnderloadIntervalCount;
+  }
+  even_interval_count_ = needs_plan ? 0 : even_interval_count_ + 1;
+  if (even_interval_count_ >= kBackoffResetIntervalCount) {
+    recent_shift_count_ = 0;
+  }
+  return needs_plan;
+}
+
+CardTraffic LoadMonitor::summarize_history(const CardHistory& history) {
+  const auto interval_count = static_cast<double>(history.intervals.size());
+  CardTraffic traffic{.packet_cost = INFINITY};
+  std::map<PartitionId, double> hot_rates;
+  for (const Interval& interval : history.intervals) {
+    traffic.packet_rate += interval.packet_rate / interval_count;
+    // A stall makes a card look slow in one interval, so only the lowest cost counts.
+    traffic.packet_cost = std::min(traffic.packet_cost, interval.load / interval.packet_rate);
+    for (const PartitionLoad& hot : interval.hot_partitions) {
+      hot_rates[hot.partition] += static_cast<double>(hot.packets_per_second) / interval_count;
+    }
+  }
+  for (const auto& [partition, packet_rate] : hot_rates) {
+    traffic.hot_partitions.push_back({partition, packet_rate});
+  }
+  return traffic;
+}
+
+void LoadMonitor::discard_samples(TimePoint now) {
+  histories_.clear();
+  next_sample_time_ = std::max(next_sample_time_, now + kSettlingDuration);
+}
+
+void LoadMonitor::handle_plan_result(bool has_shifted_load, TimePoint now) {
+  // A plan that moved nothing has cost only the planner's time.
+  recent_shift_count_ += has_shifted_load ? 1 : 0;
+  if (has_shifted_load && recent_shift_count_ > kUndelayedShiftCount) {
+    next_sample_time_ = now + 1s * (1U << std::min(recent_shift_count_ - kUndelayedShiftCount,
+                                                   kMaxBackoffExponent));
+  }
+  discard_samples(now);
+}
+
+}  // namespace flowring
