@@ -16,6 +16,12 @@ json format_verdict_counts(const CardStatistics& statistics) {
   return counts;
 }
 
+json format_connection_load(const PartitionLoad& load) {
+  return {{"connection", load.connection},
+          {"partition", load.partition},
+          {"packets_per_second", load.packets_per_second}};
+}
+
 }  // namespace
 
 void to_json(json& output, const NodeAddress& address) {
@@ -59,7 +65,12 @@ void to_json(json& output, const MemberStatus& status) {
   if (status.member.role == MemberRole::kServiceCard) {
     output.update({{"owned_record_count", statistics.owned_record_count},
                    {"replica_record_count", statistics.replica_record_count},
-                   {"copied_record_count", statistics.copied_record_count}});
+                   {"copied_record_count", statistics.copied_record_count},
+                   {"request_cycle_count", statistics.request_cycle_count},
+                   {"hottest_connections", json::array()}});
+    for (const PartitionLoad& load : statistics.hottest_partitions) {
+      output["hottest_connections"].push_back(format_connection_load(load));
+    }
   }
 }
 
@@ -75,7 +86,13 @@ void to_json(json& output, const ClusterStatus& status) {
             {"same_host_partition_count", status.same_host_partition_count},
             {"service_cards", status.service_cards},
             {"interface_cards", status.interface_cards},
-            {"controllers", status.controllers}};
+            {"controllers", status.controllers},
+            {"unplaceable_connections", json::array()}};
+  for (const HotConnection& hot : status.unplaceable_connections) {
+    output["unplaceable_connections"]
+        .emplace_back(format_connection_load(hot.load))
+        .update({{"card_id", hot.card_id}, {"packet_fraction", hot.packet_fraction}});
+  }
 }
 
 void to_json(json& output, const RebalanceSummary& summary) {

@@ -109,6 +109,10 @@ void add_workload_options(CLI::App& command, GeneratorOptions& options) {
   add_count_option(command, "--connection-rate", options.connection_rate,
                    "New connections a second; by default the packet rate over 150");
   command.add_option("--ipv6-fraction", options.ipv6_fraction, "IPv6 share of the connections");
+  add_count_option(command, "--hot-connections", options.hot_connection_count,
+                   "Connections that share --hot-fraction; 0 keeps the profile's distribution");
+  command.add_option("--hot-fraction", options.hot_packet_fraction,
+                     "Share of the data packets that --hot-connections carry");
   add_count_option(command, "--syn-flood-rate", options.flood_rate, "Flood packets a second");
   add_enum_option(command, "--flood-kind", options.flood_kind, {"spoofed", "few-sources", "udp"},
                   "The flood's packets");

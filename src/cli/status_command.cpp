@@ -65,6 +65,13 @@ void print_status(const json& status) {
       }
     }
   }
+  for (const json& hot : status.at("unplaceable_connections")) {
+    notes += fmt::format(
+        "connection {} on service card {} carries {:.0f}% of all packets: too many for any "
+        "placement\n",
+        format_field(hot, "connection"), format_field(hot, "card_id"),
+        100 * hot.at("packet_fraction").get<double>());
+  }
   print_table(rows);
   if (!notes.empty()) fmt::print("\n{}", notes);
 }

@@ -102,7 +102,7 @@ struct ClusterStatus {
   /// Partitions with all copies on one host.
   std::uint32_t same_host_partition_count = 0;
   /// Connections that are too hot for any placement.
-  std::vector<HotConnection> hot_connections;
+  std::vector<HotConnection> unplaceable_connections;
   /// The newest incarnation of each card, by card id.
   std::vector<MemberStatus> service_cards;
   std::vector<MemberStatus> interface_cards;

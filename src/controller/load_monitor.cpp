@@ -25,12 +25,12 @@ constexpr std::uint32_t kUnderloadIntervalCount = 20;
 
 /// The fixed cost of a duty cycle, in packets.
 constexpr double kCycleCostInPackets = 64;
+/// Keeps every utilization positive.
+constexpr double kMinPacketCostSeconds = 1e-12;
 /// A card is slow if its utilization per packet is this multiple of the median card's.
 constexpr double kMinSlowdown = 1.35;
-/// Utilization can grow with the square of the packet rate, so one step corrects only this power of
-/// its ratio.
-constexpr double kSlowdownExponent = 0.75;
-constexpr double kMaxSlowdownStep = 1.8;
+/// Limits one step, because the utilization of a saturated card is only an estimate.
+constexpr double kMaxSlowdownStep = 2;
 
 /// After this many consecutive shifts, the pause before the next doubles, up to
 /// 2^kMaxBackoffExponent s.
@@ -47,7 +47,7 @@ double compute_median(std::vector<double> values) {
 }  // namespace
 
 // A polling card is busy all the time long before it is saturated: it runs more and smaller
-// batches. Its batch size at utilization u is then kCycleCostInPackets * u / (1 - u).
+// batches. Its utilization is the busy time without the fixed cost of each cycle.
 LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
                                                     const CardStatistics& end) {
   const double duration_s = end.clock_seconds - start.clock_seconds;
@@ -56,9 +56,8 @@ LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
   Interval interval;
   interval.packet_rate = packet_count / duration_s;
   interval.busy_fraction = (end.busy_seconds - start.busy_seconds) / duration_s;
-  const double packets_in_service =
-      interval.busy_fraction * packet_count / std::max(cycle_count, 1.0);
-  interval.utilization = packets_in_service / (packets_in_service + kCycleCostInPackets);
+  interval.utilization = interval.busy_fraction * packet_count /
+                         (packet_count + kCycleCostInPackets * std::max(cycle_count, 1.0));
   interval.hot_partitions = end.hottest_partitions;
   return interval;
 }
@@ -81,7 +80,8 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     interval.packet_rate = std::max(interval.packet_rate, 1.0);
     weights.push_back(reports[index].weight);
     rates.push_back(interval.packet_rate / reports[index].weight);
-    utilizations.push_back(std::max(interval.utilization, kMinBusyFraction / kCycleCostInPackets));
+    utilizations.push_back(
+        std::max(interval.utilization, interval.packet_rate * kMinPacketCostSeconds));
   }
   const double median_weight = compute_median(weights);
   const double median_rate = compute_median(rates);
@@ -95,8 +95,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     // A card with a higher weight may be that much busier: the operator has asked for it.
     const double utilization_ratio =
         utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
-    interval.max_load = std::max(
-        rate_ratio, std::min(std::pow(utilization_ratio, kSlowdownExponent), kMaxSlowdownStep));
+    interval.max_load = std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
     interval.load = utilization_ratio > kMinSlowdown * rate_ratio ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;

@@ -95,7 +95,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.connection_count += member_status.statistics.owned_record_count;
     get_role_list(status, member.role).push_back(std::move(member_status));
   }
-  status.hot_connections = find_unplaceable_connections(status.service_cards);
+  status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
   return status;
 }
 

@@ -31,6 +31,9 @@ void validate_options(const GeneratorOptions& options) {
   check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
   check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
   check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
+  check_range("--hot-connections", options.hot_connection_count, 0,
+              static_cast<double>(options.connection_count));
+  check_range("--hot-fraction", options.hot_packet_fraction, 0, 1);
   check_range("--flood-ipv6-fraction", options.flood_ipv6_fraction, 0, 1);
   check_range("--warm-up", options.warm_up_s, 0, kMaxSeconds);
   check_range("--duration", options.duration_s, 0, kMaxSeconds);

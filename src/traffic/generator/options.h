@@ -33,6 +33,10 @@ struct GeneratorOptions {
   double packet_rate = 1e6;
   std::optional<double> connection_rate;
   double ipv6_fraction = 0.7;
+  /// If positive, this many connections share `hot_packet_fraction` of the data packets equally, in
+  /// place of the profile's distribution.
+  std::uint32_t hot_connection_count = 0;
+  double hot_packet_fraction = 0.25;
 
   double flood_rate = 0;
   FloodKind flood_kind = FloodKind::kSpoofed;

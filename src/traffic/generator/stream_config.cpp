@@ -48,12 +48,35 @@ StreamConfig plan_legitimate_stream(const GeneratorOptions& options, std::uint32
   if (const std::optional<double> rate = get_requested_connection_rate(options)) {
     config.connection_rate = *rate * share;
   }
-  if (options.profile == Profile::kMobile && share > 0) {
+  if (options.profile == Profile::kMobile && options.hot_connection_count == 0 && share > 0) {
     // The streams interleave their ranks into one Zipf distribution, the larger family first.
     const bool is_larger_family = is_ipv6 == (options.ipv6_fraction >= 0.5);
     config.hot_count = (config.session_count + 99) / 100;
     config.rank_offset = (1 + worker_index + (is_larger_family ? 0 : options.worker_count)) * share;
   }
+  return config;
+}
+
+/// Divides the hot connections among the streams of all workers in proportion to their sessions.
+StreamConfig plan_stream_with_hot_connections(const GeneratorOptions& options,
+                                              std::uint32_t worker_index, bool is_ipv6) {
+  StreamConfig config = plan_legitimate_stream(options, worker_index, is_ipv6);
+  if (options.hot_connection_count == 0 || config.session_count == 0) {
+    return config;
+  }
+  std::uint64_t first_session = 0;
+  for (std::uint32_t index = 0; index < 2 * worker_index + (is_ipv6 ? 1 : 0); ++index) {
+    first_session += plan_legitimate_stream(options, index / 2, index % 2 != 0).session_count;
+  }
+  const auto count_hot_sessions = [&](std::uint64_t end_session) {
+    return end_session * options.hot_connection_count / options.connection_count;
+  };
+  config.hot_count =
+      count_hot_sessions(first_session + config.session_count) - count_hot_sessions(first_session);
+  const double share = config.session_count / static_cast<double>(options.connection_count);
+  const double hot_share =
+      options.hot_packet_fraction * config.hot_count / options.hot_connection_count;
+  config.hot_packet_fraction = std::min(hot_share / share, 1.0);
   return config;
 }
 
@@ -71,8 +94,8 @@ StreamConfig plan_flood_stream(const GeneratorOptions& options, bool is_ipv6) {
 
 std::vector<StreamConfig> plan_streams(const GeneratorOptions& options,
                                        std::uint32_t worker_index) {
-  std::vector configs = {plan_legitimate_stream(options, worker_index, false),
-                         plan_legitimate_stream(options, worker_index, true),
+  std::vector configs = {plan_stream_with_hot_connections(options, worker_index, false),
+                         plan_stream_with_hot_connections(options, worker_index, true),
                          plan_flood_stream(options, false), plan_flood_stream(options, true)};
   Random random(derive_seed(options.seed, worker_index));
   for (StreamConfig& config : configs) {

@@ -24,6 +24,8 @@ struct StreamConfig {
   /// See RankSampler.
   std::uint32_t hot_count = 0;
   double rank_offset = 1;
+  /// If positive, the hot sessions share this fraction of the data packets equally instead.
+  double hot_packet_fraction = 0;
 };
 
 /// Returns the streams of one of `options.worker_count` workers. Over all workers, their session

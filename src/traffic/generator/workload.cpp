@@ -50,7 +50,8 @@ Workload::Workload(const StreamConfig& config, const GeneratorOptions& options, 
       sessions_(config.session_count, config.hot_count),
       sweeps_{KeepaliveSweep(false, options.udp_timeout_s, now),
               KeepaliveSweep(true, options.tcp_timeout_s, now)},
-      sampler_(config.session_count, config.hot_count, config.rank_offset, random_.draw_bits()) {}
+      sampler_(config.session_count, config.hot_packet_fraction > 0 ? 0 : config.hot_count,
+               config.rank_offset, random_.draw_bits()) {}
 
 void Workload::start_phase(Phase phase, TimePoint now) {
   phase_ = phase;
@@ -223,11 +224,23 @@ void Workload::append_data_packets(PacketBatch& batch, std::uint32_t due_count) 
     for (std::uint32_t* group = begin; group < end; group += kLaneCount) {
       store_lanes(sessions_.get_index(sampler_.draw_ranks()), group);
     }
+    if (config_.hot_packet_fraction > 0) {
+      substitute_hot_sessions({begin, end});
+    }
     if (sessions_.has_failures()) {
       end = std::remove_if(begin, end,
                            [&](std::uint32_t index) { return sessions_.is_failed(index); });
     }
     batch.packet_count = static_cast<std::uint32_t>(end - indices);
+  }
+}
+
+void Workload::substitute_hot_sessions(std::span<std::uint32_t> indices) {
+  const auto draw_limit = static_cast<std::uint64_t>(
+      std::min(config_.hot_count * 0x1p16 / config_.hot_packet_fraction, 0x1p63));
+  for (std::uint32_t& index : indices) {
+    const std::uint64_t hot_index = random_.draw_below(draw_limit) >> 16U;
+    index = hot_index < config_.hot_count ? static_cast<std::uint32_t>(hot_index) : index;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <span>
 
 #include "traffic/generator/keepalive_sweep.h"
 #include "traffic/generator/random.h"
@@ -53,6 +54,7 @@ class Workload {
   void append_new_connections(PacketBatch& batch, std::uint32_t due_count, TimePoint now);
   void append_closes(PacketBatch& batch, std::uint32_t due_count);
   void append_data_packets(PacketBatch& batch, std::uint32_t due_count);
+  void substitute_hot_sessions(std::span<std::uint32_t> indices);
   void append_probes(PacketBatch& batch, std::uint32_t due_count);
 
   StreamConfig config_;

@@ -1,0 +1,192 @@
+#include "service/admission_control.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <random>
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kOwnedPartitionCount = 64;
+constexpr std::uint64_t kRecordLimit = 200'000;
+constexpr std::uint64_t kResolverPrefix = 53;
+
+/// One of four equal cards, in simulated time. Each millisecond brings 5 legitimate connections,
+/// 2 of them to one resolver, which are confirmed after 20 ms. A flood record expires after 10 s.
+class AdmissionControlTest : public testing::Test {
+ protected:
+  using Flood = std::function<Ipv6Request()>;
+
+  AdmissionControlTest() {
+    for (CardId id = 1; id <= 4; ++id) {
+      members_.push_back({.card_id = id, .address = {}, .record_limit = kRecordLimit});
+    }
+    update_capacity();
+  }
+
+  void update_capacity() { admission_.update_capacity(members_, 4 * kOwnedPartitionCount, now_); }
+  std::int64_t get_quota() const { return admission_.get_quota(kOwnedPartitionCount); }
+
+  /// The interface identifiers are random.
+  Ipv6Request make_request(std::uint64_t source_prefix, std::uint64_t destination_prefix) {
+    Ipv6Descriptor descriptor{};
+    descriptor.source_address = std::bit_cast<Ipv6Address>(std::array{source_prefix, random_()});
+    descriptor.destination_address =
+        std::bit_cast<Ipv6Address>(std::array{destination_prefix, random_()});
+    return hasher_.make_request(descriptor);
+  }
+
+  std::optional<Reason> admit_connection(const Ipv6Request& request) {
+    const std::int64_t count = std::ssize(flood_expiry_times_) + std::ssize(handshakes_);
+    max_unconfirmed_count_ = std::max(max_unconfirmed_count_, count);
+    return admission_.admit_connection(
+        request, {kOwnedPartitionCount, count, free_record_count_ - 2 * count, replica_backlog_},
+        now_);
+  }
+
+  void run_traffic(Duration duration, int flood_count_per_ms, const Flood& flood) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 1ms) {
+      backlog_.record_cycle(queue_length_, now_ + settings_.max_hold, now_);
+      backlog_.advance_time(now_);
+      remove_due_records();
+      for (int index = 0; index < flood_count_per_ms; ++index) {
+        if (const std::optional<Reason> reason = admit_connection(flood())) {
+          ++flood_refusal_counts_[*reason];
+        } else {
+          flood_expiry_times_.push_back(now_ + 10s);
+        }
+      }
+      for (int index = 0; index < 5; ++index) {
+        const Ipv6Request request =
+            make_request(random_(), index < 2 ? kResolverPrefix : random_());
+        if (admit_connection(request)) {
+          ++legitimate_refusal_count_;
+        } else {
+          handshakes_.emplace_back(now_ + 20ms, request);
+        }
+      }
+    }
+  }
+
+  void remove_due_records() {
+    while (!flood_expiry_times_.empty() && flood_expiry_times_.front() <= now_) {
+      flood_expiry_times_.pop_front();
+    }
+    for (; !handshakes_.empty() && handshakes_.front().first <= now_; handshakes_.pop_front()) {
+      const Ipv6Request& request = handshakes_.front().second;
+      const std::uint8_t flags = request.is_reversed() ? RecordValue::kOriginReversedFlag : 0;
+      admission_.record_transition(request.key, {{}, 0, RecordState::kUnreplied, flags, 0, 0},
+                                   {{}, 0, RecordState::kReplied, flags, 0, 0});
+    }
+  }
+
+  Flood make_spoofed_flood(std::uint64_t destination_count) {
+    return [this, destination_count] {
+      return make_request(random_(), 1000 + random_() % destination_count);
+    };
+  }
+
+  void expect_fair_quota(const Flood& flood) {
+    run_traffic(30s, 20, flood);
+    EXPECT_LE(legitimate_refusal_count_, 30 * 5000 / 1000);
+    EXPECT_GT(flood_refusal_counts_[Reason::kUnconfirmedQuota], 400'000);
+    EXPECT_GT(max_unconfirmed_count_, get_quota() * 85 / 100);
+    EXPECT_LE(max_unconfirmed_count_, get_quota());
+    RecordProperty("legitimate_refusal_count", legitimate_refusal_count_);
+  }
+
+  Settings settings_;
+  BacklogMonitor backlog_{settings_};
+  AdmissionControl admission_{HashKey{1}, settings_, backlog_};
+  FlowHasher hasher_{HashKey{1}};
+  std::vector<Member> members_;
+  std::mt19937_64 random_{1};
+  TimePoint now_{1h};
+  std::uint64_t free_record_count_ = kRecordLimit;
+  std::uint32_t queue_length_ = 10;
+  std::uint32_t replica_backlog_ = 0;
+  std::deque<TimePoint> flood_expiry_times_;
+  std::deque<std::pair<TimePoint, Ipv6Request>> handshakes_;
+  std::map<Reason, int> flood_refusal_counts_;
+  int legitimate_refusal_count_ = 0;
+  std::int64_t max_unconfirmed_count_ = 0;
+};
+
+TEST_F(AdmissionControlTest, flood_within_ample_room_and_time_is_admitted) {
+  run_traffic(30s, 1, make_spoofed_flood(1));
+  EXPECT_TRUE(flood_refusal_counts_.empty());
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, quota_refuses_a_flood_to_one_destination) {
+  expect_fair_quota(make_spoofed_flood(1));
+}
+
+TEST_F(AdmissionControlTest, quota_refuses_a_flood_to_many_destinations) {
+  expect_fair_quota(make_spoofed_flood(64));
+}
+
+TEST_F(AdmissionControlTest, quota_refuses_few_sources_that_scan_destinations) {
+  expect_fair_quota([&] { return make_request(random_() % 16, random_()); });
+}
+
+TEST_F(AdmissionControlTest, flood_that_spoofs_the_resolver_does_not_block_queries_to_it) {
+  expect_fair_quota([&] { return make_request(kResolverPrefix, random_()); });
+}
+
+TEST_F(AdmissionControlTest, flood_without_a_heavy_address_stops_at_the_quota) {
+  run_traffic(15s, 20, [&] { return make_request(random_(), random_()); });
+  EXPECT_LE(max_unconfirmed_count_, get_quota());
+  EXPECT_GT(max_unconfirmed_count_, get_quota() * 99 / 100);
+}
+
+TEST_F(AdmissionControlTest, flood_leaves_the_last_room_of_a_nearly_full_table) {
+  free_record_count_ = 10'000;
+  run_traffic(15s, 20, make_spoofed_flood(4));
+  EXPECT_GT(flood_refusal_counts_[Reason::kTableFull], 250'000);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, flooded_destination_is_admitted_after_the_flood_expires) {
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  EXPECT_EQ(admit_connection(make_request(1, 1000)), Reason::kUnconfirmedQuota);
+  run_traffic(10s, 0, {});
+  EXPECT_EQ(admit_connection(make_request(1, 1000)), std::nullopt);
+}
+
+TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
+  queue_length_ = 2000;
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  EXPECT_GT(flood_refusal_counts_[Reason::kOverload], 85'000);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, replica_backlog_refuses_heavy_addresses_and_then_all) {
+  replica_backlog_ = 5000;
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  EXPECT_GT(flood_refusal_counts_[Reason::kOverload], 85'000);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+  replica_backlog_ = 200'000;
+  EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kOverload);
+}
+
+TEST_F(AdmissionControlTest, quota_survives_a_failure_and_falls_slowly_after_a_removal) {
+  const std::int64_t quota = get_quota();
+  members_.back().state = MemberState::kDead;
+  update_capacity();
+  run_traffic(10s, 0, {});
+  EXPECT_EQ(get_quota(), quota);
+  members_.pop_back();
+  update_capacity();
+  run_traffic(10s, 0, {});
+  EXPECT_GT(get_quota(), quota * 9 / 10);
+  run_traffic(90s, 0, {});
+  EXPECT_NEAR(get_quota(), quota * 2 / 3.0, 1);
+}
+
+}  // namespace
+}  // namespace flowring
