@@ -17,6 +17,9 @@ enum class MemberState : std::uint8_t {
   kDead,      ///< Confirmed dead. It stays listed at least while an assignment names it.
 };
 
+/// Member::record_limit is this multiple of the mean at capacity, which allows for imbalance.
+inline constexpr double kRecordLimitHeadroom = 1.12;
+
 /// One incarnation, as the cluster log describes it.
 struct Member {
   NodeId node_id = kNoNode;

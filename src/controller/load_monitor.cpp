@@ -1,7 +1,6 @@
 #include "controller/load_monitor.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace flowring {
@@ -29,6 +28,8 @@ constexpr double kCycleCostInPackets = 64;
 constexpr double kMinPacketCostSeconds = 1e-12;
 /// A card is slow if its utilization per packet is this multiple of the median card's.
 constexpr double kMinSlowdown = 1.35;
+/// A slow card sheds this much more than its estimate, so that noise does not cause another shift.
+constexpr double kSlowdownMargin = 1.06;
 /// Limits one step, because the utilization of a saturated card is only an estimate.
 constexpr double kMaxSlowdownStep = 2;
 
@@ -96,7 +97,8 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     const double utilization_ratio =
         utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
     interval.max_load = std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
-    interval.load = utilization_ratio > kMinSlowdown * rate_ratio ? interval.max_load : rate_ratio;
+    interval.is_slow = utilization_ratio > kMinSlowdown * rate_ratio;
+    interval.load = interval.is_slow ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;
   }
@@ -165,16 +167,18 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
 
 CardTraffic LoadMonitor::summarize_history(const CardHistory& history) {
   const auto interval_count = static_cast<double>(history.intervals.size());
-  CardTraffic traffic{.packet_cost = INFINITY};
+  CardTraffic traffic;
+  std::vector<double> packet_costs;
   std::map<PartitionId, double> hot_rates;
   for (const Interval& interval : history.intervals) {
     traffic.packet_rate += interval.packet_rate / interval_count;
-    // A stall makes a card look slow in one interval, so only the lowest cost counts.
-    traffic.packet_cost = std::min(traffic.packet_cost, interval.load / interval.packet_rate);
+    packet_costs.push_back((interval.is_slow ? kSlowdownMargin : 1) * interval.load /
+                           interval.packet_rate);
     for (const PartitionLoad& hot : interval.hot_partitions) {
       hot_rates[hot.partition] += static_cast<double>(hot.packets_per_second) / interval_count;
     }
   }
+  traffic.packet_cost = compute_median(std::move(packet_costs));
   for (const auto& [partition, packet_rate] : hot_rates) {
     traffic.hot_partitions.push_back({partition, packet_rate});
   }

@@ -43,6 +43,7 @@ class LoadMonitor {
     double load = 0;
     /// As `load`, but without ignoring small differences in speed.
     double max_load = 0;
+    bool is_slow = false;
     std::vector<PartitionLoad> hot_partitions;
   };
   struct CardHistory {

@@ -8,8 +8,7 @@
 namespace flowring {
 namespace {
 
-/// A card's `record_limit` provides for two copies of each connection and for 15% of imbalance.
-constexpr double kRecordsPerConnection = 2 * 1.15;
+constexpr double kRecordsPerConnection = 2 * kRecordLimitHeadroom;
 constexpr double kCapacityReductionPerSecond = 0.005;
 
 // Fractions of the quota. The room is the number of connections that can still be admitted.

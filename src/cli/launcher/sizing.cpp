@@ -6,14 +6,14 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "cluster/member.h"
+
 namespace flowring {
 namespace {
 
 constexpr std::uint64_t kBytesPerRecordCopy = 96;
 constexpr double kBytesPerEmptyCard = 16e6;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
-/// How far above the mean the fullest card may be.
-constexpr double kBalanceFactor = 1.12;
 
 constexpr std::uint32_t kLargeMachineCoreCount = 16;
 constexpr std::uint32_t kMaxFastCardsPerCore = 3;
@@ -34,7 +34,7 @@ std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts
 std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count) {
   const double mean = 2 * static_cast<double>(capacity) / (service_card_count - 1);
   // A card's record count is binomial, so its standard deviation is below the root of the mean.
-  return static_cast<std::uint64_t>(std::ceil(mean * kBalanceFactor + 6 * std::sqrt(mean)));
+  return static_cast<std::uint64_t>(std::ceil(mean * kRecordLimitHeadroom + 6 * std::sqrt(mean)));
 }
 
 std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
@@ -44,7 +44,7 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
                   std::uint32_t service_card_count) {
   // The limit covers imbalance and one card's failure, which do not add to the cluster's total.
-  const double record_count = static_cast<double>(record_limit) / kBalanceFactor *
+  const double record_count = static_cast<double>(record_limit) / kRecordLimitHeadroom *
                               std::min(counts.service, service_card_count - 1);
   const double required_bytes =
       record_count * kBytesPerRecordCopy + counts.get_total() * kBytesPerEmptyCard;
