@@ -97,7 +97,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     const double utilization_ratio =
         utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
     interval.max_load = std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
-    interval.is_slow = utilization_ratio > kMinSlowdown * rate_ratio;
+    interval.is_slow = interval.max_load > kMinSlowdown * rate_ratio;
     interval.load = interval.is_slow ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;

@@ -6,6 +6,7 @@
 #include "controller/hot_connections.h"
 #include "controller/load_monitor.h"
 #include "ring/balance.h"
+#include "unit/controller/cluster_fixture.h"
 
 namespace flowring {
 namespace {
@@ -194,8 +195,10 @@ TEST_P(LoadBalancingTest, slow_card_sheds_load_and_regains_it_when_it_recovers) 
   expect_convergence();
   slowdowns_[3] = 1;
   run_for(120s);
-  EXPECT_GT(owned_counts_[3], 0.8 * kPartitionCount / 16);
-  EXPECT_EQ(run_for(60s), 0);
+  const std::uint32_t regained_count = owned_counts_[3];
+  EXPECT_GT(regained_count, 0.8 * kPartitionCount / 16);
+  EXPECT_LE(run_for(600s), 1);
+  EXPECT_GE(owned_counts_[3], regained_count);
 }
 
 TEST_P(LoadBalancingTest, idle_cluster_returns_to_even_records) {
@@ -222,6 +225,49 @@ TEST_P(LoadBalancingTest, added_card_takes_only_its_share_of_a_shifted_ring) {
   cards_.push_back({16, "host0"});
   set_tokens(plan_shifted_tokens(cards_, record_factors_, tokens_, kMaxRecordExcess, {}).tokens);
   EXPECT_NEAR(measure_movement(before, placement_).owner_fraction * 17, 1, 0.15);
+}
+
+/// Real controllers, and cards that report 1,000 packets a second for each owned partition.
+class SlowCardTest : public test::ClusterFixture {
+ protected:
+  static constexpr CardId kSlowCardId = 2;
+
+  SlowCardTest() {
+    config_.partition_count = 4096;
+    has_traffic_ = false;
+    fill_card_statistics_ = [this](CardId id, CardStatistics& statistics) {
+      CardStatistics& totals = totals_[id];
+      const double clock_seconds = to_seconds(network_.get_time().time_since_epoch());
+      const double packet_count = (clock_seconds - std::exchange(totals.clock_seconds, clock_seconds)) * 1000 *
+          static_cast<double>(statistics.owned_record_count) / test::FakeCard::kRecordsPerPartition;
+      statistics.clock_seconds = clock_seconds;
+      statistics.packet_count = totals.packet_count += std::llround(packet_count);
+      statistics.busy_seconds = totals.busy_seconds += packet_count * (id == kSlowCardId ? 1.2e-6 : 0.6e-6);
+    };
+    start_cluster(12);
+  }
+
+  double get_slow_card_factor() {
+    const ClusterStatus status = get_status();
+    return 12 * static_cast<double>(status.service_cards[kSlowCardId - 1].statistics.owned_record_count) / static_cast<double>(status.connection_count);
+  }
+
+  std::map<CardId, CardStatistics> totals_;
+};
+
+TEST_F(SlowCardTest, controller_moves_partitions_away_and_then_stops) {
+  network_.run_for(6s);
+  EXPECT_NEAR(get_slow_card_factor(), 0.52, 0.06);
+  const RingVersion version = get_state().get_version();
+  network_.run_for(12s);
+  EXPECT_EQ(get_state().get_version(), version);
+}
+
+TEST_F(SlowCardTest, setting_disables_load_shifts) {
+  run_command(SetSettingsCommand{{{"max_load_shift_percent", "0"}}});
+  const RingVersion version = get_state().get_version();
+  network_.run_for(6s);
+  EXPECT_EQ(get_state().get_version(), version);
 }
 
 TEST(LoadShiftTest, changing_hot_connections_keep_the_token_count_bounded) {
