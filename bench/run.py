@@ -11,6 +11,7 @@ from pathlib import Path
 
 from driver.benchmark import Options
 from driver.local_cluster import BenchmarkError
+from driver.overload import FAULTS, FLOOD_ARGUMENTS
 from driver.targets import TARGETS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -38,6 +39,9 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--service-cards", dest="service_card_count", type=int)
     add_argument("--interface-cards", dest="interface_card_count", type=int)
     add_argument("--mtu", type=int, default=1500, help="of T5's links (default: 1500)")
+    add_argument("--flood-rate", type=parse_count, help="of T9, in packets a second (default: 10M)")
+    add_argument("--flood-kind", choices=FLOOD_ARGUMENTS, default="spoofed", help="of T9")
+    add_argument("--fault", choices=FAULTS, default="none", help="a card change during T9's flood")
     add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
     add_argument("--full", dest="is_full", action="store_true",
                  help="use the published durations, and add the latency runs and the empty echo")

@@ -4,17 +4,14 @@ import json
 import math
 import shlex
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from typing import Any
 
 from .layout import Layout, get_available_cpus, get_scale_factor
-from .local_cluster import start_cluster
+from .local_cluster import LocalCluster, start_cluster
 from .measurement import Measurement
-
-# flowring generate prints its report with these exit codes.
-REPORT_EXIT_CODES = (0, 3, 4)
 
 
 @dataclass(frozen=True)
@@ -29,6 +26,9 @@ class Options:
     service_card_count: int | None
     interface_card_count: int | None
     mtu: int
+    flood_rate: float | None
+    flood_kind: str
+    fault: str
     seed: int
     is_full: bool
     up_arguments: str
@@ -46,6 +46,16 @@ class Load:
     profile_arguments: Sequence[str] = ()
     # Each has the form NAME=VALUE.
     settings: Sequence[str] = ()
+    is_above_peak: bool = False
+    # Runs during the measured interval, and receives its duration in seconds.
+    observe_cluster: Callable[[LocalCluster, float], None] | None = None
+
+
+@dataclass(frozen=True)
+class Result:
+    figure: float
+    unit: str
+    measurements: list[Measurement]
 
 
 def get_overrides(options: Options, defaults: Layout | Load) -> dict[str, Any]:
@@ -79,15 +89,15 @@ class Benchmark:
                            up_arguments) as cluster:
             for setting in load.settings:
                 cluster.run_command("settings", "set", setting)
-            output = cluster.run_command(
-                "generate", "--json",
+            output = cluster.run_generator(
+                lambda: load.observe_cluster and load.observe_cluster(cluster, load.duration_s),
                 f"--connections={load.connection_count or self.layout.connection_count}",
                 f"--packet-rate={'max' if math.isinf(load.rate) else round(load.rate)}",
                 f"--warm-up={load.warm_up_s}", f"--duration={load.duration_s}",
                 f"--seed={options.seed}", *load.profile_arguments,
-                *shlex.split(options.generate_arguments), accepted_exit_codes=REPORT_EXIT_CODES)
+                *shlex.split(options.generate_arguments))
             status = json.loads(cluster.run_command("status", "--json"))
-        measurement = Measurement({**json.loads(output), "status": status})
+        measurement = Measurement({**json.loads(output), "status": status}, load.is_above_peak)
         print(measurement.format_summary(), flush=True)
         self.measurements.append(measurement)
         return measurement

@@ -1,13 +1,17 @@
 """Runs the commands of a temporary cluster."""
 
 import subprocess
+import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from .layout import Layout
+
+# flowring generate prints its report with these exit codes.
+REPORT_EXIT_CODES = (0, 3, 4)
 
 
 class BenchmarkError(Exception):
@@ -19,15 +23,33 @@ class LocalCluster:
     executable: Path
     directory: Path
 
-    def run_command(self, *arguments: str, accepted_exit_codes: Sequence[int] = (0,)) -> str:
+    def run_command(self, *arguments: str) -> str:
         """Returns the standard output of `flowring ARGUMENTS`."""
         process = subprocess.run(
             [str(self.executable), "--directory", str(self.directory), *arguments],
             stdout=subprocess.PIPE, text=True, check=False)
-        if process.returncode not in accepted_exit_codes:
+        if process.returncode != 0:
             raise BenchmarkError(
                 f"flowring {' '.join(arguments)} exited with code {process.returncode}")
         return process.stdout
+
+    def run_generator(self, handle_measurement_start: Callable[[], object], *arguments: str) -> str:
+        """Returns the JSON report of `flowring generate ARGUMENTS`."""
+        command = [str(self.executable), "--directory", str(self.directory), "generate", "--json"]
+        with tempfile.TemporaryFile("w+") as report_file, subprocess.Popen(
+                [*command, *arguments], stdout=report_file, stderr=subprocess.PIPE,
+                text=True) as process:
+            try:
+                for line in process.stderr or ():
+                    sys.stderr.write(line)
+                    if line == "measuring\n":
+                        handle_measurement_start()
+                if process.wait() not in REPORT_EXIT_CODES:
+                    raise BenchmarkError(f"flowring generate exited with code {process.returncode}")
+            finally:
+                process.kill()
+            report_file.seek(0)
+            return report_file.read()
 
 
 @contextmanager

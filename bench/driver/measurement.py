@@ -6,10 +6,11 @@ from typing import Any
 MIN_DELIVERED_FRACTION = 0.99
 # The policy denies one new connection in a hundred.
 ADMITTED_FRACTION = 0.99
-FAILURE_FIELDS = (
-    "wrong_verdict_count", "lost_connection_count", "unanswered_packet_count",
-    "refused_saved_packet_count", "refused_connection_count", "aborted",
-)
+# Of the legitimate new connections.
+MAX_REFUSED_FRACTION_UNDER_FLOOD = 0.001
+FAILURE_FIELDS = ("wrong_verdict_count", "lost_connection_count", "missing_verdict_count", "aborted")
+# These are failures too, unless the load is above the peak.
+OVERLOAD_FIELDS = ("timeout_packet_count", "refused_saved_packet_count")
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,7 @@ class Measurement:
     """Wraps the output of `flowring generate --json`."""
 
     report: dict[str, Any]
+    is_above_peak: bool = False
 
     @property
     def packet_rate(self) -> float:
@@ -29,6 +31,13 @@ class Measurement:
     def find_violations(self) -> list[str]:
         report = self.report
         violations = [f"{field}={report[field]}" for field in FAILURE_FIELDS if report[field]]
+        if self.is_above_peak:
+            return violations
+        violations += [f"{field}={report[field]}" for field in OVERLOAD_FIELDS if report[field]]
+        refused_fraction = MAX_REFUSED_FRACTION_UNDER_FLOOD if report["requested_flood_rate"] else 0
+        refused_count = report["refused_connection_count"]
+        if refused_count > refused_fraction * self.connection_rate * report["duration_s"]:
+            violations.append(f"refused_connection_count={refused_count}")
         delivered_rates = {
             "requested_packet_rate": self.packet_rate,
             "requested_connection_rate": self.connection_rate / ADMITTED_FRACTION,

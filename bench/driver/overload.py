@@ -1,7 +1,6 @@
 """The targets that measure a flood, uneven load and twice the peak load."""
 
 import json
-import math
 import os
 import signal
 import statistics
@@ -119,8 +118,8 @@ def measure_flood(options: Options) -> Result:
     recorder = StatusRecorder(FAULTS[options.fault])
     flood_rate = round(options.flood_rate or 10e6 * benchmark.scale_factor)
     report = benchmark.measure_main_load(replace(
-        load, observe_cluster=recorder.record_samples, max_refused_connection_fraction=0.001,
-        generate_arguments=[f"--syn-flood-rate={flood_rate}", FLOOD_ARGUMENTS[options.flood_kind]],
+        load, observe_cluster=recorder.record_samples,
+        profile_arguments=[f"--syn-flood-rate={flood_rate}", FLOOD_ARGUMENTS[options.flood_kind]],
     )).report
     recorder.print_balance(0.75 * report["duration_s"], report["duration_s"])
     print(f"  refused: {report['refused_flood_count']} flood packets, "
@@ -129,12 +128,12 @@ def measure_flood(options: Options) -> Result:
     return Result(figure, "percent of the p99 without a flood", benchmark.measurements)
 
 
-def measure_convergence(options: Options, fault: Fault, generate_argument: str) -> Result:
+def measure_convergence(options: Options, fault: Fault, profile_argument: str) -> Result:
     benchmark = Benchmark(options, layout.DEDICATED)
     recorder = StatusRecorder(fault)
     duration_s = benchmark.measure_main_load(Load(
         rate=choose_rate(benchmark, 0.4), duration_s=2 * CONVERGENCE_LIMIT_S, warm_up_s=0,
-        generate_arguments=[generate_argument], observe_cluster=recorder.record_samples,
+        profile_arguments=[profile_argument], observe_cluster=recorder.record_samples,
     )).report["duration_s"]
     recorder.print_balance(0, 2)
     recorder.print_balance(duration_s / 2, duration_s)
@@ -160,8 +159,8 @@ def measure_overload(options: Options) -> Result:
     recorder = StatusRecorder()
     # With the default window, the excess load would wait in the generator.
     measurement = benchmark.measure_main_load(Load(
-        rate=2 * peak_rate, generate_arguments=["--window=4M"], is_above_peak=True,
-        max_refused_connection_fraction=math.inf, observe_cluster=recorder.record_samples))
+        rate=2 * peak_rate, profile_arguments=["--window=4M"], is_above_peak=True,
+        observe_cluster=recorder.record_samples))
     report = measurement.report
     print(f"  {recorder.count_suspected_cards()} cards suspected; packets: "
           f"{report['refused_packet_count']} refused, {report['timeout_packet_count']} timed out, "

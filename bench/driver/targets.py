@@ -1,18 +1,10 @@
 """The measurement of each target."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from . import layout
-from .benchmark import Benchmark, Load, Options
+from . import layout, overload
+from .benchmark import Benchmark, Load, Options, Result
 from .measurement import Measurement
-
-
-@dataclass(frozen=True)
-class Result:
-    figure: float
-    unit: str
-    measurements: list[Measurement]
 
 
 def count_cores(process_count: int) -> int:
@@ -83,4 +75,8 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T4": measure_first_packets,
     "T4-tcp": measure_tcp_connections,
     "T5": measure_udp,
+    "T9": overload.measure_flood,
+    "hot-connections": overload.measure_hot_connections,
+    "slow-card": overload.measure_slow_card,
+    "overload": overload.measure_overload,
 }

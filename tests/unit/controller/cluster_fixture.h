@@ -53,7 +53,8 @@ class ClusterFixture : public testing::Test {
   std::uint64_t record_limit_ = 100'000'000;
   bool has_traffic_ = true;
   /// Runs after a card has filled its own statistics.
-  std::function<void(CardId, CardStatistics&)> fill_card_statistics_ = [](CardId, CardStatistics&) {};
+  std::function<void(CardId, CardStatistics&)> fill_card_statistics_ = [](CardId, CardStatistics&) {
+  };
   std::map<CardId, FakeCard*> cards_;
 
  private:

@@ -238,18 +238,23 @@ class SlowCardTest : public test::ClusterFixture {
     fill_card_statistics_ = [this](CardId id, CardStatistics& statistics) {
       CardStatistics& totals = totals_[id];
       const double clock_seconds = to_seconds(network_.get_time().time_since_epoch());
-      const double packet_count = (clock_seconds - std::exchange(totals.clock_seconds, clock_seconds)) * 1000 *
+      const double packet_count =
+          (clock_seconds - std::exchange(totals.clock_seconds, clock_seconds)) * 1000 *
           static_cast<double>(statistics.owned_record_count) / test::FakeCard::kRecordsPerPartition;
       statistics.clock_seconds = clock_seconds;
       statistics.packet_count = totals.packet_count += std::llround(packet_count);
-      statistics.busy_seconds = totals.busy_seconds += packet_count * (id == kSlowCardId ? 1.2e-6 : 0.6e-6);
+      statistics.busy_seconds = totals.busy_seconds +=
+          packet_count * (id == kSlowCardId ? 1.2e-6 : 0.6e-6);
     };
     start_cluster(12);
   }
 
   double get_slow_card_factor() {
     const ClusterStatus status = get_status();
-    return 12 * static_cast<double>(status.service_cards[kSlowCardId - 1].statistics.owned_record_count) / static_cast<double>(status.connection_count);
+    return 12 *
+           static_cast<double>(
+               status.service_cards[kSlowCardId - 1].statistics.owned_record_count) /
+           static_cast<double>(status.connection_count);
   }
 
   std::map<CardId, CardStatistics> totals_;
