@@ -7,7 +7,8 @@
 namespace flowring {
 namespace {
 
-MemberTable collect_members(const ControllerConfig& config, const PeerTable& peers, TimePoint now) {
+MemberTable collect_members(const ControllerConfig& config, const PeerRecordTable& peers,
+                            TimePoint now) {
   MemberTable members;
   members.update_member(make_member(config.member));
   for (const PeerRecord* joiner : peers.list_joiners(now)) {
@@ -21,8 +22,8 @@ MemberTable collect_members(const ControllerConfig& config, const PeerTable& pee
 }  // namespace
 
 void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
-                       const PeerTable& peers, RingManager& ring_manager, EntryBuilder& builder,
-                       TimePoint now) {
+                       const PeerRecordTable& peers, RingManager& ring_manager,
+                       EntryBuilder& builder, TimePoint now) {
   const MemberTable members = collect_members(config, peers, now);
   std::vector<RingCard> cards;
   for (const Member& card : list_service_cards(members)) {

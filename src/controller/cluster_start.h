@@ -10,7 +10,7 @@ namespace flowring {
 /// Leaves `builder` empty until enough service cards ask to join and their ring is planned.
 /// Throws std::invalid_argument if `config.setting_overrides` is invalid.
 void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
-                       const PeerTable& peers, RingManager& ring_manager, EntryBuilder& builder,
-                       TimePoint now);
+                       const PeerRecordTable& peers, RingManager& ring_manager,
+                       EntryBuilder& builder, TimePoint now);
 
 }  // namespace flowring

@@ -299,7 +299,7 @@ class Controller::Implementation {
   /// Makes this controller a member like any other while it does not lead.
   ControllerSession session_{config_.member, state_, sink_, channel_, [](CardStatistics&) {}};
   StoreSession store_{config_, state_, replicator_, listener_};
-  PeerTable peers_{state_};
+  PeerRecordTable peers_{state_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
   RingManager ring_manager_{state_, listener_};

@@ -10,7 +10,7 @@ namespace flowring {
 struct ControllerContext {
   const ControllerConfig& config;
   const ClusterState& state;
-  const PeerTable& peers;
+  const PeerRecordTable& peers;
   const Membership& membership;
   const Rebalancer& rebalancer;
 

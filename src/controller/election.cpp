@@ -31,7 +31,7 @@ class CardTally {
   int reachable_agreement_count_ = 0;
 };
 
-bool is_live_card(const Member& member, const PeerTable& peers) {
+bool is_live_card(const Member& member, const PeerRecordTable& peers) {
   return member.role != MemberRole::kController && member.state != MemberState::kDead &&
          !peers.get_record(member.node_id).has_exited;
 }

@@ -16,7 +16,7 @@ namespace flowring {
 class Election {
  public:
   /// The references must outlive the election.
-  Election(const MemberConfig& config, const ClusterState& state, const PeerTable& peers)
+  Election(const MemberConfig& config, const ClusterState& state, const PeerRecordTable& peers)
       : config_(config), state_(state), peers_(peers) {}
 
   void handle_state_change(TimePoint now);
@@ -33,7 +33,7 @@ class Election {
 
   const MemberConfig& config_;
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   NodeId leader_ = kNoNode;
   /// A card below this version seeks a successor to an earlier leader.
   RingVersion leader_version_ = 0;

@@ -16,7 +16,7 @@ namespace flowring {
 class FailureDetector {
  public:
   /// The references must outlive the detector. Silence before `now` does not count.
-  FailureDetector(NodeId self, const ClusterState& state, const PeerTable& peers,
+  FailureDetector(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
                   ControlChannel& channel, TimePoint now)
       : self_(self), state_(state), peers_(peers), channel_(channel), observation_time_(now) {}
 
@@ -74,7 +74,7 @@ class FailureDetector {
 
   NodeId self_;
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   ControlChannel& channel_;
   /// Since this time the controller has led without a long stall.
   TimePoint observation_time_;

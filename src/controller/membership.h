@@ -13,7 +13,8 @@ namespace flowring {
 class Membership {
  public:
   /// The references must outlive this object.
-  Membership(const ClusterState& state, const PeerTable& peers) : state_(state), peers_(peers) {}
+  Membership(const ClusterState& state, const PeerRecordTable& peers)
+      : state_(state), peers_(peers) {}
 
   void handle_member_change(TimePoint now);
 
@@ -35,7 +36,7 @@ class Membership {
   bool can_replace(const Member& predecessor, const PeerRecord& joiner, TimePoint now) const;
 
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   /// When each draining or dead member entered its state.
   std::map<NodeId, Transition> transitions_;
 };

@@ -22,7 +22,7 @@ bool is_at_target(const Assignment& assignment, const TargetRun& target) {
 
 class MovePlanner {
  public:
-  MovePlanner(const ClusterState& state, const PeerTable& peers, AssignmentSummary& summary,
+  MovePlanner(const ClusterState& state, const PeerRecordTable& peers, AssignmentSummary& summary,
               EntryBuilder& builder)
       : state_(state), peers_(peers), summary_(summary), builder_(builder) {}
 
@@ -95,15 +95,16 @@ class MovePlanner {
   }
 
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
 };
 
 }  // namespace
 
-void add_move_steps(const ClusterState& state, const TargetMap& targets, const PeerTable& peers,
-                    AssignmentSummary& summary, EntryBuilder& builder) {
+void add_move_steps(const ClusterState& state, const TargetMap& targets,
+                    const PeerRecordTable& peers, AssignmentSummary& summary,
+                    EntryBuilder& builder) {
   MovePlanner planner(state, peers, summary, builder);
   for (const TargetRun& target : targets.get_runs()) {
     state.get_assignments().visit_range(target.range,

@@ -12,8 +12,9 @@ namespace flowring {
 
 /// Adds the next step toward `targets` for each partition that has no step yet, within the pacing
 /// limits of the settings. Adds the transfers and backfills that it starts to `summary`.
-void add_move_steps(const ClusterState& state, const TargetMap& targets, const PeerTable& peers,
-                    AssignmentSummary& summary, EntryBuilder& builder);
+void add_move_steps(const ClusterState& state, const TargetMap& targets,
+                    const PeerRecordTable& peers, AssignmentSummary& summary,
+                    EntryBuilder& builder);
 
 /// Counts the partitions that differ from their target, or have an unfinished transfer or backfill.
 std::uint32_t count_moving_partitions(const ClusterState& state, const TargetMap& targets);

@@ -7,27 +7,27 @@
 
 namespace flowring {
 
-const PeerRecord& PeerTable::get_record(NodeId node) const {
+const PeerRecord& PeerRecordTable::get_record(NodeId node) const {
   const auto found = records_.find(node);
   return found == records_.end() ? empty_record_ : found->second;
 }
 
-bool PeerTable::is_heard(const PeerRecord& record, TimePoint now) const {
+bool PeerRecordTable::is_heard(const PeerRecord& record, TimePoint now) const {
   return record.is_heard_within(3 * state_.get_settings().heartbeat_interval, now);
 }
 
-bool PeerTable::is_heard(NodeId node, TimePoint now) const {
+bool PeerRecordTable::is_heard(NodeId node, TimePoint now) const {
   return is_heard(get_record(node), now);
 }
 
-bool PeerTable::has_newer_peer(TimePoint now) const {
+bool PeerRecordTable::has_newer_peer(TimePoint now) const {
   return std::any_of(records_.begin(), records_.end(), [&](const auto& item) {
     return item.second.ring_version > state_.get_version() &&
            item.second.is_heard_within(state_.get_settings().heartbeat_timeout, now);
   });
 }
 
-std::vector<const PeerRecord*> PeerTable::list_joiners(TimePoint now) const {
+std::vector<const PeerRecord*> PeerRecordTable::list_joiners(TimePoint now) const {
   // A process that has no state yet sends heartbeats at the default interval.
   const Duration max_silence = 3 * Settings{}.heartbeat_interval;
   std::map<CardId, const PeerRecord*> records_by_card;
@@ -47,7 +47,7 @@ std::vector<const PeerRecord*> PeerTable::list_joiners(TimePoint now) const {
   return joiners;
 }
 
-std::uint64_t PeerTable::count_connections() const {
+std::uint64_t PeerRecordTable::count_connections() const {
   std::uint64_t count = 0;
   for (const auto& [node, record] : records_) {
     count += state_.is_reachable(node) ? record.statistics.owned_record_count : 0;
@@ -55,7 +55,8 @@ std::uint64_t PeerTable::count_connections() const {
   return count;
 }
 
-void PeerTable::record_message(NodeId sender, const proto::ControlMessage& message, TimePoint now) {
+void PeerRecordTable::record_message(NodeId sender, const proto::ControlMessage& message,
+                                     TimePoint now) {
   PeerRecord& record = records_[sender];
   record.first_message_time = std::min(record.first_message_time, now);
   record.last_message_time = now;
@@ -65,8 +66,8 @@ void PeerTable::record_message(NodeId sender, const proto::ControlMessage& messa
   }
 }
 
-void PeerTable::record_heartbeat(NodeId sender, const proto::Heartbeat& heartbeat,
-                                 PeerRecord& record) {
+void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& heartbeat,
+                                       PeerRecord& record) {
   CardStatistics statistics = decode_statistics(heartbeat.statistics());
   if (record.heartbeat_version != 0) {
     copied_record_count_ += statistics.copied_record_count - record.statistics.copied_record_count;
@@ -82,13 +83,13 @@ void PeerTable::record_heartbeat(NodeId sender, const proto::Heartbeat& heartbea
   }
 }
 
-void PeerTable::record_exit(NodeId node) {
+void PeerRecordTable::record_exit(NodeId node) {
   if (records_.contains(node) || !state_.is_confirmed_dead(node)) {
     records_[node].has_exited = true;
   }
 }
 
-void PeerTable::handle_member_change() {
+void PeerRecordTable::handle_member_change() {
   for (auto& [node, record] : records_) {
     if (record.join_request && state_.find_member(node) != nullptr) {
       record.join_request.reset();
@@ -96,7 +97,7 @@ void PeerTable::handle_member_change() {
   }
 }
 
-std::vector<NodeId> PeerTable::remove_expired_records(TimePoint now) {
+std::vector<NodeId> PeerRecordTable::remove_expired_records(TimePoint now) {
   const Duration max_silence =
       std::max(state_.get_settings().heartbeat_timeout, Settings{}.heartbeat_timeout);
   std::vector<NodeId> expired_nodes;

@@ -32,10 +32,10 @@ struct PeerRecord {
 };
 
 /// The PeerRecord of every member, and of every other process that was heard recently.
-class PeerTable {
+class PeerRecordTable {
  public:
   /// `state` must outlive the table.
-  explicit PeerTable(const ClusterState& state) : state_(state) {}
+  explicit PeerRecordTable(const ClusterState& state) : state_(state) {}
 
   /// Returns an empty record for a process that was never heard.
   const PeerRecord& get_record(NodeId node) const;

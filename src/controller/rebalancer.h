@@ -13,7 +13,7 @@ namespace flowring {
 class Rebalancer {
  public:
   /// The references must outlive the rebalancer.
-  Rebalancer(const ClusterState& state, const PeerTable& peers, RingManager& ring_manager)
+  Rebalancer(const ClusterState& state, const PeerRecordTable& peers, RingManager& ring_manager)
       : state_(state), peers_(peers), ring_manager_(ring_manager), reports_(state, peers) {}
 
   ReportQueue& get_report_queue() { return reports_; }
@@ -35,7 +35,7 @@ class Rebalancer {
 
  private:
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   RingManager& ring_manager_;
   ReportQueue reports_;
   TargetMap targets_;

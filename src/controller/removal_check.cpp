@@ -18,7 +18,7 @@ std::vector<Member> list_available_members(const ClusterState& state, MemberRole
 
 /// Checks that `cards` hold two copies of every record, shared by weight.
 void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
-                    const PeerTable& peers) {
+                    const PeerRecordTable& peers) {
   const std::uint64_t connection_count = peers.count_connections();
   double total_weight = 0;
   double max_weight = 0;
@@ -44,7 +44,7 @@ void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
 }  // namespace
 
 void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
-                   const ClusterState& state, const PeerTable& peers) {
+                   const ClusterState& state, const PeerRecordTable& peers) {
   const bool is_restart = mode == RemoveCardsCommand::Mode::kRestart;
   const auto is_selected = [&](const Member& member) { return nodes.contains(member.node_id); };
   // A suspected or draining card counts, since it would otherwise return to service.
@@ -73,7 +73,7 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
 }
 
 void check_weight_change(NodeId node, double weight, const ClusterState& state,
-                         const PeerTable& peers) {
+                         const PeerRecordTable& peers) {
   check_weight(weight);
   std::vector<Member> cards = list_available_members(state, MemberRole::kServiceCard);
   for (Member& card : cards) {

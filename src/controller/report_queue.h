@@ -12,7 +12,8 @@ namespace flowring {
 class ReportQueue {
  public:
   /// The references must outlive the queue.
-  ReportQueue(const ClusterState& state, const PeerTable& peers) : state_(state), peers_(peers) {}
+  ReportQueue(const ClusterState& state, const PeerRecordTable& peers)
+      : state_(state), peers_(peers) {}
 
   bool is_empty() const { return reports_.empty(); }
   /// Discards `report` if the queue is full; its sender repeats it.
@@ -40,7 +41,7 @@ class ReportQueue {
   void add_loss_steps(const QueuedReport& queued, EntryBuilder& builder) const;
 
   const ClusterState& state_;
-  const PeerTable& peers_;
+  const PeerRecordTable& peers_;
   std::vector<QueuedReport> reports_;
   std::size_t item_count_ = 0;
   RingVersion member_change_version_ = 0;

@@ -88,7 +88,7 @@ void RingManager::add_planned_tokens(const RingPlan& plan, EntryBuilder& builder
   record_factors_ = plan.record_factors;
 }
 
-void RingManager::shift_load(const PeerTable& peers, const AssignmentSummary& summary,
+void RingManager::shift_load(const PeerRecordTable& peers, const AssignmentSummary& summary,
                              bool is_settled, EntryBuilder& builder, TimePoint now) {
   const bool is_unchanged =
       std::exchange(sampled_version_, state_.get_version()) == state_.get_version();
@@ -113,7 +113,7 @@ void RingManager::shift_load(const PeerTable& peers, const AssignmentSummary& su
 
 /// Returns nothing while an active card is suspected or holds no partition.
 std::vector<LoadMonitor::CardReport> RingManager::collect_reports(
-    const PeerTable& peers, const AssignmentSummary& summary) const {
+    const PeerRecordTable& peers, const AssignmentSummary& summary) const {
   std::vector<LoadMonitor::CardReport> reports;
   for (const RingCard& card : active_cards_) {
     const Member& member = *state_.find_card(card.id);

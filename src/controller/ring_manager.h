@@ -37,7 +37,7 @@ class RingManager {
   /// Adds new tokens to the entry if they are needed and ready, or starts planning them.
   void update_tokens(EntryBuilder& builder, TimePoint now);
   /// Likewise, for tokens that shift load between cards. `is_settled`: no partition is moving.
-  void shift_load(const PeerTable& peers, const AssignmentSummary& summary, bool is_settled,
+  void shift_load(const PeerRecordTable& peers, const AssignmentSummary& summary, bool is_settled,
                   EntryBuilder& builder, TimePoint now);
 
   /// Returns a ring for the start of a cluster, or nullptr while one is being planned. It may have
@@ -52,7 +52,7 @@ class RingManager {
                       const Settings& settings, std::uint32_t partition_count);
   void start_load_planning(std::vector<CardTraffic> traffic);
   void add_planned_tokens(const RingPlan& plan, EntryBuilder& builder);
-  std::vector<LoadMonitor::CardReport> collect_reports(const PeerTable& peers,
+  std::vector<LoadMonitor::CardReport> collect_reports(const PeerRecordTable& peers,
                                                        const AssignmentSummary& summary) const;
   void update_inputs();
 
