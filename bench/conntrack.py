@@ -4,8 +4,6 @@
 import argparse
 import json
 import re
-import signal
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -13,8 +11,7 @@ import time
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
-TIMELINE_INTERVAL_S = 0.001
-MIN_PHASE_S = 2
+PHASE_S = 2
 # The empty operation is the undisturbed run.
 OPERATIONS = ["", "-L", "-L --json", "-L -s 192.0.2.1", "-E"]
 
@@ -22,10 +19,10 @@ OPERATIONS = ["", "-L", "-L --json", "-L -s 192.0.2.1", "-E"]
 def run_operation(flowring: list[str], operation: str) -> str:
     """Returns a summary of one run."""
     if not operation:
-        time.sleep(MIN_PHASE_S)
+        time.sleep(PHASE_S)
         return ""
     start_time = time.monotonic()
-    prefix = ["timeout", "--preserve-status", str(MIN_PHASE_S)] if operation == "-E" else []
+    prefix = ["timeout", "--preserve-status", str(PHASE_S)] if operation == "-E" else []
     errors = subprocess.run(
         [*prefix, *flowring, "conntrack", *operation.split()], stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE, text=True, check=True).stderr
@@ -33,32 +30,29 @@ def run_operation(flowring: list[str], operation: str) -> str:
     return ", ".join([f"{time.monotonic() - start_time:.2f} s", *map(" ".join, counts)])
 
 
-def measure_operations(flowring: list[str], arguments: argparse.Namespace) -> None:
-    phases = []
+def measure_operation(flowring: list[str], operation: str, packet_rate: str) -> None:
+    """Repeats `operation` for as long as a generator measures latency."""
     with subprocess.Popen(
-            [*flowring, "generate", "--json", f"--connections={arguments.connections}",
-             f"--packet-rate={arguments.packet_rate}", "--duration=600",
-             f"--timeline-interval={TIMELINE_INTERVAL_S}"],
+            [*flowring, "generate", "--json", f"--packet-rate={packet_rate}",
+             f"--duration={PHASE_S}"],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as generator:
-        try:
-            if not any(line.startswith("measuring") for line in generator.stderr or []):
-                raise RuntimeError("generate exited before measuring")
-            origin = time.monotonic()
-            for operation in OPERATIONS * arguments.repeats:
-                start_s = time.monotonic() - origin
-                while (end_s := time.monotonic() - origin) < start_s + MIN_PHASE_S:
-                    summary = run_operation(flowring, operation)
-                phases.append((operation, start_s, end_s, summary))
-        finally:
-            generator.send_signal(signal.SIGINT)
+        if not any(line.startswith("measuring") for line in generator.stderr or []):
+            raise RuntimeError("generate exited before measuring")
+        deadline = time.monotonic() + PHASE_S
+        while time.monotonic() < deadline:
+            summary = run_operation(flowring, operation)
         report = json.loads(generator.communicate()[0])
-    for operation, start_s, end_s, summary in sorted(phases):
-        entries = report["timeline"][int(start_s / TIMELINE_INTERVAL_S) + 1:
-                                     int(end_s / TIMELINE_INTERVAL_S)]
-        latency_us = statistics.median(entry["max_saved_latency_us"] for entry in entries)
-        print(f"{operation or 'none':16} slowest verdict of the median millisecond: "
-              f"{latency_us:5.0f} us  {summary}")
-    print(f"wrong_verdict_count={report['wrong_verdict_count']}")
+    latency_us = report["saved_latency_us"]
+    print(f"{operation or 'none':16} p50 {latency_us['p50']:.0f} us, p99 {latency_us['p99']:.0f} us"
+          f", {report['wrong_verdict_count']} wrong verdicts; {summary}", flush=True)
+
+
+def measure_operations(flowring: list[str], arguments: argparse.Namespace) -> None:
+    subprocess.run([*flowring, "settings", "set", "udp_replied_timeout_ms=3600000"], check=True)
+    subprocess.run([*flowring, "generate", f"--connections={arguments.connections}",
+                    "--duration=0.1"], stdout=subprocess.DEVNULL, check=True)
+    for operation in OPERATIONS * arguments.repeats:
+        measure_operation(flowring, operation, arguments.packet_rate)
     print("-F", run_operation(flowring, "-F"))
 
 
