@@ -10,11 +10,13 @@ import sys
 from pathlib import Path
 
 from driver.benchmark import Options
+from driver.disturbances import LAYOUTS
 from driver.local_cluster import BenchmarkError
 from driver.overload import FAULTS, FLOOD_ARGUMENTS
 from driver.targets import TARGETS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
+CARD_ROLES = ("service", "interface")
 
 
 def parse_count(text: str) -> float:
@@ -49,6 +51,18 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
     add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")
     add_argument("--output", type=argparse.FileType("w"), help="write every report as JSON")
+    add_argument = parser.add_argument_group("T6, T7 and soak").add_argument
+    add_argument("--store", choices=("sqlite", "etcd"), default="sqlite")
+    add_argument("--transport", choices=("auto", "udp"), default="auto")
+    add_argument("--hosts", dest="host_count", type=int,
+                 help="run in this many network namespaces, and add network faults; requires root")
+    add_argument = parser.add_argument_group("T6 and T7").add_argument
+    add_argument("--layout", dest="layout_name", choices=LAYOUTS,
+                 help="default: chassis for T6, dedicated for T7")
+    add_argument("--events", dest="event_count", type=int, default=20,
+                 help="of each kind (default: 20)")
+    add_argument("--roles", nargs="+", choices=CARD_ROLES, default=CARD_ROLES,
+                 help="the kinds of card to disturb (default: both)")
     return parser
 
 

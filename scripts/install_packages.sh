@@ -44,7 +44,9 @@ test_packages=(
   libgtest-dev
   librapidcheck-dev
   nftables
+  python3-protobuf
   python3-pytest
+  python3-pytest-xdist
 )
 demo_packages=(jq)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)

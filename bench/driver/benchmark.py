@@ -34,6 +34,12 @@ class Options:
     up_arguments: str
     generate_arguments: str
     build_directory: Path
+    layout_name: str | None
+    store: str
+    transport: str
+    host_count: int | None
+    event_count: int
+    roles: Sequence[str]
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,9 @@ from collections.abc import Callable
 
 from . import layout, overload
 from .benchmark import Benchmark, Load, Options, Result
+from .disturbances import measure_failovers, measure_membership_changes
 from .measurement import Measurement
+from .soak import run_soak
 
 
 def count_cores(process_count: int) -> int:
@@ -75,8 +77,11 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T4": measure_first_packets,
     "T4-tcp": measure_tcp_connections,
     "T5": measure_udp,
+    "T6": measure_membership_changes,
+    "T7": measure_failovers,
     "T9": overload.measure_flood,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
+    "soak": run_soak,
 }

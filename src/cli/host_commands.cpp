@@ -135,10 +135,15 @@ void register_down_command(CLI::App& app, GlobalOptions& options) {
 }
 
 void register_restart_command(CLI::App& app, GlobalOptions& options) {
-  CLI::App& command = *app.add_subcommand("restart", "Replace every process on this host");
-  command.add_flag("--rolling")->description("One at a time, while the cluster serves")->required();
-  command.callback([&options] {
-    fmt::print("restarted {} processes\n", restart_host(ClusterDirectory(options.directory)));
+  CLI::App& command = *app.add_subcommand("restart", "Replace the processes on this host");
+  const CLI::Option* is_rolling =
+      command.add_flag("--rolling")->description("All, one at a time, while the cluster serves");
+  command.add_flag("--crashed")->description("Only those that are not running");
+  command.require_option(1);
+  command.callback([is_rolling, &options] {
+    const ClusterDirectory directory(options.directory);
+    fmt::print("restarted {} processes\n",
+               *is_rolling ? restart_host(directory) : restart_crashed_processes(directory));
   });
 }
 

@@ -93,6 +93,15 @@ void restart_etcd_member(const ClusterDirectory& directory, const HostState& sta
                     [&] { return is_etcd_healthy(directory, state.etcd_members[index]); });
 }
 
+/// A card that another host's command removed has exited, but still has its files.
+std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
+                                              const json& members) {
+  std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  std::erase_if(
+      daemons, [&](const DaemonConfig& daemon) { return find_member(members, daemon.id).empty(); });
+  return daemons;
+}
+
 }  // namespace
 
 json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
@@ -172,7 +181,42 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   return result;
 }
 
+std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
+  AdminClient client = directory.connect();
+  const HostState state = directory.load_host_state();
+  Launch launch(directory, state);
+  launch.commit();
+  std::size_t restarted_count = 0;
+  const auto restart_if_crashed = [&](const std::string& name, const auto& restart_process) {
+    const FileDescriptor lock = directory.acquire_lock();
+    if (directory.is_process_running(name)) return;
+    fmt::print(stderr, "restarting crashed {}\n", name);
+    restart_process();
+    ++restarted_count;
+  };
+  // Nothing waits for one process alone: it may need the others for a quorum.
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    restart_if_crashed(get_etcd_process_name(index), [&] { launch.restart_etcd_member(index); });
+  }
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.role != MemberRole::kController) continue;
+    restart_if_crashed(get_process_name(daemon), [&] { launch.restart_daemon(daemon); });
+  }
+  json members;
+  launch.wait_until("a controller lists the members", [&] {
+    members = client.call_any_controller("/v1/members");
+    return !members.empty();
+  });
+  for (const DaemonConfig& daemon : load_member_configs(directory, members)) {
+    restart_if_crashed(get_process_name(daemon), [&] { launch.restart_daemon(daemon); });
+  }
+  if (restarted_count != 0) launch.wait_until_serving(client);
+  return restarted_count;
+}
+
 std::size_t restart_host(const ClusterDirectory& directory) {
+  // This restores the redundancy that the other restarts need.
+  restart_crashed_processes(directory);
   AdminClient client = directory.connect();
   const HostState state = directory.load_host_state();
   std::vector<std::pair<std::string, std::function<void()>>> steps;
@@ -180,11 +224,8 @@ std::size_t restart_host(const ClusterDirectory& directory) {
     steps.emplace_back(get_etcd_process_name(index),
                        [&, index] { restart_etcd_member(directory, state, index); });
   }
-  std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
-  // A card that another host's command removed has exited, but still has its files.
-  const json members = client.call_any_controller("/v1/members");
-  std::erase_if(
-      daemons, [&](const DaemonConfig& daemon) { return find_member(members, daemon.id).empty(); });
+  std::vector<DaemonConfig> daemons =
+      load_member_configs(directory, client.call_any_controller("/v1/members"));
   std::stable_partition(daemons.begin(), daemons.end(), [](const DaemonConfig& daemon) {
     return daemon.role == MemberRole::kController;
   });
@@ -192,10 +233,6 @@ std::size_t restart_host(const ClusterDirectory& directory) {
     steps.emplace_back(get_process_name(daemon),
                        [&, id = daemon.id] { restart_card(directory, id); });
   }
-  // Crashed processes come first, which restores the redundancy that the other restarts need.
-  std::stable_partition(steps.begin(), steps.end(), [&](const auto& step) {
-    return !directory.is_process_running(step.first);
-  });
   for (std::size_t index = 0; index < steps.size(); ++index) {
     fmt::print(stderr, "restarting {} ({} of {})\n", steps[index].first, index + 1, steps.size());
     steps[index].second();

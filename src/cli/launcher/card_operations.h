@@ -31,6 +31,9 @@ nlohmann::json remove_cards(const ClusterDirectory& directory, const CardSelecti
 /// Replaces the process of a card or controller of this host, draining it first if it serves.
 nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);
 
+/// Starts all processes of this host that are not running, together, and returns their number.
+std::size_t restart_crashed_processes(const ClusterDirectory& directory);
+
 /// Replaces every process of this host, one at a time, and returns their number.
 std::size_t restart_host(const ClusterDirectory& directory);
 

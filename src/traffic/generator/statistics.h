@@ -61,6 +61,7 @@ struct TimelineInterval {
   void merge_from(const TimelineInterval& other);
 
   std::uint64_t verdict_count = 0;
+  std::uint64_t refused_count = 0;
   std::uint64_t max_saved_latency_ns = 0;
   std::uint64_t max_first_packet_latency_ns = 0;
 };

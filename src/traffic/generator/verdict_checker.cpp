@@ -136,6 +136,7 @@ void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload) {
 
 void VerdictChecker::handle_undecided_packet(Packet packet, Action action, Workload& workload) {
   if (action == Action::kRefused) {
+    ++latest_results_.refused_count;
     if (packet.connection_class == ConnectionClass::kFlood) {
       ++(*counters_)[Counters::kRefusedFlood];
     } else if (packet.step == Step::kFirst) {

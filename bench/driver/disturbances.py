@@ -1,0 +1,144 @@
+"""T6 and T7: the delay of packets while cards join, leave and fail."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass
+from functools import partial
+
+from faults.convergence import wait_for_convergence, wait_for_failover
+from faults.deployment import Deployment, JsonObject
+from faults.injection import FAULTS
+
+from .benchmark import Benchmark, Load, Options, Result
+from .fault_run import start_loaded_cluster
+from .layout import CHASSIS, DEDICATED
+from .measurement import Measurement
+
+LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED}
+PEAK_FRACTION = 0.7
+MAX_TIMELINE_LENGTH = 8000
+# Bounds the mean time of an event with its recovery. The load ends after the last event.
+EVENT_BUDGET_S = 25
+UNDISTURBED = "undisturbed"
+
+
+@dataclass(frozen=True)
+class Event:
+    kind: str
+    start_ns: int
+    # When the rebalance was finished, or each partition had two copies again.
+    end_ns: int
+
+
+class EventRecorder:
+    def __init__(self, deployment: Deployment, seed: int, interval_s: float) -> None:
+        self.deployment = deployment
+        self.random = random.Random(seed)
+        self.interval_s = interval_s
+        self.events: list[Event] = []
+
+    @contextmanager
+    def record_event(self, kind: str) -> Iterator[None]:
+        start_ns = time.monotonic_ns()
+        yield
+        self.events.append(Event(kind, start_ns, time.monotonic_ns()))
+        # Delayed verdicts arrive before the timeline interval in which the next event starts.
+        time.sleep(self.interval_s + 0.1)
+
+    def record_undisturbed_load(self) -> None:
+        with self.record_event(UNDISTURBED):
+            time.sleep(0.5)
+
+    def add_and_remove_card(self, role: str) -> None:
+        host = self.random.choice(self.deployment.hosts)
+        with self.record_event(f"{role} addition"):
+            result = host.run_json("card", "add", f"--role={role.removesuffix('-card')}")
+        # Removing the same card restores the layout's assignment of cards to CPUs.
+        with self.record_event(f"{role} removal"):
+            host.run_command("card", "remove", result["id"])
+
+    def fail_card(self, role: str, fault_name: str) -> None:
+        card = self.random.choice(self.deployment.list_processes(role))
+        with FAULTS[fault_name](self.deployment, [card]):
+            with self.record_event(f"{role} {fault_name}"):
+                wait_for_failover(self.deployment, [card])
+            return_ns = time.monotonic_ns()
+        wait_for_convergence(self.deployment)
+        self.events.append(Event(f"{role} return", return_ns, time.monotonic_ns()))
+        time.sleep(self.interval_s + 0.1)
+
+
+def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) -> list[JsonObject]:
+    """Attributes each timeline interval to the last event that started before its end."""
+    results = []
+    end_times_ns = [event.start_ns for event in events[1:]] + [float("inf")]
+    for event, end_ns in zip(events, end_times_ns):
+        intervals = [
+            interval for interval in report["timeline"] if event.start_ns
+            < report["measurement_start_ns"] + (interval["start_s"] + interval_s) * 1e9 <= end_ns]
+        results.append({
+            **asdict(event), "duration_s": (event.end_ns - event.start_ns) / 1e9,
+            "delay_ms": max(interval[f"max_{name}_latency_us"] for interval in intervals
+                            for name in ("saved", "first_packet")) / 1000,
+            "refused_count": sum(interval["refused_count"] for interval in intervals)})
+    return results
+
+
+def print_results(results: list[JsonObject]) -> None:
+    print(f"{'kind':26}{'events':>7}{'worst delay':>15}{'median':>13}{'worst duration':>16}"
+          f"{'refused':>9}")
+    for kind in sorted({result["kind"] for result in results}):
+        rows = [result for result in results if result["kind"] == kind]
+        delays_ms = sorted(row["delay_ms"] for row in rows)
+        print(f"{kind:26}{len(rows):7}{delays_ms[-1]:12.1f} ms{delays_ms[len(rows) // 2]:10.1f} ms"
+              f"{max(row['duration_s'] for row in rows):14.2f} s"
+              f"{sum(row['refused_count'] for row in rows):9}")
+
+
+def measure_events(options: Options, default_layout_name: str,
+                   actions: list[Callable[[EventRecorder], None]]) -> Result:
+    benchmark = Benchmark(options, LAYOUTS[options.layout_name or default_layout_name],
+                          [f"--transport={options.transport}"])
+    rate = options.rate or PEAK_FRACTION * benchmark.measure_load(Load()).packet_rate
+    duration_s = options.duration_s or EVENT_BUDGET_S * options.event_count * len(actions)
+    interval_s = max(0.05, duration_s / MAX_TIMELINE_LENGTH)
+    arguments = [f"--packet-rate={rate:.0f}".replace("inf", "max"), f"--duration={duration_s}",
+                 f"--warm-up={options.warm_up_s or Load.warm_up_s}",
+                 f"--timeline-interval={interval_s}"]
+    with start_loaded_cluster(benchmark, arguments) as (deployment, traffic):
+        recorder = EventRecorder(deployment, options.seed, interval_s)
+        for index in range(options.event_count):
+            print(f"round {index + 1} of {options.event_count}", flush=True)
+            for action in actions:
+                wait_for_convergence(deployment)
+                recorder.record_undisturbed_load()
+                action(recorder)
+                traffic.check_running()
+        report = traffic.finish_load()
+        status = deployment.get_status()
+    results = evaluate_events(recorder.events, report, interval_s)
+    measurement = Measurement({**report, "status": status, "events": results})
+    print(measurement.format_summary())
+    print_results(results)
+    disturbed = [result for result in results if result["kind"] != UNDISTURBED]
+    baseline_ms = max(result["delay_ms"] for result in results if result["kind"] == UNDISTURBED)
+    unit = (f"ms worst delay ({baseline_ms:.0f} ms undisturbed), worst duration "
+            f"{max(result['duration_s'] for result in disturbed):.2f} s")
+    return Result(max(result["delay_ms"] for result in disturbed), unit, [measurement])
+
+
+def measure_membership_changes(options: Options) -> Result:
+    """worst delay while a card is added or removed, and the time until that is finished"""
+    return measure_events(options, "chassis", [
+        partial(EventRecorder.add_and_remove_card, role=f"{role}-card") for role in options.roles])
+
+
+def measure_failovers(options: Options) -> Result:
+    """worst delay while a card fails, and the time until each partition has two copies"""
+    can_isolate = options.host_count and options.transport == "udp"
+    return measure_events(options, "dedicated", [
+        partial(EventRecorder.fail_card, role=f"{role}-card", fault_name=fault_name)
+        for role in options.roles
+        for fault_name in ["crash", "pause", *(["isolation"] if can_isolate else [])]])

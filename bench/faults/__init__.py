@@ -1,0 +1,1 @@
+"""Fault injection and checking, shared by the cluster tests and bench/run.py."""
