@@ -1,7 +1,6 @@
 #include "service/admission_control.h"
 
 #include <cmath>
-#include <limits>
 #include <map>
 #include <utility>
 
@@ -82,7 +81,7 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   const std::int64_t room = std::min(quota_room, table_room);
   is_sketch_active_ = room <= quota / kCountingRoomDivisor || level != OverloadLevel::kNone;
 
-  Limit limit{std::numeric_limits<std::int64_t>::max(), Reason::kOverload};
+  Limit limit;
   if (level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;

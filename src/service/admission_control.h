@@ -41,9 +41,14 @@ class AdmissionControl {
   template <typename Address>
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
-    const Limit limit = compute_limit(occupancy, now);
+    Limit limit = compute_limit(occupancy, now);
     if (!is_sketch_active_) [[likely]] {
       return std::nullopt;
+    }
+    // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
+    if (request.is_resent() &&
+        occupancy.unconfirmed_count < get_quota(occupancy.owned_partition_count)) {
+      limit = {};
     }
     return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), now);
   }
@@ -64,8 +69,8 @@ class AdmissionControl {
  private:
   /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
   struct Limit {
-    std::int64_t address_count;
-    Reason reason;
+    std::int64_t address_count = INT64_MAX;
+    Reason reason = Reason::kOverload;
   };
 
   /// Also sets `is_sketch_active_`.

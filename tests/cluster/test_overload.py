@@ -38,10 +38,10 @@ def replay_packets(cluster, packets):
     return [tuple(line.split("\t")[1:3]) for line in cluster.run("replay", path).stdout.splitlines()]
 
 
-def sum_verdict_counts(sources):
+def sum_verdict_counts(cards):
     counts = Counter()
-    for source in sources:
-        for action, reason_counts in source["verdict_counts"].items():
+    for card in cards:
+        for action, reason_counts in card["verdict_counts"].items():
             counts += {(action, reason): count for reason, count in reason_counts.items()}
     return counts
 
@@ -99,8 +99,10 @@ def test_flood_is_refused_near_the_quota_and_counted_exactly(start_cluster, floo
 
     outcomes = ("accepted", "dropped", "refused")
     assert report["sent_packet_count"] == sum(report[f"{name}_packet_count"] for name in outcomes)
-    client_counts = sum_verdict_counts([report])
-    assert client_counts.total() == report["sent_packet_count"]
+    client_counts = {
+        tuple(name.split("/")): count for name, count in report["verdict_counts"].items()
+    }
+    assert sum(client_counts.values()) == report["sent_packet_count"]
     assert sum_verdict_counts(status["interface_cards"]) == client_counts
     assert sum_verdict_counts(status["service_cards"]) == client_counts
 

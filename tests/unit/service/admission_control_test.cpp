@@ -158,6 +158,15 @@ TEST_F(AdmissionControlTest, flooded_destination_is_admitted_after_the_flood_exp
   EXPECT_EQ(admit_connection(make_request(1, 1000)), std::nullopt);
 }
 
+TEST_F(AdmissionControlTest, resent_packet_to_a_heavy_destination_is_admitted_within_the_quota) {
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  Ipv6Request request = make_request(1, 1000);
+  request.key.flags |= FlowKey<Ipv6Address>::kResentFlag;
+  EXPECT_EQ(admit_connection(request), std::nullopt);
+  flood_expiry_times_.resize(get_quota());
+  EXPECT_EQ(admit_connection(request), Reason::kUnconfirmedQuota);
+}
+
 TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
   queue_length_ = 2000;
   run_traffic(5s, 20, make_spoofed_flood(1));
