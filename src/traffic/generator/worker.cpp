@@ -20,10 +20,6 @@ constexpr Duration kMaxWait = 1ms;
 /// without a result, for this long.
 constexpr Duration kStallTimeout = 15s;
 
-std::uint32_t get_window_size(const GeneratorOptions& options, std::uint32_t default_size) {
-  return options.window_size != 0 ? options.window_size : default_size;
-}
-
 class Worker {
  public:
   Worker(const GeneratorOptions& options, std::uint32_t worker_index, Environment& environment,
@@ -63,8 +59,9 @@ class Worker {
       stream->start_phase(phase, start);
     }
     const bool is_load = phase == Phase::kWarmUp || phase == Phase::kMeasuring;
+    // The other phases are closed loops, in which a large window is a standing queue.
     window_size_ =
-        is_load ? get_load_window_size(options_) : get_window_size(options_, kClosedLoopWindowSize);
+        std::min(get_load_window_size(options_), is_load ? UINT32_MAX : kClosedLoopWindowSize);
     if (phase == Phase::kOpening) {
       // Half-open connections stay a small part of the table, as they do in real traffic.
       const std::uint64_t session_count = options_.connection_count / options_.worker_count;
@@ -223,8 +220,10 @@ class Worker {
 }  // namespace
 
 std::uint32_t get_load_window_size(const GeneratorOptions& options) {
-  return get_window_size(
-      options, options.packet_rate == kMaxRate ? kClosedLoopWindowSize : kOpenLoopWindowSize);
+  if (options.window_size != 0) {
+    return options.window_size;
+  }
+  return options.packet_rate == kMaxRate ? kClosedLoopWindowSize : kOpenLoopWindowSize;
 }
 
 void run_worker(const GeneratorOptions& options, std::uint32_t worker_index,
