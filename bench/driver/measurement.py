@@ -8,7 +8,9 @@ MIN_DELIVERED_FRACTION = 0.99
 ADMITTED_FRACTION = 0.99
 # Of the legitimate new connections.
 MAX_REFUSED_FRACTION_UNDER_FLOOD = 0.001
-FAILURE_FIELDS = ("wrong_verdict_count", "lost_connection_count", "missing_verdict_count", "aborted")
+FAILURE_FIELDS = (
+    "wrong_verdict_count", "lost_connection_count", "missing_verdict_count", "aborted",
+)
 # These are failures too, unless the load is above the peak.
 OVERLOAD_FIELDS = ("timeout_packet_count", "refused_saved_packet_count")
 

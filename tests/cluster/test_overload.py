@@ -27,15 +27,16 @@ FLOOD_CAPACITY = 200_000
 
 def make_flow(index, destination_port=443):
     """Each index has its own source and destination, so no address is heavy."""
-    source, destination = (ipaddress.ip_address(base) + index for base in ("100.64.0.1", "16.0.0.1"))
-    return Direction(str(source), str(destination), destination_port=destination_port)
+    addresses = (str(ipaddress.ip_address(base) + index) for base in ("100.64.0.1", "16.0.0.1"))
+    return Direction(*addresses, destination_port=destination_port)
 
 
 def replay_packets(cluster, packets):
     """Returns the (verdict, reason) of each packet."""
     path = cluster.directory / "packets.pcap"
     path.write_bytes(pack_capture(packets))
-    return [tuple(line.split("\t")[1:3]) for line in cluster.run("replay", path).stdout.splitlines()]
+    lines = cluster.run("replay", path).stdout.splitlines()
+    return [tuple(line.split("\t")[1:3]) for line in lines]
 
 
 def sum_verdict_counts(cards):
@@ -126,7 +127,8 @@ def small_card_cluster(start_cluster):
     """Card 1 holds 200 records. It fills as the owner of some flows and the replica of others."""
     cluster = start_cluster(*SETTINGS)
     (config_path,) = cluster.directory.rglob("service-card-1.toml")
-    config_path.write_text(re.sub(r"record_limit = .*", "record_limit = 200", config_path.read_text()))
+    config_text = re.sub(r"record_limit = .*", "record_limit = 200", config_path.read_text())
+    config_path.write_text(config_text)
     cluster.run("card", "restart", 1)
     assert cluster.get_member(1)["record_limit"] == 200
     return cluster
@@ -185,7 +187,7 @@ def test_full_table_evicts_nothing_and_listing_refreshes_nothing(small_card_clus
     def count_idle_flows():
         replies = [flow.get_reverse().build_udp() for flow in active_flows]
         assert set(replay_packets(cluster, replies)) == {("accept", "established")}
-        count = len(cluster.run("conntrack", "-L", "-p", "udp", "--dport", 5002).stdout.splitlines())
+        count = cluster.run("conntrack", "-L", "-p", "udp", "--dport", 5002).stdout.count("\n")
         assert count == len(idle_flows) or time.monotonic() - start_time >= timeout_s
         return count
 
