@@ -40,16 +40,15 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
   return config;
 }
 
-void restart_card(Cluster& cluster, MemberProcess& card) {
+void restart_card(Cluster& cluster, MemberProcess& card, RemoveCardsCommand::Mode mode) {
   const CardId card_id = card.get_config().card_id;
-  cluster.submit_command(
-      RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart},
-      [&cluster, &card, card_id](const AdminResult& result) {
-        if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
-          card.crash_process(true);
-          cluster.start_member(card_id);
-        }
-      });
+  cluster.submit_command(RemoveCardsCommand{{card_id}, "", mode}, [&cluster, &card, card_id](
+                                                                      const AdminResult& result) {
+    if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
+      card.crash_process(true);
+      cluster.start_member(card_id);
+    }
+  });
 }
 
 void start_operator_command(Simulation& simulation, Profile profile) {
@@ -73,7 +72,10 @@ void start_operator_command(Simulation& simulation, Profile profile) {
       cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
       break;
     case 2:
-      restart_card(cluster, card);
+      // kRestart may leave two cards, so that a single fault would leave no card for a replica.
+      restart_card(cluster, card,
+                   profile == Profile::kSingleFaults ? RemoveCardsCommand::Mode::kDrain
+                                                     : RemoveCardsCommand::Mode::kRestart);
       break;
     case 3:
       cluster.submit_command(
