@@ -47,7 +47,7 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
   const std::chrono::duration<double> cost(static_cast<double>(initial_budget - slot_budget) /
                                            compute_slots_per_second());
   next_step_time_ =
-      std::max(next_step_time_, now - 2 * kWakeUpSlack) + std::chrono::ceil<Duration>(cost);
+      std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) + std::chrono::ceil<Duration>(cost);
   if (blocked_since_) {
     return now + kBlockedRetryInterval;
   }

@@ -92,7 +92,7 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
             other.is_resent_by_client);
   };
   const PartitionTimeline& timeline = monitor.get_partition_timeline(flow.partition);
-  if (count_record_holders(cluster, clients, flow) < 2 &&
+  if (!is_record_on_two_cards(cluster, clients, flow) &&
       operation.end_time - operation.start_time < cluster.config.settings.max_hold &&
       !is_concurrent(timeline.single_copy) && !is_concurrent(timeline.losses) &&
       !is_concurrent(monitor.get_policy_timeline(flow.port).denials) &&

@@ -37,6 +37,20 @@ const PartitionStore& get_store(const MemberProcess& card) {
   return static_cast<const ServiceProcess&>(card).get_card().get_store();
 }
 
+std::string format_any_entry(const PartitionStore& store) {
+  std::string text;
+  for (PartitionId id = 0; id < store.get_partition_count() && text.empty(); ++id) {
+    if (const Partition* partition = store.find_partition(id)) {
+      partition->copy.visit_entries([&](const auto& /*table*/, const auto& slot) {
+        text =
+            fmt::format("flow {} with state={} in partition {} with role={}", slot.key.zone,
+                        static_cast<int>(slot.value.state), id, static_cast<int>(partition->role));
+      });
+    }
+  }
+  return text;
+}
+
 std::string format_live_copies(const Cluster& cluster, PartitionId id) {
   std::string text;
   for (const MemberProcess* card : cluster.list_live_members(MemberRole::kServiceCard)) {
@@ -79,23 +93,32 @@ std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess&
 
 }  // namespace
 
-std::size_t count_record_holders(const Cluster& cluster, const Clients& clients, const Flow& flow) {
+bool is_record_on_two_cards(const Cluster& cluster, const Clients& clients, const Flow& flow) {
+  const auto is_in_copy = [&](const PartitionCopy* copy) {
+    return clients.visit_request(flow,
+                                 [&](const auto& request) { return has_record(copy, request); });
+  };
+  const auto is_holder = [&](const MemberProcess* card) {
+    if (card->get_state().get_version() == 0) {
+      return false;
+    }
+    const PartitionStore& store = get_store(*card);
+    const Partition* partition = store.find_partition(flow.partition);
+    const auto& retired_copies = card->get_state().get_assignment(flow.partition).retired_copies;
+    return (partition != nullptr && is_in_copy(&partition->copy)) ||
+           std::any_of(retired_copies.begin(), retired_copies.end(), [&](const auto& retired) {
+             return is_in_copy(
+                 store.find_retired_copy(flow.partition, retired.copy.created_version));
+           });
+  };
+  // Searching all of 1,000 cards for each packet would dominate the run.
+  const Assignment& assignment = cluster.get_state().get_assignment(flow.partition);
+  if (!assignment.replicas.empty() && is_holder(&cluster.get_process(assignment.owner.holder)) &&
+      is_holder(&cluster.get_process(assignment.replicas[0].holder))) {
+    return true;
+  }
   const auto& cards = cluster.get_service_processes();
-  return clients.visit_request(flow, [&](const auto& request) {
-    return std::count_if(cards.begin(), cards.end(), [&](const ServiceProcess* card) {
-      if (card->get_state().get_version() == 0) {
-        return false;
-      }
-      const PartitionStore& store = get_store(*card);
-      const Partition* partition = store.find_partition(flow.partition);
-      const auto& retired_copies = card->get_state().get_assignment(flow.partition).retired_copies;
-      return (partition != nullptr && has_record(&partition->copy, request)) ||
-             std::any_of(retired_copies.begin(), retired_copies.end(), [&](const auto& retired) {
-               return has_record(
-                   store.find_retired_copy(flow.partition, retired.copy.created_version), request);
-             });
-    });
-  });
+  return std::count_if(cards.begin(), cards.end(), is_holder) >= 2;
 }
 
 std::string find_unfinished_recovery(const Cluster& cluster) {
@@ -143,7 +166,8 @@ std::string find_leak(const Cluster& cluster) {
   const auto cards = cluster.list_live_members(MemberRole::kServiceCard);
   for (const MemberProcess* card : cards) {
     if (const std::uint64_t count = get_store(*card).get_table_context().entry_count; count != 0) {
-      return fmt::format("{} has entry_count={}", card->name, count);
+      return fmt::format("{} has entry_count={}, such as {}", card->name, count,
+                         format_any_entry(get_store(*card)));
     }
   }
   for (const MemberProcess* card : cards) {

@@ -6,8 +6,8 @@
 /// returns an empty string.
 namespace flowring::simulation {
 
-/// Counts the incarnations, crashed ones too, with a record of `flow` in a live or retired copy.
-std::size_t count_record_holders(const Cluster& cluster, const Clients& clients, const Flow& flow);
+/// Retired copies and crashed incarnations count too.
+bool is_record_on_two_cards(const Cluster& cluster, const Clients& clients, const Flow& flow);
 
 /// Every live process is a reachable member with the whole log, and every partition has exactly
 /// two copies, both complete and on live cards.
