@@ -86,8 +86,9 @@ def main() -> None:
             subprocess.run([*flowring, "up", "--service-cards=3", "--interface-cards=2",
                             "--capacity=1M"], stdout=sys.stderr, check=True)
             for _ in range(arguments.repeats):
-                for name, bridge in (("nftables", run_kernel_bridge(topology)),
-                                     ("flowring", run_flowring_bridge(flowring, arguments.threads))):
+                bridges = {"nftables": run_kernel_bridge(topology),
+                           "flowring": run_flowring_bridge(flowring, arguments.threads)}
+                for name, bridge in bridges.items():
                     with bridge:
                         for metric, value in measure_link(topology, arguments.duration):
                             results[metric, name].append(value)

@@ -12,7 +12,7 @@ import sys
 import pytest
 
 from cluster import COMMAND_TIMEOUT_S, REPOSITORY_DIRECTORY, wait_until
-from synthetic_packets import Direction
+from synthetic_packets import UDP, Direction
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "bench"))
 from driver.bridge_topology import (  # noqa: E402
@@ -22,6 +22,7 @@ from driver.bridge_topology import (  # noqa: E402
 SENDER_SCRIPT = """
 import socket, sys
 link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+link.setsockopt(263, 15, 1)  # PACKET_VNET_HDR
 for frame in sys.argv[1:]:
     link.sendto(bytes.fromhex(frame), ("eth0", 0))
 """
@@ -97,11 +98,12 @@ def can_ping(host, address, *options, timeout_s=30):
     return host.run("ping", "-c1", f"-w{timeout_s}", *options, address, check=False).returncode == 0
 
 
-def exchange_frames(sender, receiver, frames, expected_count):
+def exchange_frames(sender, receiver, frames, expected_count, offload_header=bytes(10)):
     """Sends `frames`, and returns the first `expected_count` that arrive."""
     listener = receiver.start(sys.executable, "-c", RECEIVER_SCRIPT)
     listener.stdout.readline()
-    sender.run(sys.executable, "-c", SENDER_SCRIPT, *(frame.hex() for frame in frames))
+    arguments = [(offload_header + frame).hex() for frame in frames]
+    sender.run(sys.executable, "-c", SENDER_SCRIPT, *arguments)
     lines = (line for line in listener.stdout if line.startswith(MAC_ADDRESSES.hex()))
     return {bytes.fromhex(line) for line in itertools.islice(lines, expected_count)}
 
@@ -228,6 +230,27 @@ def test_vlan_tags_are_kept_and_select_zones(topology, cluster):
     replies = [build_frame(reply, 0x8100, vlan, 0x0800) for vlan in (30, 20, 10)]
     assert exchange_frames(topology.server, topology.subscriber, replies, 2) == set(replies[1:])
     assert stop_bridge(bridge)[1]["dropped"] == 1
+
+
+def test_tagged_combined_frame_is_segmented_with_valid_checksums(topology, cluster):
+    topology.firewall.run("ethtool", "-K", "outside", "tx", "off", "tx-udp-segmentation", "off")
+    start_bridge(cluster)
+    flow = Direction("2001:db8:1000::9", "2001:db8:2000::9")
+    packet = bytearray(flow.build_ip(UDP, flow.pack_udp(3000)))
+
+    def sum_words(packet):
+        """Returns the ones' complement sum of the UDP pseudo-header, header and payload."""
+        return (int.from_bytes(packet[8:], "big") + UDP + len(packet) - 40) % 0xFFFF
+
+    packet[46:48] = sum_words(packet[:40] + bytes(3008)).to_bytes(2, "big")
+    # NEEDS_CSUM, GSO_UDP_L4, header length, segment size, checksum start and offset.
+    offload_header = struct.pack("<BB4H", 1, 5, 66, 1200, 58, 6)
+    packet[48:] = random.Random(1).randbytes(3000)
+    frames = [build_frame(packet, 0x8100, 10, 0x86DD)]
+    segments = exchange_frames(topology.subscriber, topology.server, frames, 3, offload_header)
+    assert sorted(len(segment) - 66 for segment in segments) == [600, 1200, 1200]
+    for segment in segments:
+        assert segment[:18] == frames[0][:18] and sum_words(segment[18:]) == 0
 
 
 def test_only_arp_and_listed_ether_types_bypass_the_policy(topology, cluster):
