@@ -43,10 +43,7 @@ TEST_F(EventFollowerTest, each_flow_is_created_and_destroyed_once_across_move_an
   add_card();
   flows.merge(open_flows(500));
   cluster.get_member(1).pause_process();
-  for (Flow& flow : simulation.clients.get_flows()) {
-    simulation.clients.submit_packet(flow, {}, 0);  // Rule 9 writes these records again.
-  }
-  simulation.wait_for_results();
+  environment.run_for(2s);
   cluster.get_member(1).resume_process();
   environment.run_for(40s);
   end_subscriptions();
@@ -54,6 +51,19 @@ TEST_F(EventFollowerTest, each_flow_is_created_and_destroyed_once_across_move_an
   EXPECT_THAT(flows_by_event_[RecordEvent::kUpdate], IsEmpty());
   EXPECT_EQ(flows_by_event_[RecordEvent::kDestroy], flows);
   EXPECT_THAT(gaps_, IsEmpty());
+}
+
+TEST_F(EventFollowerTest, record_written_ahead_of_its_backfill_is_no_update) {
+  open_flows(40'000);
+  cluster.network.config.stream_capacity = 1;
+  cut_replication();
+  cluster.get_member(1).crash_process(true);
+  for (std::size_t index = 0; index < 2000; ++index) {
+    simulation.clients.submit_packet(simulation.clients.get_flows()[index], {}, 0);
+    environment.run_for(50us);
+  }
+  end_subscriptions();
+  EXPECT_THAT(flows_by_event_[RecordEvent::kUpdate], IsEmpty());
 }
 
 TEST_F(EventFollowerTest, cards_count_what_a_full_link_cannot_take) {

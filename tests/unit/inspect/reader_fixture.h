@@ -48,6 +48,14 @@ class ReaderFixture {
     return indexes;
   }
 
+  /// Delays writes and backfills, but not leases.
+  void cut_replication() {
+    cluster.network.add_cut([](const Process& sender, const Process& receiver, Channel channel) {
+      return std::max(sender.address.port, receiver.address.port) < kFirstInterfaceCardId &&
+             channel == Channel::kData;
+    });
+  }
+
   template <typename Reader, typename... Arguments>
   ReaderProcess<Reader>& start_reader(Arguments&&... arguments) {
     const auto port = static_cast<std::uint32_t>(5000 + readers_.size());

@@ -97,6 +97,25 @@ TEST(TableScan, isolated_former_owner_does_not_answer) {
   EXPECT_EQ(list_flows(fixture), expected);
 }
 
+TEST(TableScan, incomplete_owner_answers_only_after_recovery) {
+  ReaderFixture fixture;
+  Cluster& cluster = fixture.cluster;
+  const FlowIndexes expected = fixture.open_flows(500);
+  const Assignment assignment = cluster.get_state().get_assignment(0);
+  fixture.cut_replication();
+  cluster.get_process(assignment.owner.holder).pause_process();
+  ASSERT_TRUE(fixture.environment.run_until(
+      [&] { return cluster.get_state().get_assignment(0).owner != assignment.owner; }, 5s));
+  cluster.get_process(assignment.replicas[0].holder).crash_process(true);
+  fixture.environment.run_for(50ms);
+  cluster.network.remove_all_cuts();
+  const TableScan& scan = start_scan(fixture).reader;
+  fixture.environment.run_for(5s);
+  EXPECT_FALSE(scan.is_finished());
+  cluster.get_process(assignment.owner.holder).resume_process();
+  EXPECT_EQ(finish_scan(fixture, scan), expected);
+}
+
 TEST(TableScan, stale_interface_card_does_not_hide_an_added_card) {
   for (const CardId stale_id : {kFirstInterfaceCardId, kFirstInterfaceCardId + 1}) {
     ReaderFixture fixture;
