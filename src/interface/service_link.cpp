@@ -135,15 +135,32 @@ void ServiceLink::update_congestion(Duration max_hold, TimePoint now) {
   if (silent_tick_count_ != 0) {
     return;
   }
-  backlog_start_time_ = std::min(backlog_start_time_, now);
+  if (backlog_start_time_ == TimePoint::max()) {
+    backlog_start_time_ = now;
+    backlog_start_batch_id_ = next_batch_id_;
+  }
   const TimePoint oldest_arrival_time = get_unsent_packets().front().get_arrival_time();
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
-  if (queueing_delay > max_hold / 2) {
+  // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.
+  if (queueing_delay > max_hold * 3 / 4 ||
+      (queueing_delay > max_hold / 4 && predict_queueing_delay(max_hold, now) > max_hold / 2)) {
     congestion_ = Congestion::kRefuseAll;
   } else {
-    congestion_ = queueing_delay > max_hold / 20 ? Congestion::kRefuseOpening : Congestion::kNone;
+    congestion_ =
+        queueing_delay > max_hold * 3 / 40 ? Congestion::kRefuseOpening : Congestion::kNone;
   }
+}
+
+/// Uses the drain rate of the present backlog, over at most the last two `max_hold`.
+Duration ServiceLink::predict_queueing_delay(Duration max_hold, TimePoint now) {
+  const Duration elapsed = now - backlog_start_time_;
+  const std::uint32_t drained_count = std::max(next_batch_id_ - backlog_start_batch_id_, 1U);
+  if (elapsed > 2 * max_hold) {
+    backlog_start_time_ += elapsed / 2;
+    backlog_start_batch_id_ += drained_count / 2;
+  }
+  return elapsed / drained_count * std::ssize(get_unsent_packets());
 }
 
 }  // namespace flowring

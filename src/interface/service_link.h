@@ -87,6 +87,7 @@ class alignas(64) ServiceLink {
   }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(Duration max_hold, TimePoint now);
+  Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
   /// The first `sent_count_` await a kReplies. Both families share the queue and are told apart
   /// without branches, since a batch is often too short for its loops to be predicted.
@@ -106,6 +107,7 @@ class alignas(64) ServiceLink {
   PeerClock clock_;
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint backlog_start_time_ = TimePoint::max();
+  std::uint32_t backlog_start_batch_id_ = 0;
   DeferredPackets deferred_packets_;
 };
 

@@ -23,7 +23,7 @@ std::string format_endpoint(const Address& address, std::uint16_t port) {
   constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
   std::array<char, INET6_ADDRSTRLEN> text{};
   inet_ntop(kIsIpv6 ? AF_INET6 : AF_INET, address.data(), text.data(), text.size());
-  return fmt::format(kIsIpv6 ? "[{}]:{}" : "{}:{}", text.data(), port);
+  return fmt::format(fmt::runtime(kIsIpv6 ? "[{}]:{}" : "{}:{}"), text.data(), port);
 }
 
 template <typename Address>

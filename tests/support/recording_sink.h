@@ -36,6 +36,9 @@ class RecordingSink final : public MessageSink {
       return false;
     }
     messages_[peer].push_back(join_parts(parts));
+    if (nearly_full_peers.erase(peer) != 0) {
+      blocked_peers.insert(peer);
+    }
     return true;
   }
 
@@ -44,6 +47,8 @@ class RecordingSink final : public MessageSink {
   }
 
   std::set<NodeId> blocked_peers;
+  /// These become blocked after one more message.
+  std::set<NodeId> nearly_full_peers;
   std::set<NodeId> removed_peers;
   std::vector<NodeAddress> discovered_addresses;
 

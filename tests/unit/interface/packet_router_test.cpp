@@ -124,6 +124,29 @@ TEST_F(RouterTest, standing_queue_refuses_syn_only_if_the_card_is_not_silent) {
   EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
 }
 
+TEST_F(RouterTest, twice_the_peak_load_is_refused_before_any_packet_expires) {
+  // The card answers one full batch of 340 packets in 170 ms.
+  sink.blocked_peers = {kCardA};
+  for (int time_ms = 1; time_ms <= 30 * 170; ++time_ms) {
+    now += 1ms;
+    for (int index = 0; index < 4; ++index) {
+      submit_packet(0);
+    }
+    if (time_ms % 170 == 0) {
+      sink.nearly_full_peers = std::exchange(sink.blocked_peers, {});
+      answer_all(receive_batch(kCardA), kAccept);
+    }
+    router.record_activity(kCardA);
+    ASSERT_THAT(router.process_tick(now), IsEmpty());
+    run_duty_cycle();
+  }
+  std::map<Verdict, int> counts;
+  for (const auto& [packet_number, verdict] : verdicts) {
+    ++counts[verdict];
+  }
+  EXPECT_THAT(counts, ElementsAre(Pair(kAccept, 30 * 340), Pair(kOverload, testing::Gt(8000))));
+}
+
 TEST_F(RouterTest, only_a_completely_silent_card_is_overdue) {
   submit_packet(0);
   submit_packet(2);
