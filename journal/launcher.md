@@ -27,6 +27,10 @@ uses 80 ms per card on a core unless cores are ample. The factor leaves about si
 delay seen, and was not tuned further. The first row also had 944 wrong verdicts. No timeout may cause
 those, so they showed a defect in the cards that the longer default only hides.
 
+Counting only the cluster's own cards was a wrong guess. At a load average of 177 on 32 cores, 8 + 4
+cards with 25 ms logged 62 and 78 suspicions in two short runs, and one `card add` had not finished
+after about 5 minutes. `up` now uses 150 ms if other work already occupies every CPU.
+
 ## Ports
 
 Cards need the controllers' ports before the controllers run. Binding port 0 and closing the socket

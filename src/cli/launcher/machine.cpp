@@ -32,6 +32,17 @@ std::uint64_t read_available_memory(const path& root) {
   return kibibytes * 1024;
 }
 
+/// The load average alone outlasts a build that has ended, and the runnable count alone is noisy.
+bool is_overloaded(const path& root) {
+  double load_average = 0;
+  double longer_average = 0;
+  double runnable_count = 0;
+  std::ifstream(root / "proc/loadavg") >> load_average >> longer_average >> longer_average >>
+      runnable_count;
+  return std::min(load_average, runnable_count) >
+         static_cast<double>(::sysconf(_SC_NPROCESSORS_CONF));
+}
+
 /// Returns the directories of this process's cgroups and of their ancestors.
 std::vector<path> list_cgroup_directories(const path& root) {
   std::vector<path> directories;
@@ -73,6 +84,7 @@ Machine inspect_machine(const path& root) {
   machine.cpus = list_allowed_cpus();
   machine.core_count = machine.cpus.size();
   machine.available_memory_bytes = read_available_memory(root);
+  machine.is_overloaded = is_overloaded(root);
   for (const path& directory : list_cgroup_directories(root))
     apply_cgroup_limits(directory, machine);
   return machine;

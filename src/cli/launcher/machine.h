@@ -12,6 +12,8 @@ struct Machine {
   /// The size of `cpus`, or less if a cgroup limits CPU time.
   std::uint32_t core_count = 1;
   std::uint64_t available_memory_bytes = 0;
+  /// Whether other work already occupies every CPU.
+  bool is_overloaded = false;
 };
 
 /// Reads the affinity mask, and /proc and the cgroups (version 1 or 2) below `root`.

@@ -60,8 +60,9 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
 SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts) {
   const std::uint32_t cards_per_core =
       (counts.get_total() + machine.core_count - 1) / machine.core_count;
-  const bool has_ample_cores =
-      machine.core_count >= kLargeMachineCoreCount && cards_per_core <= kMaxFastCardsPerCore;
+  const bool has_ample_cores = !machine.is_overloaded &&
+                               machine.core_count >= kLargeMachineCoreCount &&
+                               cards_per_core <= kMaxFastCardsPerCore;
   if (has_ample_cores && !has_remote_hosts) return {};
   const std::uint32_t suspicion_ms =
       has_ample_cores ? kRemoteSuspicionTimeoutMs

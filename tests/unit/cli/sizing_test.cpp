@@ -51,7 +51,7 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
   }
 }
 
-TEST(MachineTest, LimitsOfAncestorCgroupsApply) {
+TEST(MachineTest, ReadsAncestorCgroupLimitsAndLoad) {
   const std::filesystem::path root = testing::TempDir() + "/machine-" + std::to_string(::getpid());
   const auto write_file = [&](const std::string& path, const std::string& text) {
     std::filesystem::create_directories((root / path).parent_path());
@@ -69,6 +69,10 @@ TEST(MachineTest, LimitsOfAncestorCgroupsApply) {
   EXPECT_EQ(inspect_machine(root).core_count, 1U);
   write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000\n");
   EXPECT_EQ(inspect_machine(root).available_memory_bytes, 3000U);
+  write_file("proc/loadavg", "9000.00 1.00 1.00 1/9999 7\n");
+  EXPECT_FALSE(inspect_machine(root).is_overloaded);
+  write_file("proc/loadavg", "9000.00 1.00 1.00 9000/9999 7\n");
+  EXPECT_TRUE(inspect_machine(root).is_overloaded);
   std::filesystem::remove_all(root);
 }
 
