@@ -22,6 +22,7 @@ void FragmentMatcher::add_fragment(const Fragment& fragment) {
   Datagram& datagram = datagrams_[fragment.key];
   Reassembly& reassembly = datagram.reassembly;
   if (fragment.extent.offset == 0) {
+    scheduler_.enqueue_staged_packets();
     if (datagram.queue_index && datagram.queue_index != slot.queue_index &&
         !scheduler_.is_queue_empty(*datagram.queue_index)) {
       blocked_fragment_ = fragment;
@@ -29,7 +30,7 @@ void FragmentMatcher::add_fragment(const Fragment& fragment) {
     }
     reassembly.has_first_fragment = true;
     datagram.queue_index = slot.queue_index;
-    scheduler_.enqueue_packet(fragment.slot_index);
+    scheduler_.stage_packet(fragment.slot_index);
   } else {
     datagram.held_slots.push_back(fragment.slot_index);
   }
@@ -52,7 +53,7 @@ void FragmentMatcher::enqueue_held_fragments(Datagram& datagram,
                                              PacketScheduler::QueueIndex queue_index) {
   for (const SlotIndex slot_index : datagram.held_slots) {
     scheduler_.get_slot(slot_index).queue_index = queue_index;
-    scheduler_.enqueue_packet(slot_index);
+    scheduler_.stage_packet(slot_index);
   }
   datagram.held_slots.clear();
 }

@@ -32,7 +32,7 @@ class FragmentMatcher {
     const SlotIndex slot_index = scheduler_.allocate_slot(steps, packet_index);
     const Descriptor<Address>& last_step = steps.get_all_descriptors().back();
     if (last_step.kind < PacketKind::kLaterFragment) [[likely]] {
-      scheduler_.enqueue_packet(slot_index);
+      scheduler_.stage_packet(slot_index);
       return;
     }
     DatagramKey key{};

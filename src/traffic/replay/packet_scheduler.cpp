@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace flowring {
 
 template <typename Address>
@@ -34,12 +36,20 @@ template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv4Pac
 template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv6PacketSteps&,
                                                                    std::uint64_t);
 
-void PacketScheduler::enqueue_packet(SlotIndex slot_index) {
-  Queue& queue = queues_[slots_[slot_index].queue_index];
-  push_slot(queue.waiting_list, slot_index);
-  if (queue.waiting_list.head == slot_index) {
-    release_packets(queue);
+void PacketScheduler::stage_packet(SlotIndex slot_index) {
+  prefetch_line(&queues_[slots_[slot_index].queue_index]);
+  staged_slots_.push_back(slot_index);
+}
+
+void PacketScheduler::enqueue_staged_packets() {
+  for (const SlotIndex slot_index : staged_slots_) {
+    Queue& queue = queues_[slots_[slot_index].queue_index];
+    push_slot(queue.waiting_list, slot_index);
+    if (queue.waiting_list.head == slot_index) {
+      release_packets(queue);
+    }
   }
+  staged_slots_.clear();
 }
 
 void PacketScheduler::complete_packet(SlotIndex slot_index) {

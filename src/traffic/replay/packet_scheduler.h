@@ -45,8 +45,10 @@ class PacketScheduler {
 
   Slot& get_slot(SlotIndex slot_index) { return slots_[slot_index]; }
 
-  /// Appends an allocated packet to the queue that its slot names.
-  void enqueue_packet(SlotIndex slot_index);
+  /// Marks an allocated packet for the queue that its slot names, and prefetches that queue.
+  void stage_packet(SlotIndex slot_index);
+  /// Appends the staged packets to their queues, in order.
+  void enqueue_staged_packets();
 
   /// The caller submits ready packets in this order.
   bool has_ready_packet() const { return ready_list_.head != kNoSlot; }
@@ -56,6 +58,7 @@ class PacketScheduler {
   /// Frees the slot of a packet that has its verdict, and releases those that waited for it.
   void complete_packet(SlotIndex slot_index);
 
+  /// Ignores staged packets.
   bool is_queue_empty(QueueIndex queue_index) const {
     return queues_[queue_index].active_count == 0;
   }
@@ -85,6 +88,7 @@ class PacketScheduler {
   std::vector<Queue> queues_ = std::vector<Queue>(kOrphanQueue + 1);
   std::vector<Slot> slots_;
   std::vector<SlotIndex> free_slots_;
+  std::vector<SlotIndex> staged_slots_;
   SlotList ready_list_;
   std::size_t active_count_ = 0;
 };

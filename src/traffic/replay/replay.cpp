@@ -118,6 +118,7 @@ class Replay {
   }
 
   void submit_packets() {
+    scheduler_.enqueue_staged_packets();
     now_ = Clock::now();
     for (; scheduler_.has_ready_packet() && submitted_count_ < kMaxActiveCount;
          ++submitted_count_) {

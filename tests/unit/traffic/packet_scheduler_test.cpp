@@ -44,6 +44,7 @@ class PacketSchedulerTest : public testing::Test {
       if (read_count == packets_.size() && matcher_.can_add_packet()) {
         matcher_.release_orphans(read_count);
       }
+      scheduler_.enqueue_staged_packets();
       for (; scheduler_.has_ready_packet(); scheduler_.pop_ready_packet()) {
         const auto slot_index = scheduler_.peek_ready_packet();
         ingress_queues.at(scheduler_.get_slot(slot_index).get_ingress_index() % 3)
