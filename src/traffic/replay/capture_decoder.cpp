@@ -85,26 +85,26 @@ std::size_t CaptureDecoder::read_block_length(ByteSpan prefix) {
   return length;
 }
 
-std::optional<CaptureRecord> CaptureDecoder::decode_block(ByteSpan block) {
+const CaptureRecord* CaptureDecoder::decode_block(ByteSpan block) {
   return format_ == Format::kPcap ? decode_pcap_block(block) : decode_pcapng_block(block);
 }
 
-std::optional<CaptureRecord> CaptureDecoder::decode_pcap_block(ByteSpan block) {
+const CaptureRecord* CaptureDecoder::decode_pcap_block(ByteSpan block) {
   if (interfaces_.empty()) {
     // The high bits of the link type field describe the frame check sequence.
     interfaces_.push_back(
         {.link_type = read_integer<std::uint32_t>(block, 20) & UINT16_MAX,
          .tick_s = read_integer<std::uint32_t>(block, 0) == kPcapNanosecondMagic ? 1e-9 : 1e-6});
-    return std::nullopt;
+    return nullptr;
   }
   const Interface& interface = get_interface(0);
-  return CaptureRecord{{interface.link_type, block.subspan(kPcapRecordHeaderLength),
-                        read_integer<std::uint32_t>(block, 12)},
-                       read_integer<std::uint32_t>(block, 0) +
-                           read_integer<std::uint32_t>(block, 4) * interface.tick_s};
+  record_.timestamp_s = read_integer<std::uint32_t>(block, 0) +
+                        read_integer<std::uint32_t>(block, 4) * interface.tick_s;
+  return store_frame(interface, block.subspan(kPcapRecordHeaderLength),
+                     read_integer<std::uint32_t>(block, 12));
 }
 
-std::optional<CaptureRecord> CaptureDecoder::decode_pcapng_block(ByteSpan block) {
+const CaptureRecord* CaptureDecoder::decode_pcapng_block(ByteSpan block) {
   const auto trailing_length = read_integer<std::uint32_t>(block, block.size() - 4);
   if (trailing_length != block.size()) {
     throw CaptureError(
@@ -121,7 +121,7 @@ std::optional<CaptureRecord> CaptureDecoder::decode_pcapng_block(ByteSpan block)
                                        magic, major_version));
       }
       interfaces_.clear();
-      return std::nullopt;
+      return nullptr;
     }
     case kInterfaceBlock:
       if (interfaces_.size() == kMaxInterfaceCount) {
@@ -129,7 +129,7 @@ std::optional<CaptureRecord> CaptureDecoder::decode_pcapng_block(ByteSpan block)
             fmt::format("a section has more than {} interfaces", kMaxInterfaceCount));
       }
       interfaces_.push_back(decode_interface(body));
-      return std::nullopt;
+      return nullptr;
     case kEnhancedPacketBlock:
       return decode_timed_packet(read_integer<std::uint32_t>(body, 0), body);
     case kObsoletePacketBlock:
@@ -137,7 +137,7 @@ std::optional<CaptureRecord> CaptureDecoder::decode_pcapng_block(ByteSpan block)
     case kSimplePacketBlock:
       return decode_simple_packet(body);
     default:
-      return std::nullopt;
+      return nullptr;
   }
 }
 
@@ -165,24 +165,32 @@ CaptureDecoder::Interface CaptureDecoder::decode_interface(ByteSpan body) const 
   return interface;
 }
 
-CaptureRecord CaptureDecoder::decode_timed_packet(std::uint32_t interface_id, ByteSpan body) {
+const CaptureRecord* CaptureDecoder::decode_timed_packet(std::uint32_t interface_id,
+                                                         ByteSpan body) {
   const Interface& interface = get_interface(interface_id);
   const std::uint64_t tick_count = std::uint64_t{read_integer<std::uint32_t>(body, 4)} << 32U |
                                    read_integer<std::uint32_t>(body, 8);
-  last_timestamp_s_ = interface.offset_s + static_cast<double>(tick_count) * interface.tick_s;
-  return {{interface.link_type, get_field(body, 20, read_integer<std::uint32_t>(body, 12)),
-           read_integer<std::uint32_t>(body, 16)},
-          last_timestamp_s_};
+  record_.timestamp_s = interface.offset_s + static_cast<double>(tick_count) * interface.tick_s;
+  return store_frame(interface, get_field(body, 20, read_integer<std::uint32_t>(body, 12)),
+                     read_integer<std::uint32_t>(body, 16));
 }
 
-CaptureRecord CaptureDecoder::decode_simple_packet(ByteSpan body) const {
+/// A simple packet block has no timestamp, so the previous packet's remains.
+const CaptureRecord* CaptureDecoder::decode_simple_packet(ByteSpan body) {
   const Interface& interface = get_interface(0);
   const auto original_length = read_integer<std::uint32_t>(body, 0);
   const std::uint32_t captured_length = interface.snapshot_length == 0
                                             ? original_length
                                             : std::min(original_length, interface.snapshot_length);
-  return {{interface.link_type, get_field(body, 4, captured_length), original_length},
-          last_timestamp_s_};
+  return store_frame(interface, get_field(body, 4, captured_length), original_length);
+}
+
+const CaptureRecord* CaptureDecoder::store_frame(const Interface& interface, ByteSpan bytes,
+                                                 std::uint32_t original_length) {
+  record_.frame.link_type = interface.link_type;
+  record_.frame.bytes = bytes;
+  record_.frame.original_length = original_length;
+  return &record_;
 }
 
 const CaptureDecoder::Interface& CaptureDecoder::get_interface(std::uint32_t interface_id) const {

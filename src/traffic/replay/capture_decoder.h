@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <stdexcept>
 #include <vector>
 
@@ -33,8 +32,8 @@ class CaptureDecoder {
   /// Throws CaptureError.
   std::size_t read_block_length(ByteSpan prefix);
 
-  /// Returns the packet in `block`, if any, as a view into it. Throws CaptureError.
-  std::optional<CaptureRecord> decode_block(ByteSpan block);
+  /// Returns the packet in `block`, valid until the next call, or nullptr. Throws CaptureError.
+  const CaptureRecord* decode_block(ByteSpan block);
 
  private:
   enum class Format : std::uint8_t { kUnknown, kPcap, kPcapng };
@@ -50,17 +49,19 @@ class CaptureDecoder {
   template <typename Integer>
   Integer read_integer(ByteSpan bytes, std::size_t offset) const;
   void detect_format(ByteSpan prefix);
-  std::optional<CaptureRecord> decode_pcap_block(ByteSpan block);
-  std::optional<CaptureRecord> decode_pcapng_block(ByteSpan block);
+  const CaptureRecord* decode_pcap_block(ByteSpan block);
+  const CaptureRecord* decode_pcapng_block(ByteSpan block);
   Interface decode_interface(ByteSpan body) const;
-  CaptureRecord decode_timed_packet(std::uint32_t interface_id, ByteSpan body);
-  CaptureRecord decode_simple_packet(ByteSpan body) const;
+  const CaptureRecord* decode_timed_packet(std::uint32_t interface_id, ByteSpan body);
+  const CaptureRecord* decode_simple_packet(ByteSpan body);
+  const CaptureRecord* store_frame(const Interface& interface, ByteSpan bytes,
+                                   std::uint32_t original_length);
   const Interface& get_interface(std::uint32_t interface_id) const;
 
   Format format_ = Format::kUnknown;
   bool is_big_endian_ = false;
   std::vector<Interface> interfaces_;
-  double last_timestamp_s_ = 0;
+  CaptureRecord record_;
 };
 
 }  // namespace flowring

@@ -31,7 +31,7 @@ CaptureReader::CaptureReader(const std::filesystem::path& path)
 
 CaptureReader::~CaptureReader() { close(file_descriptor_); }
 
-std::optional<CaptureRecord> CaptureReader::read_record() {
+const CaptureRecord* CaptureReader::read_record() {
   try {
     return decode_record();
   } catch (const CaptureError& error) {
@@ -41,7 +41,7 @@ std::optional<CaptureRecord> CaptureReader::read_record() {
   }
 }
 
-std::optional<CaptureRecord> CaptureReader::decode_record() {
+const CaptureRecord* CaptureReader::decode_record() {
   const auto has_bytes = [&](std::size_t length) {
     return unread_bytes_.size() >= length || fill_buffer(length);
   };
@@ -50,15 +50,15 @@ std::optional<CaptureRecord> CaptureReader::decode_record() {
     if (!has_bytes(block_length)) {
       break;
     }
-    std::optional<CaptureRecord> record = decoder_.decode_block(unread_bytes_.first(block_length));
+    const CaptureRecord* record = decoder_.decode_block(unread_bytes_.first(block_length));
     unread_bytes_ = unread_bytes_.subspan(block_length);
     offset_ += block_length;
-    if (record) {
+    if (record != nullptr) {
       ++packet_count_;
       return record;
     }
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 bool CaptureReader::fill_buffer(std::size_t length) {

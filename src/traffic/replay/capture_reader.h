@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,14 +19,14 @@ class CaptureReader {
   CaptureReader(const CaptureReader&) = delete;
   CaptureReader& operator=(const CaptureReader&) = delete;
 
-  /// Returns the next packet, whose bytes are valid until the next call. Returns nullopt at the
+  /// Returns the next packet, which is valid until the next call. Returns nullptr at the
   /// end of the capture, and instead of blocking when a pipe is empty.
-  std::optional<CaptureRecord> read_record();
+  const CaptureRecord* read_record();
 
   bool is_at_end() const { return is_at_end_; }
 
  private:
-  std::optional<CaptureRecord> decode_record();
+  const CaptureRecord* decode_record();
   /// Returns false if fewer than `length` unread bytes are available now.
   bool fill_buffer(std::size_t length);
 

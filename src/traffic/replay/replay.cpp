@@ -56,16 +56,16 @@ class Replay {
       if (!can_add_packet()) {
         return kMaxWait;
       }
-      if (!next_record_) {
+      if (next_record_ == nullptr) {
         read_next_record();
       }
-      const Duration delay = next_record_ ? compute_delay(*next_record_) : kMaxWait;
+      const Duration delay = next_record_ != nullptr ? compute_delay(*next_record_) : kMaxWait;
       if (delay > Duration::zero()) {
         release_orphans();
         return delay;
       }
       add_packet(next_record_->frame);
-      next_record_.reset();
+      next_record_ = nullptr;
     }
     return Duration::zero();
   }
@@ -103,10 +103,9 @@ class Replay {
     }
   }
 
-  void add_packet(CapturedFrame& frame) {
-    frame.zone = options_.zone;
-    frame.is_routed = options_.is_routed;
-    const ParsedPacket packet = parse_packet(frame);
+  void add_packet(const CapturedFrame& frame) {
+    const ParsedPacket packet = parse_packet(
+        {frame.link_type, frame.bytes, frame.original_length, options_.zone, options_.is_routed});
     const std::uint64_t packet_index = writer_.add_packet();
     if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
       matcher_.add_packet(*ipv4_steps, packet_index);
@@ -166,7 +165,7 @@ class Replay {
   ResultWriter writer_;
   PacketScheduler scheduler_;
   FragmentMatcher matcher_{scheduler_};
-  std::optional<CaptureRecord> next_record_;  ///< Read but not yet due.
+  const CaptureRecord* next_record_ = nullptr;  ///< Read but not yet due.
   std::exception_ptr capture_error_;
   std::array<PacketResult, kMaxActiveCount> results_{};
   std::size_t submitted_count_ = 0;

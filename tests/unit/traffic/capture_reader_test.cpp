@@ -32,7 +32,7 @@ class CaptureReaderTest : public testing::TestWithParam<bool> {
     write_input(bytes);
     close_input();
     try {
-      while (reader_->read_record()) {
+      while (reader_->read_record() != nullptr) {
       }
     } catch (const CaptureError& error) {
       return error.what();
@@ -79,10 +79,11 @@ TEST_P(CaptureReaderTest, reads_a_pipe_byte_by_byte_without_blocking) {
     ASSERT_FALSE(reader_->read_record());
     write_input({byte});
   }
-  const CaptureRecord record = reader_->read_record().value();
-  EXPECT_EQ(record.frame.bytes.size(), 4);
-  EXPECT_EQ(record.frame.original_length, 60);
-  EXPECT_DOUBLE_EQ(record.timestamp_s, 7.5);
+  const CaptureRecord* record = reader_->read_record();
+  ASSERT_NE(record, nullptr);
+  EXPECT_EQ(record->frame.bytes.size(), 4);
+  EXPECT_EQ(record->frame.original_length, 60);
+  EXPECT_DOUBLE_EQ(record->timestamp_s, 7.5);
   EXPECT_FALSE(reader_->is_at_end());
   close_input();
   EXPECT_FALSE(reader_->read_record());
@@ -95,10 +96,11 @@ TEST_P(CaptureReaderTest, each_pcapng_interface_has_its_own_link_type_and_resolu
                           make_packet_block(0), make_section(), make_interface(101),
                           make_block(3, encode_fields(4, {3, 0}))}));
   for (const auto& [link_type, timestamp_s] : {std::pair{113, 2.0}, {1, 2.048}, {101, 2.048}}) {
-    const CaptureRecord record = reader_->read_record().value();
-    EXPECT_EQ(record.frame.link_type, link_type);
-    EXPECT_EQ(record.frame.bytes.size(), 3);
-    EXPECT_DOUBLE_EQ(record.timestamp_s, timestamp_s);
+    const CaptureRecord* record = reader_->read_record();
+    ASSERT_NE(record, nullptr);
+    EXPECT_EQ(record->frame.link_type, link_type);
+    EXPECT_EQ(record->frame.bytes.size(), 3);
+    EXPECT_DOUBLE_EQ(record->timestamp_s, timestamp_s);
   }
 }
 
