@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       if (block_length > bytes.size()) {
         break;
       }
-      if (const auto record = decoder.decode_block(bytes.first(block_length))) {
+      if (const auto* record = decoder.decode_block(bytes.first(block_length))) {
         const flowring::ByteSpan frame = record->frame.bytes;
         FLOWRING_CHECK(frame.data() >= bytes.data() &&
                        frame.data() + frame.size() <= bytes.data() + block_length);

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace flowring {
 
 template <typename Address>
@@ -37,7 +35,7 @@ template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv6Pac
                                                                    std::uint64_t);
 
 void PacketScheduler::stage_packet(SlotIndex slot_index) {
-  prefetch_line(&queues_[slots_[slot_index].queue_index]);
+  prefetch_queue(slot_index);
   staged_slots_.push_back(slot_index);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "packet/flow_hasher.h"
 #include "packet/packet_parser.h"
 
@@ -54,6 +55,10 @@ class PacketScheduler {
   bool has_ready_packet() const { return ready_list_.head != kNoSlot; }
   SlotIndex peek_ready_packet() const { return ready_list_.head; }
   void pop_ready_packet() { pop_slot(ready_list_); }
+
+  void prefetch_queue(SlotIndex slot_index) const {
+    prefetch_line(&queues_[slots_[slot_index].queue_index]);
+  }
 
   /// Frees the slot of a packet that has its verdict, and releases those that waited for it.
   void complete_packet(SlotIndex slot_index);

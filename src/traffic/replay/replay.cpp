@@ -137,6 +137,9 @@ class Replay {
     now_ = Clock::now();
     submitted_count_ -= result_count;
     for (const PacketResult& result : std::span(results_).first(result_count)) {
+      scheduler_.prefetch_queue(static_cast<PacketScheduler::SlotIndex>(result.packet_id));
+    }
+    for (const PacketResult& result : std::span(results_).first(result_count)) {
       const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
       const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
       record_result(slot.packet_index, result.verdict, now_ - slot.submit_time);
