@@ -8,6 +8,7 @@
 #include "admin/admin_routes.h"
 #include "admin/certificates.h"
 #include "admin/http_error.h"
+#include "admin/monitoring/monitoring_routes.h"
 #include "policy/policy.h"
 
 namespace flowring {
@@ -51,11 +52,21 @@ void handle_exception(const Request& /*request*/, Response& response,
   }
 }
 
-HandlerResponse check_token(const std::string& token, const Request& request, Response& response) {
+bool has_token(const Request& request, const std::string& token) {
   const std::string expected = "Bearer " + token;
   const std::string actual = request.get_header_value("Authorization");
-  if (actual.size() == expected.size() &&
-      CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0) {
+  return actual.size() == expected.size() &&
+         CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
+AccessLevel get_granted_access_level(const ClusterKey& key, const Request& request) {
+  if (has_token(request, derive_admin_token(key))) return AccessLevel::kAdmin;
+  return has_token(request, derive_monitoring_token(key)) ? AccessLevel::kMonitoring
+                                                          : AccessLevel::kPublic;
+}
+
+HandlerResponse check_token(const ClusterKey& key, const Request& request, Response& response) {
+  if (get_granted_access_level(key, request) >= get_required_access_level(request)) {
     return HandlerResponse::Unhandled;
   }
   response.set_header("WWW-Authenticate", "Bearer");
@@ -90,11 +101,11 @@ AdminServer::AdminServer(const NodeAddress& address, const ClusterKey& key,
   server_->set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
   server_->set_payload_max_length(kMaxPolicyBytes);
   server_->set_exception_handler(handle_exception);
-  server_->set_pre_routing_handler(
-      [token = derive_admin_token(key)](const Request& request, Response& response) {
-        return check_token(token, request, response);
-      });
+  server_->set_pre_routing_handler([key](const Request& request, Response& response) {
+    return check_token(key, request, response);
+  });
   add_admin_routes(*server_, backend);
+  add_monitoring_routes(*server_, backend);
   bind_server(*server_, address);
   listener_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
 }

@@ -17,6 +17,8 @@ void register_card_command(CLI::App& app, GlobalOptions& options);
 void register_policy_command(CLI::App& app, GlobalOptions& options);
 void register_settings_command(CLI::App& app, GlobalOptions& options);
 void register_restart_command(CLI::App& app, GlobalOptions& options);
+void register_dashboard_command(CLI::App& app, GlobalOptions& options);
+void register_reference_command(CLI::App& app, GlobalOptions& options);
 void register_key_command(CLI::App& app, GlobalOptions& options);
 void register_conntrack_command(CLI::App& app, GlobalOptions& options);
 void register_bridge_command(CLI::App& app, GlobalOptions& options);

@@ -6,17 +6,23 @@
 namespace flowring {
 
 void register_key_command(CLI::App& app, GlobalOptions& options) {
-  CLI::App* key = app.add_subcommand("key", "Generate a cluster key, or print the admin token")
-                      ->require_subcommand(1);
+  CLI::App* key =
+      app.add_subcommand("key", "Generate a cluster key, or print a token")->require_subcommand(1);
 
   const auto path = std::make_shared<std::string>();
   CLI::App* generate = key->add_subcommand("generate", "Write a new cluster key");
   generate->add_option("file", *path, "The file to create")->required();
   generate->callback([path] { save_cluster_key(generate_cluster_key(), *path); });
 
-  key->add_subcommand("token", "Print the bearer token of the HTTP API")->callback([&options] {
-    fmt::print("{}\n", derive_admin_token(
-                           load_cluster_key(ClusterDirectory(options.directory).get_key_path())));
+  CLI::App* token = key->add_subcommand("token", "Print the bearer token of the HTTP API");
+  const CLI::Option* monitoring_flag =
+      token->add_flag("--monitoring")
+          ->description("Print the token that can only read the metrics and the dashboard");
+  token->callback([monitoring_flag, &options] {
+    const auto derive_token =
+        monitoring_flag->empty() ? derive_admin_token : derive_monitoring_token;
+    fmt::print("{}\n",
+               derive_token(load_cluster_key(ClusterDirectory(options.directory).get_key_path())));
   });
 }
 

@@ -37,8 +37,12 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
     proto::ControlMessage reply;
     reply.mutable_probe_reply()->set_id(message.probe().id());
     if (message.probe().requests_statistics()) {
-      *reply.mutable_probe_reply()->mutable_statistics() =
-          encode_statistics(collect_statistics(true));
+      const CardStatistics statistics = collect_statistics(true);
+      *reply.mutable_probe_reply()->mutable_statistics() = encode_statistics(statistics);
+      if (message.probe().requests_rule_hits()) {
+        *reply.mutable_probe_reply()->mutable_rule_hits() = rule_hit_encoder_.encode_increments(
+            state_.get_active_policy().version, statistics.rule_hit_counts);
+      }
     }
     channel_.send_message(sender, reply);
   }

@@ -8,6 +8,7 @@
 
 #include "cluster/control_channel.h"
 #include "cluster/member_config.h"
+#include "cluster/rule_hits.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -65,6 +66,7 @@ class ControllerSession {
   std::map<NodeId, TimePoint> overdue_report_times_;
   /// Reported with every heartbeat until the log confirms their death.
   std::set<NodeId> exited_nodes_;
+  RuleHitEncoder rule_hit_encoder_;
 };
 
 }  // namespace flowring

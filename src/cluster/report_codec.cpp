@@ -1,5 +1,7 @@
 #include "cluster/report_codec.h"
 
+#include <algorithm>
+
 namespace flowring {
 namespace {
 
@@ -62,8 +64,10 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
     *message.add_verdict_counts() =
         encode_indexed_count(static_cast<std::uint32_t>(verdict), count);
   }
-  message.mutable_rule_hit_counts()->Add(statistics.rule_hit_counts.begin(),
-                                         statistics.rule_hit_counts.end());
+  const DurationHistogram& latency = statistics.latency;
+  message.mutable_latency_bucket_counts()->Add(latency.bucket_counts.begin(),
+                                               latency.bucket_counts.end());
+  message.set_latency_sum_seconds(latency.sum_seconds);
   return message;
 }
 
@@ -90,8 +94,11 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   for (const proto::IndexedCount& item : message.verdict_counts()) {
     statistics.verdict_counts[static_cast<Verdict>(item.index())] = item.count();
   }
-  statistics.rule_hit_counts.assign(message.rule_hit_counts().begin(),
-                                    message.rule_hit_counts().end());
+  if (message.latency_bucket_counts_size() == DurationHistogram::kBucketCount) {
+    std::copy_n(message.latency_bucket_counts().begin(), DurationHistogram::kBucketCount,
+                statistics.latency.bucket_counts.begin());
+    statistics.latency.sum_seconds = message.latency_sum_seconds();
+  }
   return statistics;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/duration_histogram.h"
 #include "base/partition.h"
 #include "cluster/assignment.h"
 #include "flowring/verdict.h"
@@ -77,7 +78,9 @@ struct CardStatistics {
   std::map<std::string, std::uint64_t> counters;
   std::map<std::string, std::uint64_t> gauges;
   std::map<Verdict, std::uint64_t> verdict_counts;
-  /// By rule index of the active policy.
+  /// The verdict latency of an interface card, or the replication lag of a service card.
+  DurationHistogram latency;
+  /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().
   std::vector<std::uint64_t> rule_hit_counts;
 };
 

@@ -103,6 +103,10 @@ struct ClusterStatus {
   std::uint32_t same_host_partition_count = 0;
   /// Connections that are too hot for any placement.
   std::vector<HotConnection> unplaceable_connections;
+  /// When the members were asked for their statistics.
+  TimePoint poll_time;
+  /// See RuleHitTotals::get_hit_counts(). Up to 10 ms per member older than the other statistics.
+  std::vector<std::uint64_t> rule_hit_counts;
   /// The newest incarnation of each card, by card id.
   std::vector<MemberStatus> service_cards;
   std::vector<MemberStatus> interface_cards;

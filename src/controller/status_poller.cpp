@@ -9,6 +9,9 @@
 namespace flowring {
 namespace {
 
+/// Bounds the bytes per second of rule hits, whatever the number of cards and of polls.
+constexpr Duration kRuleHitIntervalPerMember = std::chrono::milliseconds(10);
+
 std::vector<MemberStatus>& get_role_list(ClusterStatus& status, MemberRole role) {
   if (role == MemberRole::kServiceCard) {
     return status.service_cards;
@@ -24,6 +27,7 @@ void StatusPoller::cancel_command(AdminCommandId id) {
 }
 
 void StatusPoller::handle_probe_reply(NodeId sender, const proto::ProbeReply& reply) {
+  rule_hits_.add_increments(reply.rule_hits());  // Also those of a late reply.
   if (reply.id() == poll_id_ && awaited_nodes_.erase(sender) != 0) {
     statistics_by_node_[sender] = decode_statistics(reply.statistics());
   }
@@ -66,18 +70,24 @@ void StatusPoller::start_poll(TimePoint now) {
   proto::ControlMessage message;
   message.mutable_probe()->set_id(++poll_id_);
   message.mutable_probe()->set_requests_statistics(true);
+  if (now >= next_rule_hit_time_) {
+    message.mutable_probe()->set_requests_rule_hits(true);
+    next_rule_hit_time_ = now + kRuleHitIntervalPerMember * std::ssize(nodes);
+  }
   channel_.send_message(nodes, message);
 }
 
 ClusterStatus StatusPoller::make_status(TimePoint now) const {
   const ClusterState& state = context_.state;
   ClusterStatus status;
+  status.poll_time = deadline_ - context_.config.status_timeout;
   status.is_store_available = store_.is_available(now);
   status.is_rebalancing = !context_.is_started() || context_.rebalancer.is_rebalancing();
   std::map<CardId, Member> members;
   if (context_.is_started()) {
     status.ring_version = state.get_version();
     status.policy_version = state.get_active_policy().version;
+    status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
     status.degraded_partition_count = context_.rebalancer.get_summary().degraded_partition_count;
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();

@@ -45,6 +45,8 @@ class StatusPoller {
   std::vector<AdminCommandId> polling_ids_;
   std::uint64_t poll_id_ = 0;
   TimePoint deadline_;
+  TimePoint next_rule_hit_time_ = TimePoint::min();
+  RuleHitTotals rule_hits_;
   std::set<NodeId> awaited_nodes_;
   std::map<NodeId, CardStatistics> statistics_by_node_;
 };

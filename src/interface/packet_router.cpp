@@ -198,6 +198,9 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
       handle_exceptional_reply(packet, verdict);
     }
   };
+  // One packet's latency represents all the packets that this message answers.
+  const std::size_t pending_count = link.get_pending_count();
+  TimePoint sampled_arrival_time = link.get_first_arrival_time().value_or(now);
   bool is_expected = true;
   if (header->header.type == MessageType::kReplies) {
     const auto verdicts = reader.read_array<Verdict>(header->count);
@@ -205,10 +208,13 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   } else {
     for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
       if (const auto packet = link.take_deferred_packet(reply)) {
+        sampled_arrival_time = packet->get_arrival_time();
         handle_reply(*packet, reply.verdict);
       }
     }
   }
+  verdict_latency_.record_duration(now - sampled_arrival_time,
+                                   pending_count - link.get_pending_count());
   reroute_packets();
   return is_expected && !reader.is_truncated();
 }
@@ -282,6 +288,7 @@ std::vector<NodeId> PacketRouter::process_tick(TimePoint now) {
 }
 
 void PacketRouter::fill_statistics(CardStatistics& statistics) const {
+  statistics.latency = verdict_latency_;
   statistics.counters["redirected_packets"] = redirected_count_;
   statistics.counters["resent_packets"] = resent_count_;
   statistics.gauges["pending_packets"] = get_pending_count();

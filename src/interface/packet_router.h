@@ -123,6 +123,7 @@ class PacketRouter {
 
   std::uint64_t redirected_count_ = 0;
   std::uint64_t resent_count_ = 0;
+  DurationHistogram verdict_latency_;
 };
 
 }  // namespace flowring

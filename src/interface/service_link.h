@@ -35,6 +35,13 @@ class alignas(64) ServiceLink {
     return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
   }
   Congestion get_congestion() const { return congestion_; }
+  /// Returns the arrival time of the packet that the next kReplies message answers first.
+  std::optional<TimePoint> get_first_arrival_time() {
+    if (packets_.is_empty()) {
+      return std::nullopt;
+    }
+    return packets_.get_values().front().get_arrival_time();
+  }
 
   void enqueue_packet(PendingPacket packet) {
     packets_.push_back(packet);

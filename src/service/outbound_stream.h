@@ -55,6 +55,7 @@ class OutboundStream {
   bool has_unsent_items() const { return sent_number_ != appended_number_; }
   /// Returns true if the link has not been taking messages as fast as they are built.
   bool is_congested() const { return chunks_.size() - send_index_ > 4; }
+  WriteNumber get_appended_number() const { return appended_number_; }
 
  private:
   struct Chunk {

@@ -87,10 +87,14 @@ void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
 }
 
 void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& header,
-                                     ByteSpan new_items) {
+                                     ByteSpan new_items, TimePoint now) {
   // Only an answer ends the silence: the peer's own writes still arrive across a one-way cut.
   if (!peer.stream.is_acknowledged(header.acknowledged_write_number)) {
     peer.stream.acknowledge_items(header.acknowledged_write_number);
+    if (peer.sampled_write_number != 0 && peer.stream.is_acknowledged(peer.sampled_write_number)) {
+      replication_lag_.record_duration(now - peer.sampled_write_time);
+      peer.sampled_write_number = 0;
+    }
     peer.silence = {};
   }
   update_credit(peer, header.credit);
@@ -156,6 +160,10 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     peer.needs_acknowledgement &= !is_sent;
     return is_sent;
   };
+  if (peer.sampled_write_number == 0 && peer.stream.has_unsent_items()) {
+    peer.sampled_write_number = peer.stream.get_appended_number();
+    peer.sampled_write_time = now;
+  }
   peer.stream.send_items(send_stream_message);
   if (peer.needs_acknowledgement) {
     send_stream_message({}, 0, 0);

@@ -36,6 +36,10 @@ struct ServicePeer {
   /// How long this card has waited for the peer without hearing from it.
   Duration silence{};
 
+  /// The one write whose replication lag is being measured; 0 for none.
+  WriteNumber sampled_write_number = 0;
+  TimePoint sampled_write_time;
+
   // The lease that this card holds.
   TimePoint lease_expiry = TimePoint::min();
   std::optional<TimePoint> lease_request_time;
@@ -80,7 +84,8 @@ class PeerTable {
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
   /// Call after applying `new_items`, which the next flush_output() acknowledges.
-  void handle_stream_header(ServicePeer& peer, const StreamHeader& header, ByteSpan new_items);
+  void handle_stream_header(ServicePeer& peer, const StreamHeader& header, ByteSpan new_items,
+                            TimePoint now);
   /// Repeats whatever the link to `node_id` may have lost.
   void handle_link_reset(NodeId node_id);
 
@@ -100,6 +105,7 @@ class PeerTable {
   TimePoint detect_overdue_peers(TimePoint now);
 
   WriteNumber get_sent_item_count() const { return last_write_number_; }
+  const DurationHistogram& get_replication_lag() const { return replication_lag_; }
 
  private:
   bool renew_lease(ServicePeer& peer, TimePoint now);
@@ -121,6 +127,7 @@ class PeerTable {
   WriteNumber last_write_number_ = 0;
   /// The time of the last overdue check; empty while no reply is awaited.
   std::optional<TimePoint> last_check_time_;
+  DurationHistogram replication_lag_;
 };
 
 }  // namespace flowring

@@ -102,6 +102,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (!statistics.is_detailed) {
       return;
     }
+    statistics.latency = peers_.get_replication_lag();
     statistics.rule_hit_counts = policy_.get_rule_hit_counts();
     statistics.counters.insert({
         {"expired_record_count", sweeper_.get_deleted_record_count()},
@@ -172,7 +173,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (!peer.has_create_credit()) {
       executor_.schedule_retry();
     }
-    peers_.handle_stream_header(peer, *header, items);
+    peers_.handle_stream_header(peer, *header, items, now);
     output_commit_.release_verdicts(peer.index);
     return true;
   }

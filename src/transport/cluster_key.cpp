@@ -79,6 +79,10 @@ std::string derive_admin_token(const ClusterKey& key) {
   return fmt::format("{:02x}", fmt::join(derive_key(key, "admin token"), ""));
 }
 
+std::string derive_monitoring_token(const ClusterKey& key) {
+  return fmt::format("{:02x}", fmt::join(derive_key(key, "monitoring token"), ""));
+}
+
 NodeId generate_node_id() {
   NodeId node_id = kNoNode;
   while (node_id == kNoNode) {

@@ -38,6 +38,9 @@ DerivedKey derive_hash_key(const ClusterKey& key);
 /// Returns the bearer token of the admin API, as 32 hexadecimal digits.
 std::string derive_admin_token(const ClusterKey& key);
 
+/// Returns the bearer token that can only read the metrics and the dashboard.
+std::string derive_monitoring_token(const ClusterKey& key);
+
 /// Returns a random non-zero identifier for a new incarnation.
 NodeId generate_node_id();
 

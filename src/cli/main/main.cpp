@@ -16,6 +16,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_join_command,
     register_down_command,
     register_status_command,
+    register_dashboard_command,
     register_card_command,
     register_policy_command,
     register_settings_command,
@@ -26,6 +27,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_daemon_commands,
     register_replay_command,
     register_generate_command,
+    register_reference_command,
 };
 // clang-format on
 
@@ -44,7 +46,7 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--directory", options.directory, "The cluster directory")
       ->envname("FLOWRING_DIRECTORY")
       ->type_name("DIR")
-      ->default_str(options.directory.string());
+      ->default_str("${XDG_STATE_HOME:-~/.local/state}/flowring");
   app.fallthrough();  // Subcommands inherit this, so --directory may follow them.
   app.require_subcommand(1);
   for (const RegisterFunction register_command : kCommands) register_command(app, options);

@@ -1,0 +1,65 @@
+#include "admin/monitoring/cluster_sample.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "policy/policy.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMaxRuleTextBytes = 120;
+constexpr std::uint32_t kMaxSegmentCount = 1024;
+
+RingSegment::Health get_health(const Assignment& assignment) {
+  const auto& replicas = assignment.replicas;
+  if (!assignment.owner.is_complete ||
+      std::none_of(replicas.begin(), replicas.end(),
+                   [](const Copy& copy) { return copy.is_complete; })) {
+    return RingSegment::Health::kDegraded;
+  }
+  return replicas.size() > 1 || assignment.transfer_source != kNoNode
+             ? RingSegment::Health::kMoving
+             : RingSegment::Health::kReplicated;
+}
+
+}  // namespace
+
+std::string replace_invalid_utf8(std::string_view text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+std::vector<RuleDescription> describe_rules(std::string_view policy_text) {
+  const std::shared_ptr<const Policy> policy = compile_policy(policy_text);
+  std::vector<RuleDescription> rules;
+  for (std::uint32_t index = 0; index < policy->get_rule_count(); ++index) {
+    const std::string_view text = policy->get_rule_text(index);
+    rules.push_back(
+        {policy->get_rule_line(index), replace_invalid_utf8(text.substr(0, kMaxRuleTextBytes)) +
+                                           (text.size() > kMaxRuleTextBytes ? "..." : "")});
+  }
+  rules.push_back({0, "chain default"});
+  return rules;
+}
+
+std::vector<RingSegment> summarize_ring(const ClusterState& state) {
+  const std::uint32_t partition_count = state.get_partition_count();
+  const std::uint32_t segment_count = std::min(partition_count, kMaxSegmentCount);
+  std::vector<RingSegment> segments(segment_count);
+  for (std::uint32_t index = 0; index < segment_count; ++index) {
+    RingSegment& segment = segments[index];
+    const PartitionRange range{index * partition_count / segment_count,
+                               (index + 1) * partition_count / segment_count};
+    if (const Member* owner = state.find_member(state.get_assignment(range.begin).owner.holder)) {
+      segment.owner = owner->card_id;
+    }
+    state.get_assignments().visit_range(
+        range, [&](PartitionRange /*run*/, const Assignment& assignment) {
+          segment.health = std::max(segment.health, get_health(assignment));
+        });
+  }
+  return segments;
+}
+
+}  // namespace flowring

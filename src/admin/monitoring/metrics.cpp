@@ -1,0 +1,210 @@
+#include "admin/monitoring/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <array>
+#include <limits>
+#include <unordered_map>
+
+namespace flowring {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+/// Exported from 0, because increase() misses the first value of a series that appears later.
+constexpr std::array kFailureVerdicts = {make_verdict(Action::kRefused, Reason::kTableFull),
+                                         make_verdict(Action::kRefused, Reason::kReplicaFull),
+                                         make_verdict(Action::kRefused, Reason::kUnconfirmedQuota),
+                                         make_verdict(Action::kRefused, Reason::kOverload),
+                                         make_verdict(Action::kRefused, Reason::kUnavailable),
+                                         make_verdict(Action::kTimeout, Reason::kOverload),
+                                         make_verdict(Action::kTimeout, Reason::kUnavailable)};
+
+/// Groups series by metric name. Names are given without the prefix "flowring_".
+class MetricSet {
+ public:
+  void add_gauge(const std::string& name, std::string_view help, auto value, Labels labels = {}) {
+    add_series(name, help, MetricType::Gauge, std::move(labels)).gauge.value =
+        static_cast<double>(value);
+  }
+
+  void add_counter(const std::string& name, std::string_view help, auto value, Labels labels = {}) {
+    add_series(name, help, MetricType::Counter, std::move(labels)).counter.value =
+        static_cast<double>(value);
+  }
+
+  void add_histogram(const std::string& name, std::string_view help,
+                     const DurationHistogram& source, Labels labels) {
+    ClientMetric::Histogram& histogram =
+        add_series(name, help, MetricType::Histogram, std::move(labels)).histogram;
+    histogram.sample_sum = source.sum_seconds;
+    for (std::size_t index = 0; index < source.bucket_counts.size(); ++index) {
+      histogram.sample_count += source.bucket_counts[index];
+      const bool is_last = index + 1 == source.bucket_counts.size();
+      histogram.bucket.push_back(
+          {histogram.sample_count, is_last ? std::numeric_limits<double>::infinity()
+                                           : DurationHistogram::get_upper_bound_seconds(index)});
+    }
+  }
+
+  std::string serialize_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  ClientMetric& add_series(const std::string& name, std::string_view help, MetricType type,
+                           Labels labels) {
+    const auto [position, is_new] = family_indexes_.try_emplace(name, families_.size());
+    if (is_new) families_.push_back({"flowring_" + name, std::string(help), type, {}});
+    ClientMetric& series = families_[position->second].metric.emplace_back();
+    series.label = std::move(labels);
+    return series;
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+  std::unordered_map<std::string, std::size_t> family_indexes_;
+};
+
+Labels extend_labels(Labels labels, std::initializer_list<ClientMetric::Label> additions) {
+  labels.insert(labels.end(), additions);
+  return labels;
+}
+
+/// Converts a key of CardStatistics::counters or ::gauges. Prometheus reserves the suffix "_count".
+std::string make_metric_name(std::string key) {
+  if (constexpr std::string_view kSuffix = "_count"; key.ends_with(kSuffix)) {
+    key.resize(key.size() - kSuffix.size());
+    key = key.ends_with('y') ? key.substr(0, key.size() - 1) + "ies" : key + "s";
+  }
+  return "card_" + key;
+}
+
+void add_named_statistics(const CardStatistics& statistics, const Labels& labels,
+                          MetricSet& metrics) {
+  constexpr std::string_view kHelp = "A diagnostic value of `flowring status --json`.";
+  for (const auto& [key, value] : statistics.counters) {
+    metrics.add_counter(make_metric_name(key) + "_total", kHelp, value, labels);
+  }
+  for (const auto& [key, value] : statistics.gauges) {
+    if (key.ends_with("_us")) {
+      metrics.add_gauge(make_metric_name(key.substr(0, key.rfind('_'))) + "_seconds", kHelp,
+                        static_cast<double>(value) / 1e6, labels);
+    } else {
+      metrics.add_gauge(make_metric_name(key), kHelp, value, labels);
+    }
+  }
+}
+
+void add_verdict_counts(const std::string& name, std::string_view help,
+                        const std::map<Verdict, std::uint64_t>& counts, const Labels& labels,
+                        MetricSet& metrics) {
+  for (const auto& [verdict, count] : counts) {
+    metrics.add_counter(
+        name, help, count,
+        extend_labels(labels, {{"action", std::string(to_string(get_action(verdict)))},
+                               {"reason", std::string(to_string(get_reason(verdict)))}}));
+  }
+}
+
+void add_service_metrics(const MemberStatus& card, const Labels& labels, MetricSet& metrics) {
+  const CardStatistics& statistics = card.statistics;
+  metrics.add_gauge("owned_records", "Live records that a service card owns.",
+                    statistics.owned_record_count, labels);
+  metrics.add_gauge("replica_records", "Live records that a service card holds for other owners.",
+                    statistics.replica_record_count, labels);
+  metrics.add_gauge("record_limit", "The most owned and replica records of a service card.",
+                    card.member.record_limit, labels);
+  metrics.add_counter("copied_records_total", "Records sent in rebalances and repairs.",
+                      statistics.copied_record_count, labels);
+  add_verdict_counts("owner_verdicts_total", "Packets that a service card decided.",
+                     statistics.verdict_counts, labels, metrics);
+  metrics.add_histogram("replication_lag_seconds",
+                        "Time from a sampled write to the replica's acknowledgement.",
+                        statistics.latency, labels);
+}
+
+void add_interface_metrics(const CardStatistics& statistics, const Labels& labels,
+                           MetricSet& metrics) {
+  std::map<Verdict, std::uint64_t> counts = statistics.verdict_counts;
+  for (const Verdict verdict : kFailureVerdicts) counts.try_emplace(verdict, 0);
+  add_verdict_counts("verdicts_total", "Verdicts that an interface card returned to clients.",
+                     counts, labels, metrics);
+  metrics.add_histogram("verdict_latency_seconds",
+                        "Time from a packet's arrival at an interface card to the owner's verdict.",
+                        statistics.latency, labels);
+}
+
+void add_member_metrics(const MemberStatus& card, MetricSet& metrics) {
+  const Member& member = card.member;
+  const std::string_view role = to_string(member.role);
+  const Labels labels = {{"card", std::to_string(member.card_id)},
+                         {"host", replace_invalid_utf8(member.address.host)},
+                         {"role", std::string(role.substr(0, role.find(' ')))}};
+  metrics.add_gauge("card_up", "0 if a card or controller is suspected or dead.",
+                    member.is_reachable(), labels);
+  metrics.add_gauge("card_state", "1, labelled with the state of a card or controller.", 1,
+                    extend_labels(labels, {{"state", card.state}}));
+  metrics.add_gauge("card_ring_version", "The last log entry that a card is known to have applied.",
+                    card.ring_version, labels);
+  // A heartbeat lacks most counters, and exporting them as 0 would look like a counter reset.
+  if (!card.is_fresh) return;
+
+  const CardStatistics& statistics = card.statistics;
+  metrics.add_counter("card_busy_seconds_total", "Time in duty cycles that had work.",
+                      statistics.busy_seconds, labels);
+  metrics.add_counter("card_cpu_seconds_total", "CPU time, including idle polling.",
+                      statistics.cpu_seconds, labels);
+  metrics.add_gauge("card_resident_bytes", "Resident memory.", statistics.resident_bytes, labels);
+  add_named_statistics(statistics, labels, metrics);
+  if (member.role == MemberRole::kServiceCard) add_service_metrics(card, labels, metrics);
+  if (member.role == MemberRole::kInterfaceCard) add_interface_metrics(statistics, labels, metrics);
+}
+
+void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  metrics.add_gauge("ring_version", "The last committed log entry.", status.ring_version);
+  metrics.add_gauge("policy_version", "The version of the active policy.", status.policy_version);
+  metrics.add_gauge("store_available", "1 if the metadata store answers.",
+                    status.is_store_available);
+  metrics.add_gauge("rebalancing", "1 during a rebalance or repair.", status.is_rebalancing);
+  metrics.add_gauge("connections", "Live records, each counted once.", status.connection_count);
+  metrics.add_gauge("degraded_partitions", "Partitions with fewer than two complete copies.",
+                    status.degraded_partition_count);
+  metrics.add_gauge("moving_partitions", "Partitions that have yet to reach their planned cards.",
+                    status.moving_partition_count);
+  metrics.add_gauge("same_host_partitions", "Partitions with all copies on one host.",
+                    status.same_host_partition_count);
+  metrics.add_counter("lost_partitions_total", "Partitions that lost all their copies.",
+                      status.lost_partition_count);
+}
+
+void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
+  for (std::size_t index = 0; index < sample.rules->size(); ++index) {
+    const RuleDescription& rule = (*sample.rules)[index];
+    metrics.add_counter("rule_hits_total", "Packets that a rule of the active policy decided.",
+                        sample.get_hit_count(index),
+                        {{"index", std::to_string(index)},
+                         {"line", std::to_string(rule.line)},
+                         {"rule", rule.text}});
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const std::optional<ClusterSample>& sample) {
+  MetricSet metrics;
+  metrics.add_gauge("controller_leader", "1 if this controller leads and exports the cluster.",
+                    sample.has_value());
+  if (sample) {
+    const ClusterStatus& status = sample->status;
+    add_cluster_metrics(status, metrics);
+    for (const auto* cards :
+         {&status.service_cards, &status.interface_cards, &status.controllers}) {
+      for (const MemberStatus& card : *cards) add_member_metrics(card, metrics);
+    }
+    add_rule_metrics(*sample, metrics);
+  }
+  return metrics.serialize_text();
+}
+
+}  // namespace flowring
