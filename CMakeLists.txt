@@ -31,6 +31,8 @@ foreach(module IN LISTS FLOWRING_MODULES)
   add_subdirectory(src/${module})
 endforeach()
 
+include(cmake/package.cmake)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
   add_subdirectory(tests/fuzz)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: install_packages.sh [build] [demo] [test] [lint] [fuzz] [bench]
+# Usage: install_packages.sh [build] [demo] [package] [test] [lint] [fuzz] [bench]
 set -euo pipefail
 
 build_packages=(
@@ -29,13 +29,19 @@ build_packages=(
   zlib1g-dev
 )
 test_packages=(
+  bash-completion
   bind9-dnsutils
+  chromium
+  chromium-driver
   conntrack
   curl
   dnsmasq-base
+  dpkg-dev
   etcd-client
   etcd-server
   ethtool
+  file
+  groff-base
   iperf3
   iproute2
   iputils-ping
@@ -44,11 +50,16 @@ test_packages=(
   libgtest-dev
   librapidcheck-dev
   nftables
+  prometheus
+  python3-prometheus-client
   python3-protobuf
   python3-pytest
   python3-pytest-xdist
+  python3-selenium
+  systemd
 )
 demo_packages=(jq)
+package_packages=(dpkg-dev file)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
 fuzz_packages=(clang libclang-rt-14-dev)
 bench_packages=(libdpdk-dev python3-matplotlib redis-server redis-tools)
@@ -66,12 +77,13 @@ for group in "${@:-build}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
     demo) packages+=("${demo_packages[@]}") ;;
+    package) packages+=("${package_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     fuzz) packages+=("${fuzz_packages[@]}") ;;
     bench) packages+=("${bench_packages[@]}") ;;
     *)
-      echo "group=$group must be build, demo, test, lint, fuzz or bench" >&2
+      echo "group=$group must be build, demo, package, test, lint, fuzz or bench" >&2
       exit 2
       ;;
   esac
@@ -89,13 +101,21 @@ done
 ((${#missing_packages[@]} > 0)) || exit 0
 
 echo "Installing ${missing_packages[*]}" >&2
-# Debian enables and starts etcd.service on installation unless the unit is masked. Flowring starts
-# its own etcd processes and needs only the executable.
-if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]] &&
-  ! systemctl cat etcd.service &>/dev/null; then
-  run_as_root systemctl --quiet mask etcd.service
-  trap 'run_as_root sh -c "systemctl --quiet unmask etcd.service; systemctl --quiet disable etcd.service"' EXIT
-fi
+# Debian enables and starts these services on installation unless their units are masked. Flowring
+# and its tests start their own processes and need only the executables.
+masked_units=()
+trap 'for unit in "${masked_units[@]}"; do
+  run_as_root systemctl --quiet unmask "$unit"
+  run_as_root systemctl --quiet disable "$unit"
+done' EXIT
+for package in etcd-server prometheus; do
+  unit=${package%-server}.service
+  if [[ " ${missing_packages[*]} " == *" $package "* && -d /run/systemd/system ]] &&
+    ! systemctl cat "$unit" &>/dev/null; then
+    run_as_root systemctl --quiet mask "$unit"
+    masked_units+=("$unit")
+  fi
+done
 run_as_root apt-get update -qq >&2
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends \
   --no-remove -o DPkg::Lock::Timeout=300 "${missing_packages[@]}" >&2

@@ -103,7 +103,7 @@ class MemberAgent::Implementation {
     if (statistics.is_detailed) {
       statistics.counters["held_message_count"] = held_message_count_;
       statistics.counters["held_message_overflow_count"] = held_overflow_count_;
-      statistics.counters["rejected_log_data_count"] = replicator_.get_rejected_count();
+      statistics.counters["rejected_log_message_count"] = replicator_.get_rejected_count();
     }
   }
 

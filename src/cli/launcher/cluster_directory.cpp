@@ -24,6 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHostStateFileName = "host.json";
+/// Replaces the host state where a service manager runs the daemons.
+constexpr std::string_view kControllerConfigFileName = "controller.toml";
 constexpr std::string_view kProcessDirectoryName = "processes";
 
 }  // namespace
@@ -130,6 +132,12 @@ AdminClient ClusterDirectory::connect() const {
     throw std::runtime_error(
         fmt::format("no cluster is running in directory={}: run `flowring up`, or set --directory",
                     path_.string()));
+  }
+  if (const fs::path path = path_ / kControllerConfigFileName;
+      !has_host_state() && fs::exists(path)) {
+    const DaemonConfig config = load_daemon_config(path, MemberRole::kController);
+    return {config.controllers, load_cluster_key(get_key_path()),
+            TlsFiles(path_ / config.controller.data_directory / "tls").authority};
   }
   return {load_host_state().controllers, load_cluster_key(get_key_path()),
           get_tls_files().authority};

@@ -10,25 +10,39 @@ const MIN_LABELLED_BAR_WIDTH = 22;
 /** By RingSegment::Health. */
 const HEALTH_CLASSES = [null, "warning", "critical"];
 
-function chooseGridStep(maxValue) {
-  const minStep = maxValue / GRID_INTERVAL_COUNT;
+// A scale has ticks, and maps a value to a fraction of the height. `values` are positive.
+
+function makeLinearScale(values) {
+  const minStep = Math.max(...values) / GRID_INTERVAL_COUNT;
   const magnitude = 10 ** Math.floor(Math.log10(minStep));
-  return [1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10].find((factor) => factor * magnitude >= minStep) * magnitude;
+  const step = [1, 1.5, 2, 2.5, 3, 4, 5, 6, 8, 10].find((factor) => factor * magnitude >= minStep) * magnitude;
+  return {
+    ticks: Array.from({ length: GRID_INTERVAL_COUNT + 1 }, (_, index) => index * step),
+    getFraction: (value) => value / (step * GRID_INTERVAL_COUNT),
+  };
 }
 
-/** Returns an SVG element with a vertical axis that covers `values`, and its scale. */
-function createPlot(container, values, formatValue) {
+export function makeLogarithmicScale(values) {
+  const minExponent = Math.floor(Math.log10(Math.min(...values)));
+  const decadeCount = Math.floor(Math.log10(Math.max(...values))) + 1 - minExponent;
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** (minExponent + index)),
+    getFraction: (value) => (Math.log10(value) - minExponent) / decadeCount,
+  };
+}
+
+/** Returns an SVG element with a vertical axis that covers `values`, and its coordinates. */
+function createPlot(container, values, formatValue, makeScale = makeLinearScale) {
   const right = Math.max(container.clientWidth, 2 * PLOT.left);
-  const maxValue = Math.max(0, ...values.filter(Number.isFinite));
-  const step = maxValue > 0 ? chooseGridStep(maxValue) : 1;
-  const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (step * GRID_INTERVAL_COUNT);
+  const positiveValues = values.filter((value) => value > 0);
+  const scale = positiveValues.length > 0 ? makeScale(positiveValues) : { ticks: [0], getFraction: () => 0 };
+  const getY = (value) => PLOT.bottom - (PLOT.bottom - PLOT.top) * scale.getFraction(value);
   const svg = createSvg("svg", { viewBox: `0 0 ${right} ${PLOT.height}` });
-  for (let index = 0; index <= GRID_INTERVAL_COUNT; ++index) {
-    const y = getY(index * step);
-    const label = maxValue > 0 || index === 0 ? formatValue(index * step) : "";
+  for (const tick of scale.ticks) {
+    const y = getY(tick);
     svg.append(
       createSvg("line", { x1: PLOT.left, x2: right, y1: y, y2: y }),
-      createSvg("text", { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" }, label),
+      createSvg("text", { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" }, formatValue(tick)),
     );
   }
   return { svg, right, getY };
@@ -39,9 +53,9 @@ function createAxisLabel(x, anchor, text) {
 }
 
 /** Each of `series` is {key, label, colorClass}. An unknown value leaves a gap in its line. */
-export function drawTimeSeries(container, points, series, formatValue) {
+export function drawTimeSeries(container, points, series, formatValue, makeScale) {
   const values = series.flatMap(({ key }) => points.map((point) => point[key]));
-  const { svg, right, getY } = createPlot(container, values, formatValue);
+  const { svg, right, getY } = createPlot(container, values, formatValue, makeScale);
   const endTime = points.at(-1).time;
   const timeRange = Math.max(MIN_TIME_RANGE_SECONDS, endTime - points[0].time);
   const getX = (time) => right - ((right - PLOT.left) * (endTime - time)) / timeRange;
@@ -75,6 +89,7 @@ export function drawLoad(container, cards, key, formatValue) {
     svg.append(
       createSvg("rect", { class: colorClass, x: center - width / 2, y, width, height: PLOT.bottom - y }, title),
     );
+    if (hasLabels && !colorClass) svg.lastChild.style.fill = getCardColor(card.id);
     if (hasLabels) svg.append(createAxisLabel(center, "middle", card.id));
   });
   if (!hasLabels) {

@@ -1,7 +1,7 @@
 // Polls the controller and fills the page.
 
 import { CardTable } from "./card_table.js";
-import { drawLoad, drawRing, drawTimeSeries } from "./charts.js";
+import { drawLoad, drawRing, drawTimeSeries, makeLogarithmicScale } from "./charts.js";
 import {
   createHtml, formatCount, formatInteger, formatPercent, formatSeconds, getElement,
 } from "./elements.js";
@@ -112,7 +112,7 @@ function showCharts() {
   const loadKey = getElement("load-metric").value;
   const formatLoad = loadKey === "busyFraction" ? formatPercent : formatCount;
   drawTimeSeries(getElement("rate-chart"), points, RATE_SERIES, formatCount);
-  drawTimeSeries(getElement("latency-chart"), points, LATENCY_SERIES, formatSeconds);
+  drawTimeSeries(getElement("latency-chart"), points, LATENCY_SERIES, formatSeconds, makeLogarithmicScale);
   drawLoad(getElement("load-chart"), cluster.serviceCards, loadKey, formatLoad);
   drawRing(getElement("ring"), cluster);
 }
