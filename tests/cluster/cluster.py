@@ -48,15 +48,16 @@ class Cluster:
     command_prefix precedes every command, for example to enter a network namespace.
     """
 
-    def __init__(self, directory, command_prefix=()):
+    def __init__(self, directory, command_prefix=(), executable=EXECUTABLE):
         self.directory = Path(directory)
+        self.executable = executable
         self.command_prefix = command_prefix
         self._processes = []
 
     def start(self, *arguments, **popen_options):
         """Starts a command in the background and returns its Popen. close() ends it."""
         process = subprocess.Popen(
-            [str(argument) for argument in (*self.command_prefix, EXECUTABLE, *arguments)],
+            [str(argument) for argument in (*self.command_prefix, self.executable, *arguments)],
             env={**os.environ, "FLOWRING_DIRECTORY": str(self.directory)},
             **{"text": True, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **popen_options},
         )

@@ -103,6 +103,7 @@ std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
 }
 
 std::vector<std::string> ClusterDirectory::list_process_names() const {
+  if (!fs::exists(path_ / kProcessDirectoryName)) return {};
   std::set<std::string> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kProcessDirectoryName)) {
     const fs::path extension = entry.path().extension();

@@ -34,6 +34,21 @@ TEST_F(RouterTest, deferred_reply_delays_no_other_packet_and_counts_once) {
   EXPECT_THAT(verdicts, ElementsAre(Pair(0, kDrop), Pair(1, kAccept)));
 }
 
+TEST_F(RouterTest, latency_counts_each_packet_when_its_verdict_arrives) {
+  for (int index = 0; index < 3; ++index) submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  now += 7us;
+  answer_batch(batch, {kDeferredReply, kAccept, kAccept});
+  now += 1ms;
+  answer_deferred(batch, 0, kAccept);
+  CardStatistics statistics;
+  router.fill_statistics(statistics);
+  DurationHistogram expected;
+  expected.record_duration(7us, 2);
+  expected.record_duration(1007us);
+  EXPECT_EQ(statistics.latency.bucket_counts, expected.bucket_counts);
+}
+
 TEST_F(RouterTest, malformed_replies_change_nothing) {
   submit_packet(0);
   Batch batch = receive_batch(kCardA);
