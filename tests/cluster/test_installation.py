@@ -25,6 +25,11 @@ def run_command(*arguments, **options):
     return subprocess.check_output(arguments, text=True, **options).strip()
 
 
+def run_script(path, *arguments):
+    """The lock keeps parallel pytest workers from building in one directory at the same time."""
+    return run_command("flock", path.parent, path, *arguments)
+
+
 @pytest.fixture(scope="module")
 def public_directory():
     """Unlike tmp_path, other users can enter it."""
@@ -43,7 +48,7 @@ def user_directory(public_directory):
 
 @pytest.fixture(scope="module")
 def package_prefix(public_directory):
-    package_path = run_command(REPOSITORY_DIRECTORY / "scripts/package.sh", public_directory)
+    package_path = run_script(REPOSITORY_DIRECTORY / "scripts/package.sh", public_directory)
     assert "libssl3" in run_command("dpkg-deb", "--field", package_path, "Depends")
     run_command("dpkg-deb", "--extract", package_path, public_directory / "root")
     return public_directory / "root/usr"
@@ -57,7 +62,7 @@ def source_prefix(public_directory):
         if os.environ.get("FLOWRING_TEST_CLONE"):
             run_command("git", "clone", REPOSITORY_DIRECTORY.as_uri(), clone_directory)
             checkout = Path(clone_directory)
-        run_command(checkout / "scripts/install.sh", public_directory / "prefix")
+        run_script(checkout / "scripts/install.sh", public_directory / "prefix")
     return public_directory / "prefix"
 
 
