@@ -25,7 +25,7 @@ print_step() {
 
 core_count=$(nproc)
 connection_count=$((core_count * 50000))
-packet_rate=$((core_count * 100000))
+packet_rate=$((core_count * 25000))
 
 print_step "Starting a cluster"
 "$flowring" up --capacity $((connection_count * 3)) >&2
