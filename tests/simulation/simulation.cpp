@@ -44,9 +44,8 @@ void Simulation::finish_run() {
 
   expectations.allows_unavailability = false;
   for (Flow& flow : clients.get_flows()) {
-    const bool is_fragment = flow.type == FlowType::kFragment;
     clients.submit_packet(
-        flow, {is_fragment ? PacketKind::kLaterFragment : PacketKind::kRelatedLookup},
+        flow, flow.make_lookup(),
         flow.index % (cluster.config.client_count * Clients::kIngressesPerClient));
   }
   wait_for_results();

@@ -55,6 +55,11 @@ struct Flow {
   std::vector<Operation> operations = {};
   /// Indexes of the operations without a verdict.
   std::vector<std::uint32_t> pending_indexes = {};
+
+  /// Returns a packet that reads the record without changing it.
+  Packet make_lookup() const {
+    return {type == FlowType::kFragment ? PacketKind::kLaterFragment : PacketKind::kRelatedLookup};
+  }
 };
 
 std::string format_verdict(Verdict verdict);

@@ -12,6 +12,8 @@ class FaultInjector {
 
   /// Fails one card or link at a time, each after the cluster has recovered from the last.
   void start_single_faults();
+  /// Replaces owners that still run, often twice within one lease.
+  void start_failover_races();
   /// Overlaps faults of a random subset of the kinds, and aims some at handoffs in progress.
   void start_concurrent_faults();
   /// Ends all faults and injects no more.
@@ -21,6 +23,7 @@ class FaultInjector {
   using Injector = void (FaultInjector::*)(MemberProcess&);
 
   void schedule_faults(Duration mean_interval, const std::function<void()>& inject_fault);
+  void replace_owner(PartitionId partition);
   void inject_concurrent_fault(MemberProcess& target);
   void handle_entry(const StateChange& change);
   /// Calls `end_fault` after a random time, or from end_faults().

@@ -6,7 +6,12 @@ namespace flowring::simulation {
 namespace {
 
 /// The stronger promises hold only under the milder profiles.
-enum class Profile : std::uint8_t { kRebalancing, kSingleFaults, kConcurrentFaults };
+enum class Profile : std::uint8_t {
+  kRebalancing,
+  kSingleFaults,
+  kFailoverRaces,
+  kConcurrentFaults
+};
 
 NetworkConfig draw_network_config(Random& random, Profile profile) {
   NetworkConfig config;
@@ -130,7 +135,7 @@ void supervise_cluster(Cluster& cluster) {
 void run_random_simulation(Environment& environment) {
   Random& random = environment.random;
   const auto profile =
-      static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 2, 2}));
+      static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
   const ClusterConfig config = draw_cluster_config(random, profile);
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,
@@ -138,14 +143,16 @@ void run_random_simulation(Environment& environment) {
 
   Simulation simulation(environment, config);
   simulation.expectations = {
-      .allows_unavailability = profile == Profile::kConcurrentFaults,
+      .allows_unavailability = profile >= Profile::kFailoverRaces,
       .allows_full_table = config.record_limits.size() > 1,
       .max_delay = profile == Profile::kRebalancing ? 50ms : Duration::max()};
   simulation.cluster.store.max_latency = random.draw_element(std::array{200us, 2000us, 8000us});
-  Workload workload(simulation);
+  Workload workload(simulation, profile == Profile::kFailoverRaces);
   FaultInjector faults(simulation, workload);
   if (profile == Profile::kSingleFaults) {
     faults.start_single_faults();
+  } else if (profile == Profile::kFailoverRaces) {
+    faults.start_failover_races();
   } else if (profile == Profile::kConcurrentFaults) {
     faults.start_concurrent_faults();
   }

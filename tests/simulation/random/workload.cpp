@@ -17,8 +17,9 @@ constexpr std::size_t kEstablishedIndex = 3;
 
 }  // namespace
 
-Workload::Workload(Simulation& simulation) : simulation_(simulation) {
-  const std::uint32_t flow_count = random_.draw_element(std::array{2, 4, 8, 24});
+Workload::Workload(Simulation& simulation, bool has_reader)
+    : simulation_(simulation), has_reader_(has_reader) {
+  const std::uint32_t flow_count = has_reader ? 2 : random_.draw_element(std::array{2, 4, 8, 24});
   for (std::uint32_t index = 0; index < flow_count; ++index) {
     Flow flow{random_.draw_element(std::array{FlowType::kTcp, FlowType::kTcp, FlowType::kTcp,
                                               FlowType::kUdp, FlowType::kUdp, FlowType::kFragment}),
@@ -48,7 +49,11 @@ void Workload::send_burst(Source& source) {
       });
   for (bool has_next = true; has_next && pending_count++ < kMaxPendingPerClientAndFlow;
        has_next = random_.draw_boolean(0.25)) {
-    simulation_.clients.submit_packet(flow, draw_packet(source), ingress_id);
+    if (has_reader_ && ingress_id < kIngressCount) {
+      simulation_.clients.submit_packet(flow, flow.make_lookup(), 0);
+    } else {
+      simulation_.clients.submit_packet(flow, draw_packet(source), ingress_id);
+    }
   }
   simulation_.environment.schedule_event(draw_interval(source),
                                          [this, &source] { send_burst(source); });

@@ -11,8 +11,9 @@ inline constexpr std::array<std::uint16_t, 2> kDeniablePorts = {8001, 8002};
 /// other and with every handoff. Flows also pause for about an idle timeout.
 class Workload {
  public:
-  /// Starts the traffic.
-  explicit Workload(Simulation& simulation);
+  /// Starts the traffic. With `has_reader`, the first client only looks records up, through the
+  /// first interface card. An isolated owner blocks on a write, but can answer a read wrongly.
+  Workload(Simulation& simulation, bool has_reader);
 
   void stop_traffic() { is_stopped_ = true; }
   /// Returns the partition of a random flow.
@@ -35,6 +36,7 @@ class Workload {
   Simulation& simulation_;
   Random& random_ = simulation_.environment.random;
   std::deque<Source> sources_;
+  bool has_reader_;
   bool is_stopped_ = false;
 };
 

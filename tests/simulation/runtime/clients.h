@@ -30,10 +30,8 @@ class Clients {
   /// Calls `visit(const Request<Address>&)` with the key and hash of `flow`.
   template <typename Visitor>
   auto visit_request(const Flow& flow, const Visitor& visit) const {
-    const Packet packet{flow.type == FlowType::kFragment ? PacketKind::kLaterFragment
-                                                         : PacketKind::kData};
     return std::visit([&](const auto& value) { return visit(hasher_.make_request(value)); },
-                      make_descriptor(flow, packet));
+                      make_descriptor(flow, flow.make_lookup()));
   }
 
   /// Runs when an operation has its verdict.

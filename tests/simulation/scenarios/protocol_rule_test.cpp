@@ -48,12 +48,13 @@ TEST_F(ProtocolRuleTest, rule_4_write_of_an_older_term_is_discarded) {
 }
 
 TEST_F(ProtocolRuleTest, rule_4_write_of_the_previous_term_is_applied_during_a_transfer) {
+  open_connection();
   const auto cut = cut_data(a_, b_);
-  const auto syn = submit_packet(kSyn);
+  const auto deletion = submit_packet(kDelete);  // The release would repeat a live record.
   commit_step(StepKind::kTransfer, b_);
   network_.remove_cut(cut);
-  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
-  EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
 TEST_F(ProtocolRuleTest, rule_4_incomplete_copy_keeps_a_tombstone) {
