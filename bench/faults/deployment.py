@@ -3,10 +3,11 @@
 import json
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +59,15 @@ class Host:
             raise CheckError(f"{arguments} exited with {process.returncode}: {process.stderr}")
         return process.stdout
 
+    @contextmanager
+    def start_command(self, *arguments: object) -> Iterator[None]:
+        """Kills the command on leaving the context. What it has started continues."""
+        with subprocess.Popen(self.build_command(*arguments)) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
     def run_json(self, *arguments: object) -> JsonObject:
         return dict(json.loads(self.run_command(*arguments, "--json")))
 
@@ -81,6 +91,10 @@ class Process:
 
     def get_pid(self) -> int:
         return int((self.host.directory / f"processes/{self}.pid").read_text().split()[0])
+
+    def get_port(self) -> int:
+        config_text = (self.host.directory / f"processes/{self}.toml").read_text()
+        return int(tomllib.loads(config_text)["port"])
 
 
 @dataclass(frozen=True)
@@ -165,10 +179,13 @@ def start_deployment(executable: Path, directory: Path,
         network = Network(cleanup) if plan.host_count else None
 
         def create_host(name: str) -> Host:
-            address = network.add_host() if network else (Host.ip_address, ())
-            host = Host(executable, directory / name, *address)
-            cleanup.callback(host.run_command, "down")
-            return host
+            host = Host(executable, directory / name)
+            cleanup.callback(host.run_command, "down", "--no-wait")
+            if not network:
+                return host
+            ip_address, command_prefix = network.add_host()
+            return replace(host, command_prefix=command_prefix,
+                           ip_address=host.ip_address if plan.host_count == 1 else ip_address)
 
         hosts = [create_host(f"host{index + 1}") for index in range(plan.host_count or 1)]
         client_host = create_host("client") if len(hosts) > 1 else hosts[0]

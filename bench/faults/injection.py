@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
-from .deployment import CheckError, Deployment, Host, Process, index_members, wait_until_empty
+from .deployment import CheckError, Deployment, Host, Process, wait_until_empty
 
 # The client and peer ports of an etcd member on a host with the default --port.
 ETCD_PORTS = "{ 7401, 7402 }"
@@ -48,19 +48,18 @@ def pause_processes(_deployment: Deployment, victim: Victim) -> Iterator[None]:
         send_signal(victim, signal.SIGCONT)
 
 
-def get_matches(deployment: Deployment, victim: Victim, is_inbound: bool) -> list[str]:
+def get_matches(victim: Victim, is_inbound: bool) -> list[str]:
     """Returns nftables expressions for what the victim receives, or for what it sends."""
     near, far = ("d", "s") if is_inbound else ("s", "d")
     if isinstance(victim, Host):
         return [f"ip {near}addr {victim.ip_address} ip {far}addr != {victim.ip_address}"]
-    members = index_members(deployment.get_status())
     matches = []
     for process in victim:
         if process.role == "etcd":
-            host_match, = get_matches(deployment, process.host, is_inbound)
+            host_match, = get_matches(process.host, is_inbound)
             matches += [f"{host_match} tcp {side}port {ETCD_PORTS}" for side in (near, far)]
         else:
-            port = members[process.id]["port"]
+            port = process.get_port()
             matches.append(f"ip {near}addr {process.host.ip_address} udp {near}port {port}")
     return matches
 
@@ -79,7 +78,7 @@ def cut_network(deployment: Deployment, victim: Victim, directions: Sequence[boo
                 condition: str = "") -> AbstractContextManager[None]:
     """Shared memory links stay connected."""
     return drop_packets(deployment, [f"{match} {condition}" for is_inbound in directions
-                                     for match in get_matches(deployment, victim, is_inbound)])
+                                     for match in get_matches(victim, is_inbound)])
 
 
 def cut_link(deployment: Deployment, first: Victim, second: Victim,
@@ -87,8 +86,8 @@ def cut_link(deployment: Deployment, first: Victim, second: Victim,
     pairs = [(first, second)] if is_one_way else [(first, second), (second, first)]
     return drop_packets(deployment, [
         f"{outbound} {inbound}" for sender, receiver in pairs
-        for outbound in get_matches(deployment, sender, is_inbound=False)
-        for inbound in get_matches(deployment, receiver, is_inbound=True)])
+        for outbound in get_matches(sender, is_inbound=False)
+        for inbound in get_matches(receiver, is_inbound=True)])
 
 
 PROCESS_FAULTS: dict[str, Fault] = {"crash": crash_processes, "pause": pause_processes}

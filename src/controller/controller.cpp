@@ -246,6 +246,8 @@ class Controller::Implementation {
     } else if (!is_leader()) {
       add_takeover(builder, now);
     } else {
+      failure_detector_->handle_rebalance_progress(
+          rebalancer_.get_summary().degraded_partition_count != 0, rebalancer_.is_rebalancing());
       failure_detector_->update_members(builder, now);
       rebalancer_.add_failover_steps(builder);
       // A failover's entry has nothing else, so that it is small and commits quickly.

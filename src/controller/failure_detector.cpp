@@ -19,6 +19,8 @@ constexpr int kMaxProbeExtensionCount = 2;
 constexpr int kMaxBackoffExponent = 5;
 /// The back-off ends when a card stays unsuspected for this multiple of `rejoin_delay`.
 constexpr int kBackoffResetFactor = 20;
+/// The limit of the stall allowance, as a multiple of `heartbeat_timeout`.
+constexpr int kMaxStallAllowanceFactor = 4;
 
 std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
 
@@ -45,8 +47,8 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const bool is_credible =
       state_.is_reachable(reporter) && get_history(peer, now).probe_reply_time < now - timeout;
-  start_probe(peer, now + (is_credible ? timeout / 4 : timeout));
-  start_probe(reporter, now + timeout);
+  start_probe(peer, now + stall_allowance_ + (is_credible ? timeout / 4 : timeout));
+  start_probe(reporter, now + stall_allowance_ + timeout);
 }
 
 void FailureDetector::start_probe(NodeId node, TimePoint deadline) {
@@ -79,6 +81,25 @@ void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {
         probe.deadline = std::max(probe.deadline, now + settings.suspicion_timeout / 4);
       }
     }
+  }
+}
+
+void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebalancing) {
+  if (!is_degraded) {
+    // The next failure is a single one, whose failover must end before packets time out.
+    const Duration limit =
+        is_rebalancing || has_returned_card_ ? state_.get_settings().max_hold / 4 : Duration{};
+    stall_allowance_ = std::min(stall_allowance_, limit);
+  }
+}
+
+void FailureDetector::raise_stall_allowance(const History& history) {
+  has_returned_card_ = true;
+  if (history.transition_version > allowance_version_) {
+    allowance_version_ = state_.get_version();
+    const Settings& settings = state_.get_settings();
+    stall_allowance_ = std::min(2 * (stall_allowance_ + settings.suspicion_timeout),
+                                kMaxStallAllowanceFactor * settings.heartbeat_timeout);
   }
 }
 
@@ -123,15 +144,22 @@ void FailureDetector::add_rejoins(EntryBuilder& builder, TimePoint now) {
       std::count_if(members.begin(), members.end(), [](const Member& member) {
         return member.role == MemberRole::kServiceCard && member.is_reachable();
       }) < 2;
+  has_returned_card_ = false;
   for (const Member& member : state_.get_members()) {
     if (member.state == MemberState::kDead) {
       continue;
     }
     track_suspicion(member, now);
+    if (!member.is_suspected || !has_recovered(member, now)) {
+      continue;
+    }
+    const History& history = get_history(member.node_id, now);
+    if (member.role == MemberRole::kServiceCard && history.was_silent) {
+      raise_stall_allowance(history);
+    }
     // A back-off is not worth refusing every new connection.
     const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;
-    if (member.is_suspected && has_recovered(member, now) &&
-        (is_needed || has_backoff_elapsed(member, now))) {
+    if (is_needed || has_backoff_elapsed(member, now)) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.failure_reason.clear();
@@ -157,9 +185,16 @@ FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& 
 
   Suspicions suspicions;
   find_missing_heartbeats(members, now, suspicions);
-  if (now >= report_acceptance_time_ && !links_.empty()) {
+  const bool has_reports = now >= report_acceptance_time_ && !links_.empty();
+  if (has_reports) {
     find_unanswered_probes(members, now, suspicions);
+  }
+  const Suspicions silent_members = suspicions;
+  if (has_reports) {
     find_failed_links(members, suspicions);
+  }
+  for (const auto& [node, reason] : suspicions) {
+    get_history(node, now).was_silent = silent_members.contains(node);
   }
   return suspicions;
 }
@@ -269,7 +304,7 @@ void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePo
     const Duration silence =
         now - std::max({peers_.get_record(member.node_id).last_message_time,
                         get_history(member.node_id, now).first_seen_time, observation_time_});
-    if (silence >= state_.get_settings().heartbeat_timeout) {
+    if (silence >= state_.get_settings().heartbeat_timeout + stall_allowance_) {
       suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
     }
   }
@@ -279,7 +314,8 @@ void FailureDetector::find_failed_links(const MemberTable& members, Suspicions& 
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
   };
-  const Duration confirmation_delay = state_.get_settings().suspicion_timeout / 2;
+  const Duration confirmation_delay =
+      state_.get_settings().suspicion_timeout / 2 + stall_allowance_;
   std::vector<FailedLink> failed_links;
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {

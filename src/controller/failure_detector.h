@@ -25,6 +25,8 @@ class FailureDetector {
   void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
   /// Discounts the silence during `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration, TimePoint now);
+  /// Lowers the stall allowance as the cluster recovers. Call before update_members().
+  void handle_rebalance_progress(bool is_degraded, bool is_rebalancing);
 
   /// Adds the member updates that are due. Until the log has them, each call adds them again.
   void update_members(EntryBuilder& builder, TimePoint now);
@@ -52,6 +54,8 @@ class FailureDetector {
     TimePoint transition_time = TimePoint::min();
     RingVersion transition_version = 0;
     int backoff_exponent = 0;
+    /// Its latest suspicion was for silence, not for a failed link.
+    bool was_silent = false;
   };
   using Suspicions = std::map<NodeId, std::string>;
 
@@ -63,6 +67,7 @@ class FailureDetector {
   void track_suspicion(const Member& member, TimePoint now);
   bool has_recovered(const Member& member, TimePoint now);
   bool has_backoff_elapsed(const Member& member, TimePoint now);
+  void raise_stall_allowance(const History& history);
   void add_deaths(EntryBuilder& builder) const;
   void add_rejoins(EntryBuilder& builder, TimePoint now);
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
@@ -82,6 +87,13 @@ class FailureDetector {
   std::optional<TimePoint> isolation_time_;
   /// After an isolation, reports cause no suspicion before this time.
   TimePoint report_acceptance_time_ = TimePoint::min();
+  /// Added to every timeout after a silent service card has returned. Repairs stall the cards, and
+  /// more so with each retired copy, so with fixed timeouts wrong suspicions cause further ones.
+  Duration stall_allowance_{};
+  /// Suspicions up to this version were made with a lower allowance.
+  RingVersion allowance_version_ = 0;
+  /// A service card that was silent waits for the end of its back-off.
+  bool has_returned_card_ = false;
   std::map<NodeId, History> histories_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;

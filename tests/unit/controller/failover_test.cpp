@@ -46,6 +46,26 @@ TEST_F(FailoverTest, card_that_answers_the_probe_after_a_stall_is_not_suspected)
   EXPECT_EQ(get_state().get_version(), version);
 }
 
+TEST_F(FailoverTest, recurring_stalls_stop_causing_suspicions_until_the_cluster_has_settled) {
+  start_cluster(6);
+  const auto stall_card = [&](CardId card_id) {
+    get_card(card_id).set_paused(true);
+    network_.run_for(60ms);
+    get_card(card_id).set_paused(false);
+  };
+  stall_card(1);
+  network_.run_for(220ms);
+  for (const CardId card_id : {2, 3, 4}) {
+    stall_card(card_id);
+  }
+  EXPECT_THAT(list_suspected_cards(), ElementsAre(1));
+
+  wait_until_balanced({1});
+  network_.run_for(100ms);
+  get_card(2).set_paused(true);
+  EXPECT_LE(measure_failover({2}), 40ms);
+}
+
 TEST_F(FailoverTest, idle_cluster_detects_silence_by_heartbeats) {
   has_traffic_ = false;
   start_cluster(4);
