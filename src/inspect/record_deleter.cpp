@@ -14,6 +14,7 @@ namespace {
 /// Deletions queue with packets, so few are outstanding.
 constexpr std::size_t kMaxPendingCount = 512;
 constexpr std::size_t kDeletionsPerIngress = 64;
+constexpr std::chrono::milliseconds kRetryDelay(10);
 constexpr std::chrono::seconds kProgressTimeout(30);
 
 }  // namespace
@@ -29,23 +30,27 @@ void delete_records(Client& client, std::span<const RecordSummary> records) {
 
   std::array<PacketResult, kMaxPendingCount> results;
   ProgressTimer progress_timer;
+  TimePoint next_submit_time = TimePoint::min();
   while (!unsent_indexes.empty() || client.get_pending_count() != 0) {
-    if (progress_timer.has_expired(Clock::now(), kProgressTimeout)) {
+    const TimePoint now = Clock::now();
+    if (progress_timer.has_expired(now, kProgressTimeout)) {
       throw std::runtime_error(fmt::format(
           "{} deletions were not confirmed by an owner and a replica within {} s",
           unsent_indexes.size() + client.get_pending_count(), kProgressTimeout.count()));
     }
-    while (!unsent_indexes.empty() && client.get_pending_count() < kMaxPendingCount &&
+    while (now >= next_submit_time && !unsent_indexes.empty() &&
+           client.get_pending_count() < kMaxPendingCount &&
            submit_deletion(unsent_indexes.back())) {
       unsent_indexes.pop_back();
     }
-    const std::size_t count = client.wait(results, std::chrono::milliseconds(100));
+    const std::size_t count = client.wait(results, kRetryDelay);
     for (const PacketResult& result : std::span(results).first(count)) {
       // kDrop means that the record is already gone, perhaps through an earlier attempt.
       if (get_action(result.verdict) <= Action::kDrop) {
         progress_timer.record_progress();
       } else {
         unsent_indexes.push_back(result.packet_id);
+        next_submit_time = now + kRetryDelay;
       }
     }
   }

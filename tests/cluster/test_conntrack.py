@@ -37,7 +37,16 @@ def open_flows(cluster, flow_count):
     flows = [
         flow._replace(source_port=port) for port in range(flow_count // 2) for flow in (WEB, VOICE)
     ]
-    assert set(replay_packets(cluster, [flow.build_udp() for flow in flows])) == {"accept"}
+    packets = [flow.build_udp() for flow in flows]
+
+    def send_remaining_packets():
+        """An overloaded card may refuse these flows, which come from only two addresses."""
+        verdicts = replay_packets(cluster, packets)
+        assert set(verdicts) <= {"accept", "refused"}
+        packets[:] = [packet for packet, verdict in zip(packets, verdicts) if verdict == "refused"]
+        return not packets
+
+    wait_until(send_remaining_packets)
     return sorted((flow.source, str(flow.source_port)) for flow in flows)
 
 
