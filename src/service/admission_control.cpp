@@ -23,6 +23,9 @@ constexpr std::int64_t kHeavyRoomDivisor = 16;
 /// While the card is falling behind, an address is heavy from this count, which is reached by
 /// about 500 unconfirmed connections a second on one card.
 constexpr std::int64_t kOverloadHeavyCount = 2048;
+/// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
+constexpr std::uint32_t kOverloadSamplePeriod = 16;
+constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
 
 /// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
 constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
@@ -79,7 +82,9 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   // Half of the free records are for the replicas of other cards' connections.
   const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
   const std::int64_t room = std::min(quota_room, table_room);
-  is_sketch_active_ = room <= quota / kCountingRoomDivisor || level != OverloadLevel::kNone;
+  const std::uint32_t overload_sample_period =
+      level != OverloadLevel::kNone ? kOverloadSamplePeriod : 0;
+  sample_period_ = room <= quota / kCountingRoomDivisor ? 1 : overload_sample_period;
 
   Limit limit;
   if (level != OverloadLevel::kNone) {
@@ -98,12 +103,13 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
 // keep a popular address heavy forever after one refusal.
 std::optional<Reason> AdmissionControl::apply_limit(Limit limit,
                                                     const AddressSketch::Endpoints& endpoints,
-                                                    TimePoint now) {
+                                                    int weight, TimePoint now) {
   sketch_.decay_counts(now);
   if (sketch_.estimate_count(endpoints) >= limit.address_count) {
+    full_check_end_time_ = now + kFullCheckDuration;
     return limit.reason;
   }
-  sketch_.add_count(endpoints, 1);
+  sketch_.add_count(endpoints, weight);
   return std::nullopt;
 }
 

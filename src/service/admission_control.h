@@ -42,7 +42,8 @@ class AdmissionControl {
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
     Limit limit = compute_limit(occupancy, now);
-    if (!is_sketch_active_) [[likely]] {
+    const int weight = get_sample_weight(request.hash);
+    if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
       return std::nullopt;
     }
     // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
@@ -50,16 +51,19 @@ class AdmissionControl {
         occupancy.unconfirmed_count < get_quota(occupancy.owned_partition_count)) {
       limit = {};
     }
-    return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), now);
+    return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), weight,
+                       now);
   }
 
-  /// Call it when a live record changes from `before` to `after`.
+  /// Call it when `request` changes a live record from `before` to `after`.
   template <typename Address>
-  void record_transition(const FlowKey<Address>& key, const RecordValue& before,
-                         const RecordValue& after) {
-    if (is_sketch_active_ && is_unconfirmed(before.state) &&
+  void record_transition(const Request<Address>& request, const RecordValue& before,
+                         const RecordValue& after, TimePoint now) {
+    const int weight = get_sample_weight(request.hash);
+    if (weight != 0 && is_unconfirmed(before.state) &&
         (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
-      sketch_.add_count(sketch_.hash_endpoints(key, before.is_origin_reversed()), -1);
+      sketch_.decay_counts(now);
+      sketch_.add_count(sketch_.hash_endpoints(request.key, before.is_origin_reversed()), -weight);
     }
   }
 
@@ -73,15 +77,22 @@ class AdmissionControl {
     Reason reason = Reason::kOverload;
   };
 
-  /// Also sets `is_sketch_active_`.
+  /// Returns how many connections the one with `hash` represents in the sketch.
+  int get_sample_weight(FlowHash hash) const {
+    return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
+  }
+  /// Also sets `sample_period_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   std::optional<Reason> apply_limit(Limit limit, const AddressSketch::Endpoints& endpoints,
-                                    TimePoint now);
+                                    int weight, TimePoint now);
   void reduce_capacity(TimePoint now);
 
   const Settings& settings_;
   BacklogMonitor& backlog_;
-  bool is_sketch_active_ = false;
+  /// The sketch counts one connection in this many: a power of two, or 0 for none.
+  std::uint32_t sample_period_ = 0;
+  /// Shortly after a refusal, the connections outside the sample are checked too.
+  TimePoint full_check_end_time_ = TimePoint::min();
   /// Connections per partition. After a card is removed it falls slowly to the target, so that the
   /// records admitted under the old quota expire before they can exceed the new one.
   double partition_capacity_ = 0;

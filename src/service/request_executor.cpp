@@ -105,7 +105,7 @@ Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Addre
       decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
     }
   } else if (decision.change == RecordChange::kWrite && has_replica) {
-    admission_.record_transition(request.key, slot.value, decision.value);
+    admission_.record_transition(request, slot.value, decision.value, now);
   }
   policy_.count_rule_hits(decision.rule_index);
   if (!needs_record) {

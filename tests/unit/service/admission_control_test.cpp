@@ -79,8 +79,8 @@ class AdmissionControlTest : public testing::Test {
     for (; !handshakes_.empty() && handshakes_.front().first <= now_; handshakes_.pop_front()) {
       const Ipv6Request& request = handshakes_.front().second;
       const std::uint8_t flags = request.is_reversed() ? RecordValue::kOriginReversedFlag : 0;
-      admission_.record_transition(request.key, {{}, 0, RecordState::kUnreplied, flags, 0, 0},
-                                   {{}, 0, RecordState::kReplied, flags, 0, 0});
+      admission_.record_transition(request, {{}, 0, RecordState::kUnreplied, flags, 0, 0},
+                                   {{}, 0, RecordState::kReplied, flags, 0, 0}, now_);
     }
   }
 
