@@ -64,3 +64,8 @@ so one null check there gives "nothing for a move". Two cases needed care: after
 owner rewrites unchanged records (no event), and one write can replace a connection by the next on
 its tuple (two events). Holding events until the replica acknowledges would not make them exact,
 since a crash loses the held ones, so they are sent at once and a card's death is reported as a gap.
+
+## Checking the tests
+
+Removing the lease check, the position check or the expiry check made a simulated test fail.
+Removing the check for a complete copy, or for an unchanged rewrite, did not, so each got a test.
