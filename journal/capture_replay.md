@@ -29,3 +29,7 @@ row. The peak resident size was 55 MB, and 105 MB for a capture of consecutive c
 | Prefetch the queues of a batch, then append to them | 15.5, 16.7, 19.8 s | 14.2, 15.3, 15.9 s | 40 to 106 |
 | Decode records in place; copying the optional stalled | 19.7, 20.9 s | 13.7, 16.8 s | 135 to 180 |
 | Parse 64 packets before scheduling them: no clear gain, not kept | 13.7, 16.8 s | 13.2, 18.4 s | 135 to 180 |
+
+Prefetching the queues of completed packets follows the profile (8% of samples on that load); its gain
+is unmeasured. The target is not yet shown. The best wall-clock rate was 2.8 M packets/s, from the
+first version at a load average of 28. Every later version ran only on a busier machine.
