@@ -6,7 +6,8 @@ source "$(dirname "$0")/common.sh"
 
 # Captures with the kernel's verdicts. Without them, the conformance test reports itself skipped.
 conformance_directory=${FLOWRING_CONFORMANCE_DIRECTORY:-../shared/conformance}
-pytest_options=(-ra --durations=10)
+# Each worker runs one cluster at a time, and most tests spend their time waiting for it.
+pytest_options=(-ra --durations=10 "--numprocesses=$(($(get_job_count) / 2 + 1))")
 if [[ -v FLOWRING_CONFORMANCE_DIRECTORY || -d $conformance_directory ]]; then
   conformance_directory=$(realpath --canonicalize-existing "$conformance_directory")
   pytest_options+=("--conformance-directory=$conformance_directory")

@@ -166,7 +166,9 @@ def start_hosts(deployment: Deployment, plan: DeploymentPlan) -> None:
                       f"--key-file={first_host.directory / 'cluster.key'}")
     # Each command returns only when all hosts have joined.
     with ThreadPoolExecutor(len(arguments)) as pool:
-        list(pool.map(lambda host: host.run_command(*join_arguments, *arguments[host]), arguments))
+        for join in [pool.submit(host.run_command, *join_arguments, *host_arguments)
+                     for host, host_arguments in arguments.items()]:
+            join.result()
 
 
 @contextmanager

@@ -125,7 +125,7 @@ class Connection:
         elif packet.receive_ns < self.possible_open_ns:
             return Anomaly.UNSAVED_ADMISSION
         elif packet.reason == "established":
-            is_correct = packet.receive_ns >= self.possible_reply_ns
+            is_correct = packet.receive_ns > self.possible_reply_ns
         elif must_exist and packet.send_ns >= self.certain_reply_ns:
             return Anomaly.STATE_ROLLBACK
         else:

@@ -11,13 +11,11 @@ import sys
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S, REPOSITORY_DIRECTORY, wait_until
-from synthetic_packets import UDP, Direction
-
-sys.path.append(str(REPOSITORY_DIRECTORY / "bench"))
-from driver.bridge_topology import (  # noqa: E402
+from cluster import COMMAND_TIMEOUT_S, wait_until
+from driver.bridge_topology import (
     FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES, create_topology,
 )
+from synthetic_packets import UDP, Direction
 
 SENDER_SCRIPT = """
 import socket, sys
