@@ -190,6 +190,7 @@ FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& 
     find_unanswered_probes(members, now, suspicions);
   }
   const Suspicions silent_members = suspicions;
+  find_one_way_members(members, now, suspicions);
   if (has_reports) {
     find_failed_links(members, suspicions);
   }
@@ -244,9 +245,13 @@ void FailureDetector::track_suspicion(const Member& member, TimePoint now) {
   history.transition_version = state_.get_version();
 }
 
+bool FailureDetector::is_following(NodeId node, TimePoint now) const {
+  return peers_.is_heard(node, now) && !peers_.get_record(node).is_seeking_leader;
+}
+
 bool FailureDetector::has_recovered(const Member& member, TimePoint now) {
   const PeerRecord& record = peers_.get_record(member.node_id);
-  return peers_.is_heard(member.node_id, now) && !record.is_seeking_leader &&
+  return is_following(member.node_id, now) &&
          record.heartbeat_version >= get_history(member.node_id, now).transition_version;
 }
 
@@ -306,6 +311,33 @@ void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePo
                         get_history(member.node_id, now).first_seen_time, observation_time_});
     if (silence >= state_.get_settings().heartbeat_timeout + stall_allowance_) {
       suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
+    }
+  }
+}
+
+// Such a member sends heartbeats but need not get new entries, for which commands would wait.
+void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint now,
+                                           Suspicions& suspicions) {
+  int follower_majority = 0;
+  for (const Member& member : members.get_members()) {
+    if (member.role != MemberRole::kController && member.is_reachable()) {
+      follower_majority += is_following(member.node_id, now) ? 1 : -1;
+    }
+  }
+  for (const Member& member : members.get_members()) {
+    if (member.state == MemberState::kDead) {
+      continue;
+    }
+    std::optional<TimePoint>& loss_time = get_history(member.node_id, now).leader_loss_time;
+    if (follower_majority <= 0 || member.is_suspected ||
+        !peers_.get_record(member.node_id).is_seeking_leader) {
+      loss_time.reset();
+      continue;
+    }
+    loss_time = std::max(loss_time.value_or(now), observation_time_);
+    if (now - *loss_time >= state_.get_settings().heartbeat_timeout + stall_allowance_) {
+      suspicions.emplace(member.node_id, fmt::format("it has not heard the leader for {} ms",
+                                                     to_milliseconds(now - *loss_time)));
     }
   }
 }

@@ -49,6 +49,8 @@ class FailureDetector {
     TimePoint first_seen_time;
     TimePoint probe_reply_time = TimePoint::min();
     TimePoint overdue_report_time = TimePoint::min();
+    /// Since this time it has not heard the leader, although most cards have.
+    std::optional<TimePoint> leader_loss_time = std::nullopt;
     bool is_suspected = false;
     /// The last change of `is_suspected`.
     TimePoint transition_time = TimePoint::min();
@@ -65,6 +67,8 @@ class FailureDetector {
   void remove_stale_evidence(TimePoint now);
   void update_answer_times(TimePoint now);
   void track_suspicion(const Member& member, TimePoint now);
+  /// Returns whether `node` and this controller hear each other.
+  bool is_following(NodeId node, TimePoint now) const;
   bool has_recovered(const Member& member, TimePoint now);
   bool has_backoff_elapsed(const Member& member, TimePoint now);
   void raise_stall_allowance(const History& history);
@@ -75,6 +79,7 @@ class FailureDetector {
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   void find_failed_links(const MemberTable& members, Suspicions& suspicions) const;
 
   NodeId self_;

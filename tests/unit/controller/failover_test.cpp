@@ -86,6 +86,31 @@ TEST_F(FailoverTest, card_that_cannot_receive_is_the_only_suspect) {
   EXPECT_THAT(get_leader().get_event_text(), Not(HasSubstr("rejoined")));
 }
 
+TEST_F(FailoverTest, idle_card_that_cannot_receive_is_suspected) {
+  has_traffic_ = false;
+  start_cluster(4);
+  network_.set_cut([node = get_card(kInterfaceCardId).get_node_id()](NodeId, NodeId receiver) {
+    return receiver == node;
+  });
+  network_.run_for(1500ms);
+  EXPECT_THAT(list_suspected_cards(), ElementsAre(kInterfaceCardId));
+  network_.set_cut({});
+  network_.run_for(1s);
+  EXPECT_THAT(list_suspected_cards(), IsEmpty());
+}
+
+TEST_F(FailoverTest, idle_controller_that_cannot_send_suspects_nobody) {
+  has_traffic_ = false;
+  start_cluster(4);
+  const RingVersion version = get_state().get_version();
+  network_.set_cut(
+      [node = get_controller().get_node_id()](NodeId sender, NodeId) { return sender == node; });
+  network_.run_for(5s);
+  network_.set_cut({});
+  network_.run_for(2s);
+  EXPECT_EQ(get_state().get_version(), version);
+}
+
 TEST_F(FailoverTest, card_that_cannot_send_is_the_only_suspect) {
   start_cluster(6);
   network_.set_cut(
