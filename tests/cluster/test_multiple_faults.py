@@ -6,8 +6,8 @@ import time
 import pytest
 
 from cluster import wait_until
-from fault_scenario import STORES, TRANSPORTS, run_scenario
-from faults.convergence import wait_for_failover
+from fault_scenario import SETTINGS, STORES, TRANSPORTS, run_scenario
+from faults.convergence import wait_for_convergence, wait_for_failover
 from faults.deployment import index_members
 from faults.history_checker import Anomaly
 from faults.injection import crash_processes, pause_processes, send_signal
@@ -130,3 +130,21 @@ def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
             wait_for_failover(deployment, [first])
             end_ns = time.monotonic_ns()
             check_admission(deployment)
+
+
+@pytest.mark.parametrize("store, transport", zip(STORES, TRANSPORTS))
+def test_repeated_wrong_suspicions_lose_nothing(tmp_path, store, transport):
+    def check_audit(audit):
+        check_no_loss(audit, start_ns, end_ns, has_single_card=True)
+
+    with run_scenario(tmp_path, check_audit, store=store, transport=transport) as deployment:
+        start_ns = time.monotonic_ns()
+        # Applying a repair takes longer than this timeout, so each one causes further suspicions.
+        deployment.set_settings(suspicion_timeout_ms=1, rejoin_delay_ms=1)
+        for card in deployment.list_processes("service-card"):
+            with pause_processes(deployment, [card]):
+                wait_until_unreachable(deployment, [card])
+        deployment.set_settings(suspicion_timeout_ms=SETTINGS["suspicion_timeout_ms"])
+        wait_for_convergence(deployment)
+        end_ns = time.monotonic_ns()
+        check_admission(deployment)
