@@ -45,6 +45,7 @@ def test_spread_control_plane_survives_the_first_host(start_cluster, create_clus
         assert launcher.wait(timeout=120) == 0, launcher.stderr.read()
     controllers = hosts[2].wait_until_balanced()["controllers"]
     assert [controller["host"] for controller in controllers] == ["host1", "host2", "host3"]
+    assert hosts[2].run_json("settings", "show")["max_hold_ms"] >= 3000  # Covers etcd elections.
     finish_traffic(hosts[3].start_traffic(1))
 
     first_host.run("down")

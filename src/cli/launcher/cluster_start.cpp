@@ -143,6 +143,7 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
   plan.timeouts =
       choose_timeouts(machine, plan.counts, !is_loopback_address(state.address.ip_address));
+  if (!options.controller_peers.empty()) plan.timeouts = add_election_allowance(plan.timeouts);
   apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
 }

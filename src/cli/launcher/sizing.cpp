@@ -18,6 +18,8 @@ constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 constexpr std::uint32_t kLargeMachineCoreCount = 16;
 constexpr std::uint32_t kMaxFastCardsPerCore = 3;
 constexpr std::uint32_t kRemoteSuspicionTimeoutMs = 150;
+/// An etcd election starts within 1 s, and a split vote needs a second one.
+constexpr Duration kElectionAllowance = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -75,6 +77,14 @@ SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool ha
           {"heartbeat_timeout_ms", std::to_string(hold_ms)},
           {"fragment_record_timeout_ms",
            std::to_string(std::max(Timeouts{}.fragment_record_ms, 2 * hold_ms))}};
+}
+
+SettingValues add_election_allowance(SettingValues timeouts) {
+  const auto hold_ms = (apply_setting_values({}, timeouts).max_hold + kElectionAllowance) /
+                       std::chrono::milliseconds(1);
+  timeouts["max_hold_ms"] = std::to_string(hold_ms);
+  timeouts["fragment_record_timeout_ms"] = std::to_string(2 * hold_ms);
+  return timeouts;
 }
 
 }  // namespace flowring

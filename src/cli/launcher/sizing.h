@@ -36,4 +36,8 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
 /// Returns failure detection timeouts that a healthy card meets under full load.
 SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts);
 
+/// Returns `timeouts` for hosts that each run cards and an etcd member. When one fails, packets
+/// also wait for the elections of etcd and of the controllers.
+SettingValues add_election_allowance(SettingValues timeouts);
+
 }  // namespace flowring
