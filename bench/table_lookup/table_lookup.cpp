@@ -54,20 +54,21 @@ class FlowringTable {
   }
 
   std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
-    std::array<Lookup<Address>, 256> lookups;
+    std::array<Lookup<Address>, 1024> lookups;
     std::size_t hit_count = 0;
     for (const Request<Address>* request = trace.data(); request != trace.data() + trace.size();) {
       for (Lookup<Address>& lookup : lookups) {
-        lookup = {request, &views_[get_partition(request->hash, kTableCount)], 0, 0};
+        lookup = {request, &views_[get_partition(request->hash, kTableCount)], 0};
         ++request;
       }
-      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-        if (slot.value.is_live()) {
-          update_steady_record(slot.value, lookup.request->is_reversed(), lookup.request->sequence,
-                               now_ms);
-          ++hit_count;
-        }
-      });
+      run_lookups<Address>(lookups, context_,
+                           [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
+                             if (slot.value.is_live()) {
+                               update_steady_record(slot.value, lookup.request->is_reversed(),
+                                                    lookup.request->sequence, now_ms);
+                               ++hit_count;
+                             }
+                           });
     }
     return hit_count;
   }

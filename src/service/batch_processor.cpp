@@ -70,7 +70,7 @@ void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
   for (const Request<Address>& request : requests) {
     const TableView<Address>* view = views + get_partition(request.hash, partition_count);
     prefetch_line(view);
-    *lookup++ = {&request, view, first_tag++, 0};
+    *lookup++ = {&request, view, first_tag++};
   }
 }
 
@@ -106,7 +106,8 @@ void BatchProcessor::process_lookups(TimePoint now) {
       execute_lookup(lookup, slot, batch, now);
     }
   };
-  run_lookups<Address>({lookups.data(), lookups.size()}, process_lookup);
+  run_lookups<Address>({lookups.data(), lookups.size()}, store_.get_table_context(),
+                       process_lookup);
   sampler_.sample_lookups<Address>({lookups.data(), lookups.size()});
 
   replies_.count_verdict(kSteadyVerdict, steady_count);

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "base/prefetch.h"
+#include "table/table_context.h"
 #include "table/table_view.h"
 
 namespace flowring {
@@ -15,56 +18,97 @@ struct Lookup {
   const TableView<Address>* table;
   /// For the caller.
   std::uint32_t tag;
-  /// The expected distance of the key from its home slot. Set by run_lookups().
-  std::uint32_t distance;
 };
 
+namespace lookup_detail {
+
+inline constexpr std::size_t kChunkSize = 256;
+
+/// Returns 1 if a probe for `request` continues past `slot`. May return 0 for another key.
+template <typename Address>
+inline std::size_t continues_probe(const Slot<Address>& slot, const Request<Address>& request) {
+  bool is_other_key = false;
+  if constexpr (requires { slot.hash; }) {
+    is_other_key = slot.hash != request.hash;
+  } else {
+    is_other_key = !is_same_flow(slot.key, request.key);
+  }
+  return static_cast<std::size_t>(is_other_key) &
+         static_cast<std::size_t>(slot.value.state != RecordState::kEmpty);
+}
+
+/// Advances `slot` by up to `BucketCount` buckets, without branches. Returns 1, and prefetches
+/// `NextBucketCount` buckets, if the probe has not ended.
+template <std::size_t BucketCount, std::size_t NextBucketCount, typename Address>
+inline std::size_t advance_probe(Slot<Address>*& probe, const Request<Address>& request) {
+  Slot<Address>* slot = probe;
+  std::size_t is_unfinished = 0;
+#pragma GCC unroll 8
+  for (std::size_t step = 0; step < BucketCount * kSlotsPerBucket<Address>; ++step) {
+    is_unfinished = continues_probe(*slot, request);
+    slot += is_unfinished;
+  }
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < NextBucketCount; ++index) {
+    prefetch_line(slot + index * is_unfinished * kSlotsPerBucket<Address>);
+  }
+  probe = slot;
+  return is_unfinished;
+}
+
+}  // namespace lookup_detail
+
 /// Calls `visit(const Lookup&, Slot&)` with the result of find_slot() for each lookup, in order.
+/// `visit` may mutate a table of `context` if it also updates the view.
 ///
-/// Three stages run in one loop so that cache misses overlap with computation: prefetch the home
-/// bucket; compare it, and prefetch the next two buckets if the key is displaced; visit. The first
-/// two stages only produce hints, so `visit` may mutate a table if it also updates the view.
+/// The probes of a chunk advance in rounds, each of which prefetches for the next and keeps only
+/// the unfinished probes. A displaced key thus costs neither a stall nor a mispredicted branch.
 template <typename Address, typename Visitor>
-inline void run_lookups(std::span<Lookup<Address>> lookups, Visitor&& visit) {
-  constexpr std::size_t kPrefetchDistance = 40;
-  constexpr std::size_t kCompareDistance = 16;
+inline void run_lookups(std::span<const Lookup<Address>> lookups, const TableContext& context,
+                        Visitor&& visit) {
+  using lookup_detail::advance_probe;
+  using lookup_detail::kChunkSize;
+  std::array<Slot<Address>*, kChunkSize> probes;
+  std::array<std::uint16_t, kChunkSize> unfinished;
+  while (!lookups.empty()) {
+    const std::span chunk = lookups.first(std::min(lookups.size(), kChunkSize));
+    lookups = lookups.subspan(chunk.size());
+    // A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
+    for (std::size_t index = 0; index < chunk.size(); ++index) {
+      probes[index] = chunk[index].table->get_home_slot(chunk[index].request->hash);
+      prefetch_line(probes[index]);
+    }
 
-  const auto prefetch_home = [](const Lookup<Address>& lookup) {
-    prefetch_line(lookup.table->get_home_slot(lookup.request->hash));
-  };
-  const auto compare_home = [](Lookup<Address>& lookup) {
-    const Slot<Address>* home = lookup.table->get_home_slot(lookup.request->hash);
-    std::uint32_t is_displaced = 1;
-    std::uint32_t distance = 0;
-    for (std::uint32_t index = 0; index < kSlotsPerBucket<Address>; ++index) {
-      is_displaced &=
-          static_cast<std::uint32_t>(home[index].value.state != RecordState::kEmpty) &
-          static_cast<std::uint32_t>(!is_same_flow(home[index].key, lookup.request->key));
-      distance += is_displaced;
+    std::size_t unfinished_count = 0;
+    for (std::size_t index = 0; index < chunk.size(); ++index) {
+      unfinished[unfinished_count] = static_cast<std::uint16_t>(index);
+      unfinished_count += advance_probe<1, 1>(probes[index], *chunk[index].request);
     }
-    lookup.distance = distance;
-    const std::size_t stride = is_displaced * kSlotsPerBucket<Address>;
-    prefetch_line(home + stride);
-    prefetch_line(home + 2 * stride);
-  };
+    const auto run_round = [&](auto advance) {
+      for (const std::uint16_t index :
+           std::span(unfinished.data(), std::exchange(unfinished_count, 0))) {
+        unfinished[unfinished_count] = index;
+        unfinished_count += advance(probes[index], *chunk[index].request);
+      }
+    };
+    run_round(
+        [](auto*& probe, const auto& request) { return advance_probe<1, 2>(probe, request); });
+    run_round(
+        [](auto*& probe, const auto& request) { return advance_probe<2, 4>(probe, request); });
+    while (unfinished_count > 1)
+      run_round(
+          [](auto*& probe, const auto& request) { return advance_probe<4, 4>(probe, request); });
 
-  const std::size_t count = lookups.size();
-  std::for_each_n(lookups.begin(), std::min(count, kPrefetchDistance), prefetch_home);
-  std::for_each_n(lookups.begin(), std::min(count, kCompareDistance), compare_home);
-  for (std::size_t index = 0; index < count; ++index) {
-    if (index + kPrefetchDistance < count) {
-      prefetch_home(lookups[index + kPrefetchDistance]);
+    const std::uint64_t free_count = context.free_count;
+    for (std::size_t index = 0; index < chunk.size(); ++index) {
+      const Request<Address>& request = *chunk[index].request;
+      Slot<Address>* slot = probes[index];
+      if (context.free_count != free_count || !is_same_flow(slot->key, request.key) ||
+          slot->value.state == RecordState::kEmpty) [[unlikely]] {
+        slot = &chunk[index].table->find_slot(request.key, request.hash);
+      }
+      visit(chunk[index], *slot);
     }
-    if (index + kCompareDistance < count) {
-      compare_home(lookups[index + kCompareDistance]);
-    }
-    const Lookup<Address>& lookup = lookups[index];
-    const Request<Address>& request = *lookup.request;
-    Slot<Address>* slot = lookup.table->get_home_slot(request.hash) + lookup.distance;
-    if (!is_same_flow(slot->key, request.key) || slot->value.state == RecordState::kEmpty) {
-      slot = &lookup.table->find_slot(request.key, request.hash);
-    }
-    visit(lookup, *slot);
   }
 }
 
