@@ -42,6 +42,8 @@ def wait_for_convergence(deployment: Deployment) -> None:
             for name, expected in (("state", "active"), ("ring_version", status["ring_version"])):
                 if member.get(name) != expected:
                     problems.append(f"{process} has {name}={member.get(name)}, not {expected}")
+        problems += [f"{process} has exited" for process in deployment.list_processes("etcd")
+                     if not process.is_running()]
         return problems + list_nonzero_gauges(status, "retired_copy_count")
 
     wait_until_empty(find_problems)

@@ -89,8 +89,21 @@ class Process:
     def __str__(self) -> str:
         return f"{self.role}-{self.id}"
 
+    def read_pid_file(self) -> list[str]:
+        return (self.host.directory / f"processes/{self}.pid").read_text().split()
+
     def get_pid(self) -> int:
-        return int((self.host.directory / f"processes/{self}.pid").read_text().split()[0])
+        return int(self.read_pid_file()[0])
+
+    def is_running(self) -> bool:
+        """Returns whether a thread is left. The start time reveals a reused pid."""
+        pid, start_stamp = self.read_pid_file()
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        state, thread_count, start_time = fields[0], fields[17], fields[19]
+        return start_stamp.endswith(f"/{start_time}") and (state, thread_count) != ("Z", "1")
 
     def get_port(self) -> int:
         config_text = (self.host.directory / f"processes/{self}.toml").read_text()

@@ -20,8 +20,16 @@ def list_victim_processes(victim: Victim) -> Sequence[Process]:
 
 
 def send_signal(victim: Victim, signal_number: int) -> None:
-    for pid in [process.get_pid() for process in list_victim_processes(victim)]:
+    processes = list_victim_processes(victim)
+    if exited_names := [str(process) for process in processes if not process.is_running()]:
+        raise CheckError(f"cannot send signal_number={signal_number} to exited {exited_names}")
+    for pid in [process.get_pid() for process in processes]:
         os.kill(pid, signal_number)
+
+
+def wait_for_exit(processes: Sequence[Process]) -> None:
+    wait_until_empty(
+        lambda: [f"{process} is running" for process in processes if process.is_running()])
 
 
 @contextmanager
@@ -31,6 +39,7 @@ def crash_processes(_deployment: Deployment, victim: Victim) -> Iterator[None]:
         send_signal(victim, signal.SIGSTOP)  # No victim observes the exit of another.
     send_signal(victim, signal.SIGKILL)
     yield
+    wait_for_exit(processes)
     for host in dict.fromkeys(process.host for process in processes):
         local_processes = [process for process in processes if process.host == host]
         if len(local_processes) == 1 and local_processes[0].role != "etcd":

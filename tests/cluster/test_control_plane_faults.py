@@ -5,10 +5,11 @@ import signal
 
 import pytest
 
-from cluster import is_process_running, wait_until
 from fault_scenario import STORES, TRANSPORTS, run_scenario
 from faults.convergence import wait_for_convergence, wait_for_failover
-from faults.injection import FAULTS, PROCESS_FAULTS, crash_processes, pause_processes, send_signal
+from faults.injection import (
+    FAULTS, PROCESS_FAULTS, crash_processes, pause_processes, send_signal, wait_for_exit,
+)
 from faults.traffic import check_admission
 
 
@@ -21,10 +22,6 @@ def check_failover(deployment):
 
 def list_store_paths(directory):
     return [*directory.glob("metadata.db*"), *directory.glob("etcd-*")]
-
-
-def wait_for_exit(processes):
-    wait_until(lambda: not any(is_process_running(process.get_pid()) for process in processes))
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)

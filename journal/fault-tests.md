@@ -1,0 +1,73 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulator replaces the links, the stores, the launcher and the scheduler, and its duty cycles take
+no time. The promises must also hold with all of those real, judged only by what a client sees.
+
+All figures here come from a 32-core machine that other jobs kept at a load average of 30 to 1,000.
+They show what fails and what converges, not how fast the product is.
+
+## Decisions
+
+**The checker ignores the generator's labels.** It reads tuples, packet kinds, times and verdicts, and
+has its own copy of the example policy. Tuples are not reused, so no search over orders is needed:
+each event (open, reply, handshake, close) has a time from which it is possible and one from which it
+is certain. Replacing each verdict of a real history in turn found one gap in the checker: the
+generator sends a reply with the timestamp at which the first packet's verdict arrived, so
+`established` on a first packet passed.
+
+**Stopping a move at a step.**
+
+| Option | Result |
+|---|---|
+| Slow pacing, and a fault at a random time | Reaches some step, but no test knows which. Kept for etcd |
+| Fault points in the controller | Test code in the product. Not built |
+| Holding SQLite's write lock | Several entries could pass between two polls. Not built |
+| A trigger that fails appends beyond an index | Chosen. The test reads each entry, and knows the three cards of a partition at that step |
+
+**No wall-clock limits.** `max_hold_ms` is one: with 1 s, a slow machine turns waits into timeouts.
+The tests set 120 s, and show liveness with a second client that must open connections while the fault
+lasts. That hides wrong defaults (finding 3) and needs long idle timeouts, so the soak keeps the
+defaults and expiry.
+
+**Cuts drop on input**, so that the sender gets no error, and fail unless their counters moved. That
+check paid at once: seven tests filtered an address that the cluster did not use.
+
+## Findings in the product
+
+1. **Repair storms did not end.** With 4 service cards, 100 k connections and a 25 ms timeout, one
+   crash on the loaded machine led to wrong suspicions. Each repair added a retired copy to most
+   partitions, and the time to apply and merge grows with their number. Cards reached 500,000 to
+   676,000 retired copies, stalled for over 1 s, were suspected again, and decided no packet until the
+   run was stopped after 60 to 100 s, in 3 of 3 runs. No verdict was wrong.
+
+   | Option | Result |
+   |---|---|
+   | Longer default timeouts | Slows every failover, and only moves the threshold. Not built |
+   | Timeouts that grow with a partition's retired copies | Also delays the second card of a failed host. Not built |
+   | A cap on concurrent suspicions | Must exceed a host's cards, and the storm needs only two. Not built |
+   | Timeouts that double when a silent card returns, until the cluster has settled | Chosen. The same load converged after all 32 faults of 3 runs, in at most 23 s. A first fault is detected as fast as before |
+
+   The storm now ends, but on a starved machine it still starts, and packets time out meanwhile. The
+   lease does not adapt, and `up` selects longer timeouts only if the machine is loaded at that time.
+2. **A card that could send but not receive stayed active.** Its clients had left, so nobody reported
+   it, and its heartbeats arrived. `settings set` waited 103 s for it. The first version of the test
+   passed, because it required no suspicion; the run time gave it away. The leader now suspects a member
+   that keeps seeking a leader while most cards do not, and the test requires that.
+3. **The default `max_hold_ms` was shorter than the failover of a host with the etcd leader.** Six
+   host failures delayed packets by 508 to 1,185 ms, and 948 packets timed out. With
+   `--controller-peers`, `up` now adds 2 s.
+4. **A crashed etcd member could return only through a rolling restart**, which waits for each member's
+   health in turn and so could not restore two. `restart --crashed` starts them together.
+
+## Failures that were the tests'
+
+- The last reachable card accepts a FIN or RST and does not store it, as the protocol says. The test
+  now tolerates exactly the closes sent during that outage. Such records stay until their idle timeout.
+- 400,000 unanswered flows to one address were refused as a flood, rightly. The addresses now differ.
+- When both copies are suspected in one entry there is no repair, and packets wait at the interface
+  cards, not at a new owner. The test had waited for the latter.
+- The first soak on etcd stopped after 716 s: 20 ms after SIGKILL a member apparently had not exited
+  yet, so it was not restarted. A crash now waits for the exit, and convergence includes etcd. The soak
+  was repeated with the same seed. `status` does not show a missing etcd member.
