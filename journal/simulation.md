@@ -1,0 +1,68 @@
+# The deterministic simulator
+
+## Problem
+
+The protocol had been checked only as a model of one partition, and the service card had never run. The promises concern what a client sees, so the check has to read the clients' history. That history has concurrent packets on one key, duplicates, timeouts and real idle timers.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Oracle | One packet per key at a time with one expected verdict; or a linearizability search | The search. Most rules guard races between two interface cards on one key, which the first option cannot produce. It applies packets only when a result requires it, with at most three pending per client and key |
+| A timed-out packet | May act at any later time; or for a fixed time | Neither. One timed-out delete would excuse every later loss, yet an unacknowledged write can wait in a retired copy for any time. It may act until a packet sent three `max_hold` later is decided outside a handoff |
+| Idle timers | Ignore expiry; or bound it | Each candidate order carries a lower bound on the last activity. Expiry may never be early, and may be late only after a repair or transfer |
+| Scripted schedules | Provoke the real controller; or commit entries directly | Commit directly, through the controller's `EntryBuilder`, while the controller is paused. It then resumes and must converge. Random runs inject wrong suspicions in the same way |
+
+A seed costs about 20 ms of CPU for about 400 packets, measured on a machine shared with other work.
+
+## Bugs found
+
+| # | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | An idle card did not delete expired records. The sweep requested a lease, slept 100 ms, found it expired and skipped the partition | 31 of the first 128 seeds | A blocked step ignores the rate limit |
+| 2 | That fix let steps run up rate debt while a replica was silent, which stopped the sweep for 5 s | 1 of 40,000 | The debt is at most one step |
+| 3 | A fragment whose record had expired was dropped as unknown, but the record stayed. A repair restarted its timer, and the next fragment got its verdict | 30 of 4,000 | That verdict deletes the record and waits for the replica |
+| 4 | A snapshot could skip both the creation and the retirement of a card's copy. The card never answered the merge request, and the partition never recovered | Reading, while tracing stuck recoveries | The card creates the retired copy empty |
+| 5 | A re-sent packet was `refused` for a full table, although another packet had seen the record of its first attempt | 1 of 12,000 | It gets `timeout` |
+| 6 | Removing a suspected card bypassed the minimum counts, and removed the last interface card | Up to 25 of 1,181 | Only a dead card is exempt |
+| 7 | A cut between two cards was not repaired while all but two cards were draining | 1 of 1,181 | Draining cards count as remaining |
+| 8 | A link reset between service cards lost writes, and the next acknowledgement covered them: a connection was accepted with one copy. A lost lease request blocked the pair for good | Reading; then 23 of 444 seeds failed once resets were a fault | Streams keep items until they are acknowledged and carry byte offsets. Lease requests have ids |
+| 9 | Idle timers restarted on applying a repair, but the old owner accepts packets for one more lease, so a record could expire that much early | Reading, then a scenario. 50,000 seeds had missed it | They restart again when the wait ends |
+
+One suspected bug is none. An owner without a replica answers without a lease, even after the log has retired it. But every later copy is newer than all other retired copies, so no successor becomes complete without that owner's copy, which it gives out only after it has applied its retirement.
+
+## Where the simulator was wrong
+
+- **The oracle excused too much.** It let the last reachable card answer any packet without effect, as the protocol's text allows. That card accepted a SYN-ACK and forgot it, and the traffic generator found the resulting wrong verdicts on a real cluster after 50,000 seeds had passed. Now only a change after the handshake may go unrecorded.
+- **The faults were too dense and the traffic too write-heavy.** Removing the wait of rule 3 failed 0 of 3,000 seeds, and removing the lease only 7: an isolated owner blocks on its first write and gives no more answers. A profile with a read-only client and back-to-back failovers raised these to 20 of 1,305 and 20 of 332.
+- **Two checks were stricter than the promises.** Later fragments may be decided in any order. The planner's tolerance is 5.5 partitions, which exceeds 15% only below 37 partitions per card; real clusters have at least 65.
+- **The simulated operator broke its own premises.** It restarted one of three cards during a "single" fault, and did not remove by force a card whose join was committed after its crash.
+
+## Mutations
+
+Each run stops at about 20 failed seeds or after 2,000.
+
+| Removed | Failed seeds | Failed scenarios |
+|---|---|---|
+| Lease expiry | 20 of 332 | 4 |
+| Wait of rule 3 | 20 of 1,305 | 5 |
+| Output commit | 24 of 34 | 11 |
+| Tombstones on an incomplete copy | 0 of 2,000 (1 of 3,000 with the earlier profiles) | 4 |
+| Tombstone of a re-sent miss | 0 of 2,000 | 1 |
+| Term check of writes | 20 of 963 | 3 |
+| Term check of requests | 0 of 2,000 | 1 |
+| Writes of the previous term during a transfer | 9 of 2,000 | 1 |
+| Only a complete owner decides a miss | 23 of 76 | 7 |
+| Only a complete owner backfills | 25 of 78 | 2 |
+| Every entry is dirty after a repair | 7 of 2,000 | 2 |
+| Late merge data is discarded | 8 of 2,000 | 2 |
+| Idle timers restart | 21 of 478 | 1 |
+| A report names its copy | 20 of 1,385 | 1 |
+| A report names its transfer | 0 of 2,000 | 1 |
+| A loss waits for the retired holders | 0 of 2,000 | 1 |
+
+Random seeds missed five of the sixteen at this count, so a bug of that depth that has no scenario could also be missed.
+
+## Left as it is
+
+If the last reachable card dies, its partitions are declared lost, even when a suspected card still has a complete retired copy. The last card changed no state, so that copy could be merged once the death is confirmed.
