@@ -45,7 +45,9 @@ void BacklogMonitor::finish_window(TimePoint now) {
   if (delayed_window_count_ >= kStandingWindowCount && delay >= first_delay_) {
     level_ = OverloadLevel::kRefuseAll;
   } else {
-    level_ = now < heavy_refusal_end_time_ ? OverloadLevel::kRefuseHeavy : OverloadLevel::kNone;
+    level_ = has_recent_backlog(now) || now < replica_overload_end_time_
+                 ? OverloadLevel::kRefuseHeavy
+                 : OverloadLevel::kNone;
   }
 }
 

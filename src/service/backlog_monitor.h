@@ -35,6 +35,11 @@ class BacklogMonitor {
     window_.max_replica_backlog = std::max(window_.max_replica_backlog, create_count);
   }
 
+  /// Records that has_recent_backlog() is true on a replica of this card.
+  void record_overloaded_replica(TimePoint now) {
+    replica_overload_end_time_ = now + settings_.max_hold;
+  }
+
   /// Call once in every duty cycle.
   void advance_time(TimePoint now) {
     if (now >= window_end_time_) [[unlikely]] {
@@ -42,6 +47,8 @@ class BacklogMonitor {
     }
   }
 
+  /// Ignores what replicas report, so that two cards cannot keep each other overloaded.
+  bool has_recent_backlog(TimePoint now) const { return now < heavy_refusal_end_time_; }
   OverloadLevel get_level() const { return level_; }
   void fill_statistics(CardStatistics& statistics) const;
 
@@ -66,6 +73,7 @@ class BacklogMonitor {
   /// Consecutive windows with a long queue.
   std::uint32_t backlog_window_count_ = 0;
   TimePoint heavy_refusal_end_time_ = TimePoint::min();
+  TimePoint replica_overload_end_time_ = TimePoint::min();
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.
   std::uint32_t delayed_window_count_ = 0;
   Duration first_delay_{};

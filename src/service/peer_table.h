@@ -81,6 +81,8 @@ class PeerTable {
     return has_fresh_lease(index, now) || renew_lease(get_peer(index), now);
   }
 
+  /// Sets LeaseGrant::kOverloadedFlag for later grants.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
   /// Call after applying `new_items`, which the next flush_output() acknowledges.
@@ -125,6 +127,7 @@ class PeerTable {
   boost::unordered_flat_map<NodeId, ServicePeer*> peers_by_node_;
   std::vector<ServicePeer*> output_queue_;
   WriteNumber last_write_number_ = 0;
+  bool is_overloaded_ = false;
   /// The time of the last overdue check; empty while no reply is awaited.
   std::optional<TimePoint> last_check_time_;
   DurationHistogram replication_lag_;

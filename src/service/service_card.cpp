@@ -83,6 +83,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   TimePoint process_timeouts(TimePoint now) {
     backlog_.advance_time(now);
+    peers_.set_overloaded(backlog_.has_recent_backlog(now));
     sampler_.advance_time(now);
     const RingVersion version = state_.get_version();
     const TimePoint deadline =
@@ -150,6 +151,9 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         if (const auto* grant = reader.read_value<LeaseGrant>()) {
           if (now >= peer.lease_expiry || !peer.has_create_credit()) {
             executor_.schedule_retry();
+          }
+          if ((grant->header.flags & LeaseGrant::kOverloadedFlag) != 0) {
+            backlog_.record_overloaded_replica(now);
           }
           peers_.handle_lease_grant(peer, *grant);
         }

@@ -55,6 +55,14 @@ TEST_F(BacklogMonitorTest, growing_delay_refuses_all_until_it_falls) {
   EXPECT_EQ(monitor_.get_level(), OverloadLevel::kRefuseHeavy);
 }
 
+TEST_F(BacklogMonitorTest, overloaded_replica_refuses_heavy_addresses_but_is_not_passed_on) {
+  monitor_.record_overloaded_replica(now_);
+  EXPECT_EQ(run_cycles(100ms, 20), OverloadLevel::kRefuseHeavy);
+  EXPECT_FALSE(monitor_.has_recent_backlog(now_));
+  run_cycles(1s, 20);
+  EXPECT_EQ(monitor_.get_level(), OverloadLevel::kNone);
+}
+
 TEST_F(BacklogMonitorTest, refusal_ends_with_the_queue_and_restarts_quickly) {
   run_cycles(1s, 8000);
   run_cycles(6s, 20);
