@@ -28,6 +28,7 @@ A seed costs about 20 ms of CPU for about 400 packets, measured on a machine sha
 | 7 | A cut between two cards was not repaired while all but two cards were draining | 1 of 1,181 | Draining cards count as remaining |
 | 8 | A link reset between service cards lost writes, and the next acknowledgement covered them: a connection was accepted with one copy. A lost lease request blocked the pair for good | Reading; then 23 of 444 seeds failed once resets were a fault | Streams keep items until they are acknowledged and carry byte offsets. Lease requests have ids |
 | 9 | Idle timers restarted on applying a repair, but the old owner accepts packets for one more lease, so a record could expire that much early | Reading, then a scenario. 50,000 seeds had missed it | They restart again when the wait ends |
+| 10 | That fix also restarted the timers of a third card that got the partition by transfer during its own wait, so a planned move lost the idle ages | 1 of 100,000 | They restart only in the term of a repair |
 
 One suspected bug is none. An owner without a replica answers without a lease, even after the log has retired it. But every later copy is newer than all other retired copies, so no successor becomes complete without that owner's copy, which it gives out only after it has applied its retirement.
 

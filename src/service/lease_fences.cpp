@@ -49,7 +49,9 @@ bool LeaseFences::has_ended(const Fence& fence, TimePoint now) const {
 /// Rule 9: the old owner may have accepted packets until now.
 void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
   for (PartitionId id = range.begin; id < range.end; ++id) {
-    if (Partition* partition = store_.find_partition(id)) {
+    Partition* partition = store_.find_partition(id);
+    // A later transfer brings idle ages from an owner whose own fence has ended.
+    if (partition != nullptr && partition->term == state_.get_assignment(id).repair_version) {
       partition->timers_restarted_at = now;
     }
   }
