@@ -6,13 +6,14 @@
 #include <memory>
 #include <vector>
 
+#include "packet/batch_pool.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
 
 namespace flowring::generator {
 namespace {
 
-/// Answers every packet at once, interleaving the verdicts of different batches. It has no
+/// Answers every packet at once, in groups of every fourth packet of a batch. It has no
 /// connection table, so it cannot recognize a new QUIC connection after the opening phase.
 class EchoEnvironment final : public Environment {
  public:
@@ -28,15 +29,9 @@ class EchoEnvironment final : public Environment {
     return answer_packets(descriptors, first_packet_id);
   }
 
-  std::size_t receive_results(std::span<PacketResult> output, Duration /*max_wait*/) override {
-    constexpr std::size_t kStride = 47;
+  std::size_t receive_results(std::span<ResultGroup> output, Duration /*max_wait*/) override {
     const std::size_t result_count = std::exchange(result_count_, 0);
-    auto next_output = output.begin();
-    for (std::size_t start = 0; start < std::min(kStride, result_count); ++start) {
-      for (std::size_t index = start; index < result_count; index += kStride) {
-        *next_output++ = results_[index];
-      }
-    }
+    std::copy_n(results_.begin(), result_count, output.begin());
     return result_count;
   }
 
@@ -53,19 +48,25 @@ class EchoEnvironment final : public Environment {
   template <typename Address>
   std::size_t answer_packets(std::span<const Descriptor<Address>> descriptors,
                              std::uint64_t packet_id) {
-    const bool is_opening = !load_start_;
-    PacketResult* output = &results_[result_count_];
-    for (const Descriptor<Address>& descriptor : descriptors) {
-      const bool is_first =
-          is_opening && descriptor.destination_port == 443 && descriptor.sequence == 0;
-      *output++ = {packet_id++,
-                   is_first ? make_verdict(Action::kAccept, Reason::kNew) : kEstablishedVerdict};
+    if (load_start_) {
+      for (std::size_t offset = 0; offset < std::min<std::size_t>(4, descriptors.size());
+           ++offset) {
+        const std::uint64_t mask =
+            0x1111'1111'1111'1111ULL << offset & make_prefix_mask(descriptors.size());
+        results_[result_count_++] = {packet_id, mask, kEstablishedVerdict};
+      }
+      return descriptors.size();
     }
-    result_count_ += descriptors.size();
+    for (const Descriptor<Address>& descriptor : descriptors) {
+      const bool is_first = descriptor.destination_port == 443 && descriptor.sequence == 0;
+      results_[result_count_++] = {
+          packet_id++, 1,
+          is_first ? make_verdict(Action::kAccept, Reason::kNew) : kEstablishedVerdict};
+    }
     return descriptors.size();
   }
 
-  std::vector<PacketResult> results_{2048};
+  std::vector<ResultGroup> results_{2048};
   std::size_t result_count_ = 0;
   std::optional<TimePoint> load_start_;
 };

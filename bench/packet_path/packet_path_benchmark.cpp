@@ -98,12 +98,14 @@ class PacketPath {
     const TimePoint reply_time = Clock::now();
     replies_.drain_messages(
         [&](const InboundMessage& message) { router_.handle_replies(message, now_); });
+    router_.flush_verdicts();
     sessions_.send_output(now_);
     const TimePoint verdict_time = Clock::now();
     client_input_.drain_messages([&](const InboundMessage& message) {
       client_.handle_messages({&message, 1}, now_);
     });
-    FLOWRING_CHECK(client_.take_results(results_) == packet_count);
+    client_.take_result_groups(results_);
+    FLOWRING_CHECK(client_.get_pending_count() == 0);
     client_time += (route_time - submit_time) + (Clock::now() - verdict_time);
     request_time += service_time - route_time;
     response_time += verdict_time - reply_time;
@@ -123,9 +125,11 @@ class PacketPath {
     }
     const std::uint32_t session_index = sessions_.admit_batch(kPeerId, header, now_).value();
     if (header.header.flags == ClientHeader::kIpv6Flag) {
-      router_.route_packets(reader.read_array<Ipv6Descriptor>(header.count), session_index, now_);
+      router_.route_packets(reader.read_array<Ipv6Descriptor>(header.count), session_index,
+                            header.batch_id, now_);
     } else {
-      router_.route_packets(reader.read_array<Ipv4Descriptor>(header.count), session_index, now_);
+      router_.route_packets(reader.read_array<Ipv4Descriptor>(header.count), session_index,
+                            header.batch_id, now_);
     }
   }
 
@@ -160,8 +164,8 @@ class PacketPath {
   BufferSink replies_;
   ClientCore client_{{}, client_output_};
   ClientSessions sessions_{client_input_};
-  PacketRouter router_{HashKey{1}, std::size_t{256} << 20U, requests_, sessions_};
-  std::vector<PacketResult> results_;
+  PacketRouter router_{HashKey{1}, std::size_t{1} << 22U, requests_, sessions_};
+  std::vector<ResultGroup> results_;
 };
 
 void measure_packet_path(benchmark::State& state) {
@@ -193,7 +197,7 @@ void measure_failover(benchmark::State& state) {
   BufferSink sink;
   for ([[maybe_unused]] auto iteration : state) {
     ClientSessions sessions(sink);
-    PacketRouter router(HashKey{1}, std::size_t{256} << 20U, sink, sessions);
+    PacketRouter router(HashKey{1}, std::size_t{1} << 22U, sink, sessions);
     Assignment assignment;
     constexpr std::uint32_t kCardPartitionCount = kPartitionCount / 16;
     const auto assign_partitions = [&](RingVersion version, NodeId card_count) {
@@ -205,7 +209,12 @@ void measure_failover(benchmark::State& state) {
                                });
     };
     assign_partitions(1, 1);
-    router.route_packets<Ipv6Address>(packets, 0, {});
+    for (std::span remaining(packets); !remaining.empty();) {
+      const std::size_t count =
+          std::min<std::size_t>(remaining.size(), StoredBatch::kCapacity / 16);
+      router.route_packets<Ipv6Address>(remaining.first(count), 0, 0, {});
+      remaining = remaining.subspan(count);
+    }
     const TimePoint start_time = Clock::now();
     assign_partitions(2, 15);
     state.SetIterationTime(to_seconds(Clock::now() - start_time));

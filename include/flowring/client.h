@@ -76,6 +76,11 @@ class Client {
   /// As poll(), but blocks until there is a result or `timeout` has elapsed.
   std::size_t wait(std::span<PacketResult> results, std::chrono::nanoseconds timeout);
 
+  /// As above, but packets with consecutive ids and the same verdict share one element. This is
+  /// faster for callers that submit many descriptors at a time. Both forms can be mixed.
+  std::size_t poll(std::span<ResultGroup> groups);
+  std::size_t wait(std::span<ResultGroup> groups, std::chrono::nanoseconds timeout);
+
   /// Returns the number of submitted packets whose result has not been returned yet.
   std::size_t get_pending_count() const;
 

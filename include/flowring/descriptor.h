@@ -53,8 +53,8 @@ struct Descriptor {
   /// TCP: the sequence number of an RST, otherwise the acknowledgement number.
   /// SCTP: the verification tag.
   std::uint32_t sequence;
-  /// Overwritten by the client library.
-  std::uint32_t request_id;
+  /// Ignored.
+  std::uint32_t reserved;
 };
 
 constexpr std::uint16_t make_icmp_port(std::uint8_t type, std::uint8_t code) {

@@ -14,4 +14,14 @@ struct PacketResult {
   bool operator==(const PacketResult&) const = default;
 };
 
+/// The common verdict of one or more packets: bit i of `packet_mask` stands for the packet id
+/// `first_packet_id` + i. A group can span submit() calls only if their ids are consecutive.
+struct ResultGroup {
+  std::uint64_t first_packet_id;
+  std::uint64_t packet_mask;
+  Verdict verdict;
+
+  bool operator==(const ResultGroup&) const = default;
+};
+
 }  // namespace flowring

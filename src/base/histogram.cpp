@@ -5,16 +5,6 @@
 
 namespace flowring {
 
-std::uint64_t Histogram::record_values(std::span<const std::uint64_t> values) {
-  std::uint64_t max_value = 0;
-  for (const std::uint64_t value : values) {
-    ++bucket_counts_[get_bucket_index(value)];
-    max_value = std::max(max_value, value);
-  }
-  max_value_ = std::max(max_value_, max_value);
-  return max_value;
-}
-
 void Histogram::merge_from(const Histogram& other) {
   for (std::size_t index = 0; index < kBucketCount; ++index) {
     bucket_counts_[index] += other.bucket_counts_[index];

@@ -13,13 +13,15 @@ namespace flowring {
 /// exact. Trivially copyable, so it can be placed in shared memory. Not thread-safe.
 class Histogram {
  public:
-  void record_value(std::uint64_t value) {
-    ++bucket_counts_[get_bucket_index(value)];
+  void record_value(std::uint64_t value, std::uint64_t count = 1) {
+    bucket_counts_[get_bucket_index(value)] += count;
     max_value_ = std::max(max_value_, value);
   }
 
-  /// Returns the largest of `values`, or 0.
-  std::uint64_t record_values(std::span<const std::uint64_t> values);
+  static bool is_same_bucket(std::uint64_t left, std::uint64_t right) {
+    return get_bucket_index(left) == get_bucket_index(right);
+  }
+
   void merge_from(const Histogram& other);
 
   std::uint64_t get_count() const;

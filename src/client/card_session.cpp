@@ -16,15 +16,16 @@ bool CardSession::send_hello() {
   return true;
 }
 
-bool CardSession::send_batch(PacketBatch& batch, TimePoint now) {
+bool CardSession::send_batch(PacketBatch& batch, std::uint32_t batch_id, TimePoint now) {
   // After one suspicion timeout the client may have sent the batch to another card.
   const TimePoint deadline = now + view_.suspicion_timeout + state_.deadline_extension;
   ClientHeader header{.header = {.type = MessageType::kClientPackets},
                       .session_id = state_.session_id,
                       .batch_sequence = state_.next_batch_sequence,
                       .deadline_ns = clock_.compute_deadline(deadline, now),
-                      .count = batch.count};
-  header.header.flags = batch.is_ipv6 ? ClientHeader::kIpv6Flag : 0;
+                      .count = batch.count,
+                      .batch_id = batch_id};
+  header.header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
   state_.is_blocked = !sink_.send_message(node_id_, Channel::kData,
                                           {to_bytes(header), batch.get_descriptor_bytes()});
   if (state_.is_blocked) {

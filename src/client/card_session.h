@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/batch_pool.h"
+#include "client/packet_batch.h"
 #include "wire/client_messages.h"
 #include "wire/peer_clock.h"
 #include "wire/silence_timer.h"
@@ -34,7 +34,7 @@ class CardSession {
   bool send_hello();
 
   /// Returns false, and leaves `batch` unchanged, if the sink refused it.
-  bool send_batch(PacketBatch& batch, TimePoint now);
+  bool send_batch(PacketBatch& batch, std::uint32_t batch_id, TimePoint now);
 
   /// Notes that a sent batch got its last verdict, or was rejected.
   void end_batch() { --state_.batch_count; }

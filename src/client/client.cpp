@@ -45,6 +45,10 @@ class Client::Implementation {
     return is_done();
   }
 
+  void wait_for_results(std::chrono::nanoseconds timeout) {
+    wait_until(compute_deadline(timeout), [&] { return core.get_result_count() != 0; });
+  }
+
   Transport transport;
   ClientCore core;
   DutyCycle duty_cycle;
@@ -113,10 +117,18 @@ std::size_t Client::poll(std::span<PacketResult> results) {
 }
 
 std::size_t Client::wait(std::span<PacketResult> results, std::chrono::nanoseconds timeout) {
-  ClientCore& core = implementation_->core;
-  implementation_->wait_until(compute_deadline(timeout),
-                              [&] { return core.get_result_count() != 0; });
-  return core.take_results(results);
+  implementation_->wait_for_results(timeout);
+  return implementation_->core.take_results(results);
+}
+
+std::size_t Client::poll(std::span<ResultGroup> groups) {
+  flush();
+  return implementation_->core.take_result_groups(groups);
+}
+
+std::size_t Client::wait(std::span<ResultGroup> groups, std::chrono::nanoseconds timeout) {
+  implementation_->wait_for_results(timeout);
+  return implementation_->core.take_result_groups(groups);
 }
 
 }  // namespace flowring

@@ -12,7 +12,12 @@ ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
 /// Each multi-step packet has a free batch reserved for its next step.
 bool ClientCore::has_room() const {
   return pending_count_ < max_pending_count_ &&
-         pool_.get_free_count() > multi_step_packets_.size() + 1 && is_connected();
+         pool_.get_used_count() + multi_step_packets_.size() + 1 < kMaxBatchCount && is_connected();
+}
+
+inline void ClientCore::add_result_group(const ResultGroup& group) {
+  results_.push_back(group);
+  result_count_ += std::popcount(group.packet_mask);
 }
 
 /// Appends as many of `descriptors` as fit in one batch, and returns their count.
@@ -33,16 +38,9 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
   PacketBatch& batch = pool_.get_batch(batch_index);
   const std::uint32_t offset = batch.count;
   const auto count = std::min<std::size_t>(descriptors.size(), PacketBatch::kCapacity - offset);
-  const std::uint32_t first_request_id = batch_index * PacketBatch::kCapacity + offset;
-  Descriptor<Address>* stored_descriptors = batch.get_descriptors<Address>() + offset;
-  std::uint64_t* packet_ids = &batch.storage[offset];
-  for (std::size_t index = 0; index < count; ++index) {
-    stored_descriptors[index] = descriptors[index];
-    stored_descriptors[index].request_id = first_request_id + static_cast<std::uint32_t>(index);
-    packet_ids[index] = first_packet_id + index;
-  }
-  batch.count = static_cast<std::uint16_t>(offset + count);
-  batch.pending_mask = make_prefix_mask(batch.count);
+  std::memcpy(batch.storage.get() + offset * sizeof descriptors[0], descriptors.data(),
+              count * sizeof descriptors[0]);
+  batch.append_packets(first_packet_id, count);
   batch.step_mask |= static_cast<std::uint64_t>(is_step) << offset;
   return count;
 }
@@ -88,7 +86,7 @@ bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
   } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(&packet)) {
     submit_steps(ingress_index, *ipv6_steps, packet_id);
   } else {
-    results_.push_back({packet_id, std::get<Verdict>(packet)});
+    add_result_group({packet_id, 1, std::get<Verdict>(packet)});
   }
   return true;
 }
@@ -98,7 +96,7 @@ std::uint32_t ClientCore::open_batch(std::size_t ingress_index, bool is_ipv6) {
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.submission_time = ++polling_time_;
   batch.ingress_index = static_cast<std::uint16_t>(ingress_index);
-  batch.is_ipv6 = is_ipv6;
+  batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
   enqueue_batch(batch_index);
   return batch_index;
 }
@@ -118,7 +116,7 @@ TimePoint ClientCore::process_timeouts(TimePoint now) {
   }
   const TimePoint next_time = directory_.open_sessions(now);
   std::erase_if(active_indexes_, [&](std::size_t index) { return send_batches(index, now); });
-  if (pending_count_ == results_.get_size()) {
+  if (pending_count_ == result_count_) {
     last_tick_time_ = TimePoint::max();  // Idle time is no packet's age.
     return next_time;
   }
@@ -135,7 +133,7 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
   while (!ingress.queued_batches.is_empty()) {
     const std::uint32_t batch_index = ingress.queued_batches.get_values().front();
     PacketBatch& batch = pool_.get_batch(batch_index);
-    if (!can_send || !session->send_batch(batch, now)) {
+    if (!can_send || !session->send_batch(batch, batch_index, now)) {
       return false;
     }
     std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
@@ -171,12 +169,12 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
     }
     return view.has_value();
   }
-  const auto verdicts = reader.read_array<ClientVerdict>(header->count);
+  const auto groups = reader.read_array<VerdictGroup>(header->count);
   if (header->header.type != MessageType::kClientVerdicts || reader.is_truncated()) {
     return false;
   }
   if (session->is_open() && session->apply_header(*header, now)) {
-    apply_verdicts(*session, verdicts);
+    apply_verdicts(*session, groups);
     if ((header->header.flags & SessionHeader::kRejectedFlag) != 0) {
       requeue_rejected_batches(*session, header->next_batch_sequence);
     }
@@ -184,38 +182,44 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
   return true;
 }
 
-void ClientCore::apply_verdicts(CardSession& session, std::span<const ClientVerdict> verdicts) {
-  const std::span<PacketBatch> batches = pool_.get_batches();
-  PacketResult* result = results_.extend_back(verdicts.size());
-  const PacketResult* results_end = result + verdicts.size();
-  // Collected without a branch, which would be mispredicted once per batch.
-  finished_batches_.resize(std::max(finished_batches_.size(), verdicts.size()));
-  std::uint32_t* finished_end = finished_batches_.data();
+void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask, Verdict verdict) {
+  // Rule 14: the failed interface card may have delivered the earlier attempt.
+  if (batch.is_resent && get_action(verdict) == Action::kRefused) [[unlikely]] {
+    verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+  }
+  if (batch.packet_ids.empty() && batch.step_mask == 0) {
+    add_result_group({batch.first_packet_id, packet_mask, verdict});
+    return;
+  }
+  for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
+    const std::uint32_t offset = std::countr_zero(packet_mask);
+    if ((batch.step_mask >> offset & 1U) != 0) [[unlikely]] {
+      step_results_.push_back({batch.get_packet_id(offset), verdict});
+    } else {
+      add_result_group({batch.get_packet_id(offset), 1, verdict});
+    }
+  }
+}
 
-  for (const ClientVerdict value : verdicts) {
-    const std::uint32_t batch_index = get_request_id(value) / PacketBatch::kCapacity;
-    const std::uint64_t bit = std::uint64_t{1} << get_request_id(value) % PacketBatch::kCapacity;
+[[gnu::flatten]] void ClientCore::apply_verdicts(CardSession& session,
+                                                 std::span<const VerdictGroup> groups) {
+  const std::span<PacketBatch> batches = pool_.get_batches();
+  for (const VerdictGroup& group : groups) {
+    const std::uint32_t batch_index = group.batch_id;
     if (batch_index >= batches.size() || batches[batch_index].session != &session ||
-        (batches[batch_index].pending_mask & bit) == 0) [[unlikely]] {
+        group.packet_mask == 0 || (group.packet_mask & ~batches[batch_index].pending_mask) != 0)
+        [[unlikely]] {
       ++malformed_count_;
       continue;
     }
     PacketBatch& batch = batches[batch_index];
-    batch.pending_mask ^= bit;
-    *finished_end = batch_index;
-    finished_end += static_cast<std::size_t>(batch.pending_mask == 0);
-    if ((batch.step_mask & bit) != 0) [[unlikely]] {
-      step_results_.push_back(batch.make_result(bit, get_verdict(value)));
-    } else {
-      *result++ = batch.make_result(bit, get_verdict(value));
+    add_results(batch, group.packet_mask, group.verdict);
+    batch.pending_mask ^= group.packet_mask;
+    if (batch.pending_mask == 0) {
+      --ingresses_[batch.ingress_index].sent_batch_count;
+      session.end_batch();
+      pool_.release_batch(batch_index);
     }
-  }
-
-  results_.pop_back(results_end - result);
-  for (const std::uint32_t batch_index : std::span(finished_batches_.data(), finished_end)) {
-    --ingresses_[batches[batch_index].ingress_index].sent_batch_count;
-    session.end_batch();
-    pool_.release_batch(batch_index);
   }
 }
 
@@ -232,7 +236,7 @@ void ClientCore::advance_steps() {
       return verdict;
     };
     if (const auto verdict = std::visit(advance_packet, packet.steps)) {
-      results_.push_back({packet.packet_id, *verdict});
+      add_result_group({packet.packet_id, 1, *verdict});
       multi_step_packets_.erase(result.packet_id);
     }
   }
@@ -244,11 +248,36 @@ void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint /*now*/) {
 }
 
 std::size_t ClientCore::take_results(std::span<PacketResult> results) {
-  const std::size_t count = std::min(results.size(), results_.get_size());
-  std::copy_n(results_.get_values().begin(), count, results.begin());
-  results_.pop_front(count);
+  std::size_t count = 0;
+  std::size_t group_count = 0;
+  for (ResultGroup& group : results_.get_values()) {
+    std::uint64_t mask = group.packet_mask;
+    for (; mask != 0 && count < results.size(); mask &= mask - 1) {
+      results[count++] = {group.first_packet_id + std::countr_zero(mask), group.verdict};
+    }
+    if (mask != 0) {
+      group.packet_mask = mask;
+      break;
+    }
+    ++group_count;
+  }
+  results_.pop_front(group_count);
+  result_count_ -= count;
   pending_count_ -= count;
   return count;
+}
+
+std::size_t ClientCore::take_result_groups(std::span<ResultGroup> groups) {
+  const std::size_t group_count = std::min(groups.size(), results_.get_size());
+  std::size_t packet_count = 0;
+  for (std::size_t index = 0; index < group_count; ++index) {
+    groups[index] = results_.get_values()[index];
+    packet_count += std::popcount(groups[index].packet_mask);
+  }
+  results_.pop_front(group_count);
+  result_count_ -= packet_count;
+  pending_count_ -= packet_count;
+  return group_count;
 }
 
 }  // namespace flowring

@@ -8,8 +8,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/fifo.h"
-#include "client/batch_pool.h"
 #include "client/card_directory.h"
+#include "client/packet_batch.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
 #include "packet/packet_parser.h"
@@ -37,7 +37,7 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   bool is_fully_connected() const { return !directory_.has_missing_card(); }
   std::size_t get_ingress_count() const { return directory_.get_ingress_count(); }
   std::size_t get_pending_count() const { return pending_count_; }
-  std::size_t get_result_count() const { return results_.get_size(); }
+  std::size_t get_result_count() const { return result_count_; }
   /// Returns how many descriptors were sent again because an interface card failed.
   std::uint64_t get_resent_count() const { return resent_count_; }
   std::uint64_t get_malformed_count() const { return malformed_count_; }
@@ -50,6 +50,7 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
 
   /// Moves finished results to the start of `results` and returns their count.
   std::size_t take_results(std::span<PacketResult> results);
+  std::size_t take_result_groups(std::span<ResultGroup> groups);
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
   void handle_peer_event(const PeerEvent& event, TimePoint now) override;
@@ -57,6 +58,8 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
 
  private:
   static constexpr std::uint32_t kNoBatch = UINT32_MAX;
+  /// Bounds the memory of batches that hold few packets each.
+  static constexpr std::size_t kMaxBatchCount = std::size_t{1} << 18U;
 
   /// An ordered stream of batches. It moves to another card only when none of its packets can be
   /// overtaken: when the previous card has answered them, or they are queued again.
@@ -89,7 +92,9 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   void enqueue_batch(std::uint32_t batch_index);
   bool send_batches(std::size_t ingress_index, TimePoint now);
   bool handle_message(const InboundMessage& message, TimePoint now);
-  void apply_verdicts(CardSession& session, std::span<const ClientVerdict> verdicts);
+  void apply_verdicts(CardSession& session, std::span<const VerdictGroup> groups);
+  void add_results(const PacketBatch& batch, std::uint64_t packet_mask, Verdict verdict);
+  void add_result_group(const ResultGroup& group);
   void advance_steps();
 
   // client_core_failover.cpp: failed, late and leaving interface cards.
@@ -103,14 +108,14 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
 
   std::size_t max_pending_count_;
   std::size_t pending_count_ = 0;
-  BatchPool pool_;
+  BatchPool<PacketBatch> pool_;
   CardDirectory directory_;
   std::vector<Ingress> ingresses_;
   /// The ingresses with queued batches.
   std::vector<std::size_t> active_indexes_;
-  Fifo<PacketResult> results_;
-  /// Scratch space of apply_verdicts().
-  std::vector<std::uint32_t> finished_batches_;
+  Fifo<ResultGroup> results_;
+  /// The number of packets in `results_`.
+  std::size_t result_count_ = 0;
 
   boost::unordered_flat_map<std::uint64_t, MultiStepPacket> multi_step_packets_;
   std::uint64_t next_step_key_ = 0;

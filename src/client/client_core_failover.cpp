@@ -10,12 +10,10 @@ namespace flowring {
 namespace {
 
 /// Later fragments may be decided in any order, and can wait for a packet that is still queued.
-template <typename Address>
 bool has_ordered_packet(const PacketBatch& batch) {
   for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
-    const PacketKind kind =
-        batch.get_descriptors<Address>()[batch.get_storage_index(mask & -mask)].kind;
-    if (static_cast<PacketKind>(static_cast<std::uint8_t>(kind) & FlowKey<Address>::kKindMask) !=
+    const std::uint8_t flags = batch.get_flags(std::countr_zero(mask));
+    if (static_cast<PacketKind>(flags & FlowKey<Ipv4Address>::kKindMask) !=
         PacketKind::kLaterFragment) {
       return true;
     }
@@ -28,7 +26,7 @@ bool has_ordered_packet(const PacketBatch& batch) {
 void ClientCore::handle_session_loss(const CardSession& session) {
   for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
     if (pool_.get_batch(batch_index).session == &session) {
-      pool_.prepare_resend(batch_index);
+      pool_.get_batch(batch_index).prepare_resend();
       resent_count_ += pool_.get_batch(batch_index).count;
       requeue_batch(batch_index);
     }
@@ -91,16 +89,7 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
     if (polling_time_ - batch.submission_time < directory_.get_view().max_hold) {
       return;
     }
-    for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
-      const std::uint64_t bit = mask & -mask;
-      const PacketResult result =
-          batch.make_result(bit, make_verdict(Action::kRefused, Reason::kUnavailable));
-      if ((batch.step_mask & bit) != 0) {
-        step_results_.push_back(result);
-      } else {
-        results_.push_back(result);
-      }
-    }
+    add_results(batch, batch.pending_mask, make_verdict(Action::kRefused, Reason::kUnavailable));
     pool_.release_batch(batch_index);
     ingress.queued_batches.pop_front(1);
   }
@@ -118,8 +107,7 @@ void ClientCore::release_ingresses() {
   }
   for (const PacketBatch& batch : pool_.get_batches()) {
     if (batch.session != nullptr && is_releasable[batch.ingress_index]) {
-      is_releasable[batch.ingress_index] = batch.is_ipv6 ? !has_ordered_packet<Ipv6Address>(batch)
-                                                         : !has_ordered_packet<Ipv4Address>(batch);
+      is_releasable[batch.ingress_index] = !has_ordered_packet(batch);
     }
   }
   for (const std::size_t index : active_indexes_) {

@@ -9,9 +9,9 @@ namespace flowring {
 namespace {
 
 constexpr std::uint32_t kKeepAliveTickCount = 2;
-constexpr std::size_t kMaxVerdictsPerMessage =
-    (kMaxMessageSize - sizeof(SessionHeader)) / sizeof(ClientVerdict);
-/// The number of request ids. A client that exceeds it is not reading its verdicts.
+constexpr std::size_t kMaxGroupsPerMessage =
+    (kMaxMessageSize - sizeof(SessionHeader)) / sizeof(VerdictGroup);
+/// The client library never has more packets pending, so such a peer is not reading its verdicts.
 constexpr std::size_t kMaxSessionPendingCount = std::size_t{1} << 24U;
 
 }  // namespace
@@ -32,7 +32,7 @@ void ClientSessions::publish_view(const ClusterView& view, RingVersion ring_vers
 void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimePoint now) {
   close_session(client);
   if (free_indexes_.empty()) {
-    if (sessions_.size() == PendingPacket::kMaxSessionCount) {
+    if (sessions_.size() == kMaxSessionCount) {
       ++refused_session_count_;
       return;
     }
@@ -57,7 +57,7 @@ void ClientSessions::close_session(NodeId client) {
   }
   Session& session = sessions_[found->second];
   session.client = kNoNode;
-  has_abandoned_packets_ |= session.pending_count > session.verdicts.get_size();
+  has_abandoned_packets_ |= session.pending_count != 0;
   mark_busy(found->second);
   indexes_by_client_.erase(found);
 }
@@ -85,7 +85,8 @@ std::optional<std::uint32_t> ClientSessions::admit_batch(NodeId client, const Cl
     session.needs_rejection = true;
     return std::nullopt;
   }
-  if (session.pending_count + header.count > kMaxSessionPendingCount) {
+  if (session.pending_count + session.verdicts.get_size() + header.count >
+      kMaxSessionPendingCount) {
     ++ignored_batch_count_;
     disconnect_client(client);
     return std::nullopt;
@@ -113,7 +114,7 @@ void ClientSessions::send_output(TimePoint now) {
     if (session.client != kNoNode) {
       const bool is_sent = send_session_output(session, now);
       session.is_busy = !is_sent || session.pending_count != 0;
-    } else if (session.pending_count == session.verdicts.get_size()) {
+    } else if (session.pending_count == 0) {
       session = {};
       free_indexes_.push_back(session_index);
     }
@@ -131,7 +132,7 @@ bool ClientSessions::send_session_output(Session& session, TimePoint now) {
   }
   while (!session.verdicts.is_empty() || session.needs_rejection ||
          session.silent_tick_count >= kKeepAliveTickCount) {
-    const std::size_t count = std::min(session.verdicts.get_size(), kMaxVerdictsPerMessage);
+    const std::size_t count = std::min(session.verdicts.get_size(), kMaxGroupsPerMessage);
     MessageHeader header{.type = MessageType::kClientVerdicts};
     header.flags = session.needs_rejection ? SessionHeader::kRejectedFlag : 0;
     const ByteSpan payload = std::as_bytes(session.verdicts.get_values().first(count));
@@ -139,7 +140,6 @@ bool ClientSessions::send_session_output(Session& session, TimePoint now) {
       return false;
     }
     session.verdicts.pop_front(count);
-    session.pending_count -= count;
     session.needs_rejection = false;
   }
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -8,7 +9,6 @@
 
 #include "base/fifo.h"
 #include "cluster/reports.h"
-#include "interface/pending_packet.h"
 #include "wire/client_messages.h"
 
 namespace flowring {
@@ -18,6 +18,8 @@ class ClientSessions {
  public:
   /// A client that sends nothing for this long loses its session and its link.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
+
+  static constexpr std::size_t kMaxSessionCount = 8192;
 
   explicit ClientSessions(MessageSink& sink) : sink_(sink) {}
 
@@ -30,19 +32,22 @@ class ClientSessions {
 
   /// Returns whether a session with pending packets was closed since the previous call.
   bool consume_abandonment() { return std::exchange(has_abandoned_packets_, false); }
-  bool is_abandoned(PendingPacket packet) const {
-    return sessions_[packet.get_session_index()].client == kNoNode;
+  bool is_closed(std::uint32_t session_index) const {
+    return sessions_[session_index].client == kNoNode;
   }
 
   /// Returns the session index if the batch is the session's next one and is not late. The caller
-  /// must then call add_verdict() once for each of its packets.
+  /// must then pass each of its packets to add_verdicts() once.
   std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
                                            TimePoint now);
 
-  [[gnu::always_inline]] void add_verdict(PendingPacket packet, Verdict verdict) {
-    sessions_[packet.get_session_index()].verdicts.push_back(
-        make_client_verdict(packet.get_request_id(), verdict));
-    verdict_counts_[static_cast<std::uint8_t>(verdict)] += packet.is_counted() ? 1 : 0;
+  /// The statistics omit the packets in `uncounted_mask`.
+  void add_verdicts(std::uint32_t session_index, VerdictGroup group, std::uint64_t uncounted_mask) {
+    Session& session = sessions_[session_index];
+    session.verdicts.push_back(group);
+    session.pending_count -= std::popcount(group.packet_mask);
+    verdict_counts_[static_cast<std::uint8_t>(group.verdict)] +=
+        std::popcount(group.packet_mask & ~uncounted_mask);
   }
 
   /// Returns whether a session has pending packets or unsent output.
@@ -59,12 +64,12 @@ class ClientSessions {
 
  private:
   struct Session {
-    Fifo<ClientVerdict> verdicts;
+    Fifo<VerdictGroup> verdicts;
     /// kNoNode once closed. The index is reused when no packet refers to it.
     NodeId client = kNoNode;
     std::uint32_t session_id = 0;
     std::uint32_t next_batch_sequence = 0;
-    /// Admitted packets whose verdict has not been sent.
+    /// Admitted packets without a verdict.
     std::size_t pending_count = 0;
     TimePoint last_input_time;
     std::uint32_t silent_tick_count = 0;

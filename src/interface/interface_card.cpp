@@ -33,7 +33,7 @@ ClusterView make_cluster_view(const ClusterState& state) {
 InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink)
     : agent_(config.member, sink, *this),
       sessions_(sink),
-      router_(config.hash_key, config.max_buffer_bytes, sink, sessions_),
+      router_(config.hash_key, config.max_pending_packet_count, sink, sessions_),
       card_list_server_(agent_.get_state(), sink) {}
 
 void InterfaceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
@@ -83,11 +83,11 @@ template <typename Address>
 bool InterfaceCard::handle_packets(NodeId client, const ClientHeader& header, ByteReader reader,
                                    TimePoint now) {
   const auto descriptors = reader.read_array<Descriptor<Address>>(header.count);
-  if (reader.is_truncated()) {
+  if (reader.is_truncated() || header.count == 0 || header.count > StoredBatch::kCapacity) {
     return false;
   }
   if (const auto session_index = sessions_.admit_batch(client, header, now)) {
-    router_.route_packets(descriptors, *session_index, now);
+    router_.route_packets(descriptors, *session_index, header.batch_id, now);
   }
   return true;
 }
@@ -117,6 +117,7 @@ TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   }
   router_.expire_packets(now);
   router_.send_requests(now);
+  router_.flush_verdicts();
   sessions_.send_output(now);
   return sessions_.is_busy() ? std::min(next_time, silence_timer_.get_next_tick_time()) : next_time;
 }

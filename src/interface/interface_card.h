@@ -13,8 +13,8 @@ namespace flowring {
 struct InterfaceCardConfig {
   MemberConfig member;
   HashKey hash_key{};
-  /// Limits the packets without a verdict, at 64 bytes each. The memory is allocated on demand.
-  std::size_t max_buffer_bytes = std::size_t{256} << 20U;
+  /// Limits the packets without a verdict. Each takes 53 to 150 bytes, allocated on demand.
+  std::size_t max_pending_packet_count = std::size_t{1} << 22U;
 };
 
 /// Takes packets from clients, steers each to its partition's owner and returns the verdict.

@@ -8,11 +8,8 @@
 namespace flowring {
 namespace {
 
-/// The number of descriptors that are hashed at once.
-constexpr std::size_t kChunkSize = 64;
-
-/// A service card may retain as many slots as are free, so that it never takes them all. Packets
-/// that can only open a connection are refused at this fraction of that limit.
+/// A service card may retain as many packets as the pool has room for, so it never fills it.
+/// Packets that can only open a connection are refused at this fraction of that limit.
 constexpr std::size_t kOpeningShareDivisor = 4;
 
 /// Limits the scans for expired packets, each of which reads every pending packet's handle.
@@ -27,6 +24,15 @@ constexpr std::uint64_t kCountedKindMask = [] {
   return mask;
 }();
 
+template <typename Address>
+std::uint64_t find_uncounted_packets(std::span<const Request<Address>> requests) {
+  std::uint64_t mask = 0;
+  for (std::size_t offset = 0; offset < requests.size(); ++offset) {
+    mask |= static_cast<std::uint64_t>(!is_counted_packet(requests[offset].get_kind())) << offset;
+  }
+  return mask;
+}
+
 /// Rule 14: only a packet that had no effect is `refused`.
 Verdict make_failure_verdict(bool may_be_applied, Reason reason) {
   return make_verdict(may_be_applied ? Action::kTimeout : Action::kRefused, reason);
@@ -34,12 +40,11 @@ Verdict make_failure_verdict(bool may_be_applied, Reason reason) {
 
 }  // namespace
 
-PacketRouter::PacketRouter(const HashKey& hash_key, std::size_t max_buffer_bytes, MessageSink& sink,
-                           ClientSessions& sessions)
+PacketRouter::PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count,
+                           MessageSink& sink, ClientSessions& sessions)
     : hasher_(hash_key),
       sessions_(sessions),
-      context_{sink, RequestPool(max_buffer_bytes /
-                                 (sizeof(RequestPool::Slot) + sizeof(PendingPacket)))} {}
+      context_{sink, RequestPool(max_pending_packet_count, sessions)} {}
 
 void PacketRouter::set_max_hold(Duration max_hold) {
   if (std::exchange(context_.max_hold, max_hold) != max_hold) {
@@ -47,84 +52,76 @@ void PacketRouter::set_max_hold(Duration max_hold) {
   }
 }
 
-[[gnu::always_inline]] inline void PacketRouter::finish_packet(PendingPacket packet,
-                                                               Verdict verdict) {
-  sessions_.add_verdict(packet, verdict);
-  context_.pool.release_request(packet);
-}
-
 template <typename Address>
 void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptors,
-                                 std::uint32_t session_index, TimePoint now) {
-  last_arrival_time_ = std::max(last_arrival_time_, now);
-  has_unsent_packets_ = true;
-  for (std::size_t offset = 0; offset < descriptors.size(); offset += kChunkSize) {
-    route_chunk(descriptors.subspan(offset, std::min(kChunkSize, descriptors.size() - offset)),
-                session_index);
-  }
-}
-
-template void PacketRouter::route_packets(std::span<const Ipv4Descriptor>, std::uint32_t,
-                                          TimePoint);
-template void PacketRouter::route_packets(std::span<const Ipv6Descriptor>, std::uint32_t,
-                                          TimePoint);
-
-template <typename Address>
-void PacketRouter::route_chunk(std::span<const Descriptor<Address>> descriptors,
-                               std::uint32_t session_index) {
-  alignas(64) std::array<Request<Address>, kChunkSize> requests;
+                                 std::uint32_t session_index, std::uint32_t batch_id,
+                                 TimePoint now) {
+  const auto packet_count = static_cast<std::uint32_t>(descriptors.size());
+  const PendingPacket first_packet =
+      context_.pool.allocate_batch(packet_count, std::is_same_v<Address, Ipv6Address>);
+  RequestBatch& batch = context_.pool.get_batch(first_packet);
+  batch.session_index = session_index;
+  batch.batch_id = batch_id;
+  batch.arrival_time = std::max(last_arrival_time_, now);
+  last_arrival_time_ = batch.arrival_time + Duration(packet_count);
+  const std::span requests(reinterpret_cast<Request<Address>*>(batch.storage.get()), packet_count);
   hasher_.make_requests(descriptors, requests.data());
 
-  const auto make_packet = [descriptors, session_index, &requests, start_time = last_arrival_time_](
-                               std::size_t index, std::uint32_t slot_index) {
-    const auto kind = static_cast<unsigned>(requests[index].get_kind());
-    return PendingPacket(start_time + Duration(index),
-                         {.request_id = descriptors[index].request_id,
-                          .session_index = session_index,
-                          .slot_index = slot_index,
-                          .is_ipv6 = std::is_same_v<Address, Ipv6Address>,
-                          .is_counted = (kCountedKindMask >> kind & 1U) != 0});
-  };
-  last_arrival_time_ += Duration(descriptors.size());
-
-  RequestPool& pool = context_.pool;
   const auto partition_count = static_cast<std::uint32_t>(steering_table_.size());
   // A loop of its own overlaps the cache misses in the steering table.
-  std::array<LinkIndex, kChunkSize> link_indexes;
+  std::array<LinkIndex, StoredBatch::kCapacity> link_indexes;
   LinkIndex max_link_index = 0;
-  for (std::size_t index = 0; index < descriptors.size(); ++index) {
-    link_indexes[index] = steering_table_[get_partition(requests[index].hash, partition_count)];
-    max_link_index = std::max(max_link_index, link_indexes[index]);
+  std::uint64_t kind_mask = 0;
+  for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
+    link_indexes[offset] = steering_table_[get_partition(requests[offset].hash, partition_count)];
+    max_link_index = std::max(max_link_index, link_indexes[offset]);
+    kind_mask |= std::uint64_t{1} << static_cast<unsigned>(requests[offset].get_kind());
   }
-
-  if (max_link_index == kNoLink || !has_room_for_chunk()) [[unlikely]] {
-    for (std::size_t index = 0; index < descriptors.size(); ++index) {
-      const Request<Address>& request = requests[index];
-      if (has_room(get_partition(request.hash, partition_count), request.get_kind())) {
-        steer_packet(make_packet(index, pool.store_requests(std::span(&request, 1))[0]));
-      } else {
-        sessions_.add_verdict(make_packet(index, 0),
-                              make_failure_verdict(request.is_resent(), Reason::kOverload));
-      }
-    }
+  if ((kind_mask & ~kCountedKindMask) != 0) [[unlikely]] {
+    batch.uncounted_mask = find_uncounted_packets<Address>(requests);
+  }
+  if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
+    admit_each_packet<Address>(requests, first_packet);
     return;
   }
 
-  const auto slot_indexes = pool.store_requests<Address>({requests.data(), descriptors.size()});
+  context_.pool.admit_packets(packet_count);
+  has_unsent_packets_ = true;
   const std::span links(links_);
   const std::span unsent_flags(unsent_flags_);
-  for (std::size_t index = 0; index < descriptors.size(); ++index) {
-    const LinkIndex link_index = link_indexes[index];
-    links[link_index].enqueue_packet(make_packet(index, slot_indexes[index]));
+  for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
+    const LinkIndex link_index = link_indexes[offset];
+    links[link_index].enqueue_packet(first_packet + offset);
     unsent_flags[link_index] = 1;
   }
 }
 
-/// Returns whether has_room() would hold for every packet of a chunk, whatever their links.
-bool PacketRouter::has_room_for_chunk() const {
+template <typename Address>
+void PacketRouter::admit_each_packet(std::span<const Request<Address>> requests,
+                                     PendingPacket first_packet) {
+  for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
+    const PendingPacket packet = first_packet + offset;
+    if (has_room(get_packet_partition(packet), requests[offset].get_kind())) {
+      context_.pool.admit_packets(1);
+      steer_packet(packet);
+    } else {
+      context_.pool.refuse_packet(
+          packet, make_failure_verdict(requests[offset].is_resent(), Reason::kOverload));
+    }
+  }
+}
+
+template void PacketRouter::route_packets(std::span<const Ipv4Descriptor>, std::uint32_t,
+                                          std::uint32_t, TimePoint);
+template void PacketRouter::route_packets(std::span<const Ipv6Descriptor>, std::uint32_t,
+                                          std::uint32_t, TimePoint);
+
+/// Returns whether has_room() would hold for every packet of a batch, whatever their links.
+bool PacketRouter::has_room_for_batch() const {
   const RequestPool& pool = context_.pool;
   return !has_congestion_ &&
-         (pool.get_used_count() + 2 * kChunkSize) * kOpeningShareDivisor < pool.get_free_count();
+         (pool.get_used_count() + std::size_t{2} * StoredBatch::kCapacity) * kOpeningShareDivisor <
+             pool.get_free_count();
 }
 
 bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
@@ -156,7 +153,7 @@ void PacketRouter::reroute_packets() {
   if (withdrawn_packets_.empty()) [[likely]] {
     return;
   }
-  std::stable_sort(withdrawn_packets_.begin(), withdrawn_packets_.end());
+  context_.pool.sort_by_arrival_time(withdrawn_packets_);
   for (const PendingPacket packet : withdrawn_packets_) {
     steer_packet(packet);
   }
@@ -191,16 +188,16 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   link.record_clock(header->clock_ns, now);
 
   const Verdict first_exceptional_reply = holds_.empty() ? kDeferredReply : Verdict{0};
-  const auto handle_reply = [&](const PendingPacket& packet, Verdict verdict) {
+  const auto handle_reply = [&](PendingPacket packet, Verdict verdict) {
     if (verdict < first_exceptional_reply) [[likely]] {
-      finish_packet(packet, verdict);
+      context_.pool.finish_packet(packet, verdict);
     } else {
       handle_exceptional_reply(packet, verdict);
     }
   };
   // One packet's latency represents all the packets that this message answers.
   const std::size_t pending_count = link.get_pending_count();
-  TimePoint sampled_arrival_time = link.get_first_arrival_time().value_or(now);
+  TimePoint sampled_arrival_time = link.get_first_arrival_time(context_.pool).value_or(now);
   bool is_expected = true;
   if (header->header.type == MessageType::kReplies) {
     const auto verdicts = reader.read_array<Verdict>(header->count);
@@ -208,7 +205,7 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   } else {
     for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
       if (const auto packet = link.take_deferred_packet(reply)) {
-        sampled_arrival_time = packet->get_arrival_time();
+        sampled_arrival_time = context_.pool.get_arrival_time(*packet);
         handle_reply(*packet, reply.verdict);
       }
     }
@@ -222,7 +219,7 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
 void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdict) {
   if (verdict < kDeferredReply) {
     end_outstanding_attempt(packet);
-    finish_packet(packet, verdict);
+    context_.pool.finish_packet(packet, verdict);
     return;
   }
   ++redirected_count_;
@@ -262,8 +259,8 @@ void PacketRouter::expire_packets(TimePoint now) {
 }
 
 bool PacketRouter::expire_packet(PendingPacket packet, bool is_sent, TimePoint now) {
-  const TimePoint expiry_time = packet.get_arrival_time() + context_.max_hold;
-  if (now < expiry_time && !sessions_.is_abandoned(packet)) {
+  const TimePoint expiry_time = context_.pool.get_arrival_time(packet) + context_.max_hold;
+  if (now < expiry_time && !sessions_.is_closed(context_.pool.get_batch(packet).session_index)) {
     next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
     return false;
   }
@@ -271,7 +268,7 @@ bool PacketRouter::expire_packet(PendingPacket packet, bool is_sent, TimePoint n
     end_outstanding_attempt(packet);
   }
   const bool may_be_applied = is_sent || context_.pool.is_resent(packet);
-  finish_packet(packet, make_failure_verdict(may_be_applied, Reason::kUnavailable));
+  context_.pool.finish_packet(packet, make_failure_verdict(may_be_applied, Reason::kUnavailable));
   return true;
 }
 

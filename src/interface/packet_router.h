@@ -22,7 +22,7 @@ class PacketRouter {
  public:
   using AssignmentLookup = std::function<const Assignment&(PartitionId)>;
 
-  PacketRouter(const HashKey& hash_key, std::size_t max_buffer_bytes, MessageSink& sink,
+  PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count, MessageSink& sink,
                ClientSessions& sessions);
 
   std::size_t get_pending_count() const { return context_.pool.get_used_count(); }
@@ -40,10 +40,10 @@ class PacketRouter {
   /// Sends the packets of `service_card` again after the transport lost messages.
   void reset_link(NodeId service_card);
 
-  /// Queues or refuses each packet of a client's batch.
+  /// Queues or refuses each packet of a client's batch, which has 1 to 64.
   template <typename Address>
   void route_packets(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index,
-                     TimePoint now);
+                     std::uint32_t batch_id, TimePoint now);
 
   /// Handles kReplies or kDeferredReplies. Returns false if `message` is malformed or unexpected.
   bool handle_replies(const InboundMessage& message, TimePoint now);
@@ -58,6 +58,8 @@ class PacketRouter {
   std::vector<NodeId> process_tick(TimePoint now);
 
   void send_requests(TimePoint now);
+  /// Passes the verdicts since the previous call to ClientSessions.
+  void flush_verdicts() { context_.pool.flush_verdicts(); }
   void fill_statistics(CardStatistics& statistics) const;
 
  private:
@@ -78,10 +80,9 @@ class PacketRouter {
 
   // packet_router.cpp: the path of a packet.
   template <typename Address>
-  void route_chunk(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index);
+  void admit_each_packet(std::span<const Request<Address>> requests, PendingPacket first_packet);
   bool has_room(PartitionId partition, PacketKind kind) const;
-  bool has_room_for_chunk() const;
-  void finish_packet(PendingPacket packet, Verdict verdict);
+  bool has_room_for_batch() const;
   void handle_exceptional_reply(PendingPacket packet, Verdict verdict);
   void steer_packet(PendingPacket packet);
   void reroute_packets();

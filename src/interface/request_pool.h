@@ -1,86 +1,112 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <memory>
-#include <vector>
+#include <span>
 
+#include "base/clock.h"
+#include "base/fifo.h"
+#include "interface/client_sessions.h"
 #include "interface/pending_packet.h"
 #include "packet/flow_key.h"
 
 namespace flowring {
 
-/// Stores the request of each pending packet in a slot of its own, so a slow packet retains no
-/// memory of others. Slots are allocated on demand and reused last in, first out.
+/// The requests of one kClientPackets message.
+struct alignas(64) RequestBatch : StoredBatch {
+  bool can_compact() const { return pending_mask != 0; }
+
+  /// Of the packets in `decided_mask`.
+  Verdict verdict = make_verdict(Action::kAccept, Reason::kEstablished);
+  /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
+  std::uint64_t decided_mask = 0;
+  /// The packets for which is_counted_packet() is false.
+  std::uint64_t uncounted_mask = 0;
+  /// Of the packet at offset 0. Each further packet is 1 ns younger.
+  TimePoint arrival_time;
+  std::uint32_t session_index = 0;
+  std::uint32_t batch_id = 0;
+};
+
+/// Keeps the request of each pending packet, and combines the equal verdicts of a batch into
+/// groups for ClientSessions, which must outlive it. Not thread-safe.
 class RequestPool {
  public:
-  union Slot {
-    Ipv4Request ipv4;
-    Ipv6Request ipv6;
-  };
-
-  explicit RequestPool(std::size_t capacity)
-      : capacity_(std::min<std::size_t>(capacity, PendingPacket::kMaxSlotCount)) {}
+  RequestPool(std::size_t packet_capacity, ClientSessions& sessions);
 
   std::size_t get_used_count() const { return used_count_; }
   std::size_t get_free_count() const { return capacity_ - used_count_; }
 
-  /// Returns the slot indexes, which any non-const method invalidates.
-  /// Requires get_free_count() >= `requests.size()`.
-  template <typename Address>
-  std::span<const std::uint32_t> store_requests(std::span<const Request<Address>> requests) {
-    while (used_count_ + requests.size() > free_indexes_.size()) [[unlikely]] {
-        add_chunk();
-      }
-    const auto slot_indexes = std::span(free_indexes_).subspan(used_count_, requests.size());
-    used_count_ += requests.size();
-    for (std::size_t index = 0; index < requests.size(); ++index) {
-      std::memcpy(&get_slot(slot_indexes[index]), &requests[index], sizeof requests[index]);
-    }
-    return slot_indexes;
+  /// Returns the first packet of a batch that the caller fills, and invalidates all references to
+  /// batches and requests. Each packet must then be admitted or refused.
+  PendingPacket allocate_batch(std::size_t packet_count, bool is_ipv6);
+  /// Requires get_free_count() >= `packet_count`.
+  void admit_packets(std::uint32_t packet_count) { used_count_ += packet_count; }
+  void refuse_packet(PendingPacket packet, Verdict verdict) { record_verdict(packet, verdict); }
+
+  /// Ends an admitted packet.
+  [[gnu::always_inline]] void finish_packet(PendingPacket packet, Verdict verdict) {
+    record_verdict(packet, verdict);
+    --used_count_;
   }
 
-  void release_request(PendingPacket packet) {
-    free_indexes_[--used_count_] = packet.get_slot_index();
-  }
+  /// Passes all verdicts to their sessions, and frees the finished batches.
+  void flush_verdicts();
 
-  const Slot& get_request(PendingPacket packet) const { return get_slot(packet.get_slot_index()); }
+  RequestBatch& get_batch(PendingPacket packet) {
+    return batches_.get_batch(packet.get_batch_index());
+  }
+  const RequestBatch& get_batch(PendingPacket packet) const {
+    return batches_.get_batch(packet.get_batch_index());
+  }
+  std::byte* get_request_bytes(PendingPacket packet) const {
+    return get_batch(packet).get_packet_bytes(packet.get_offset());
+  }
+  /// Unique within a card, so it also gives the arrival order.
+  TimePoint get_arrival_time(PendingPacket packet) const {
+    return get_batch(packet).arrival_time + Duration(packet.get_offset());
+  }
+  void sort_by_arrival_time(std::span<PendingPacket> packets) const;
 
   FlowHash get_hash(PendingPacket packet) const {
-    const Slot& slot = get_request(packet);
-    return packet.is_ipv6() ? slot.ipv6.hash : slot.ipv4.hash;
+    return packet.is_ipv6() ? get_request<Ipv6Address>(packet).hash
+                            : get_request<Ipv4Address>(packet).hash;
   }
   bool is_resent(PendingPacket packet) const { return (get_flags(packet) & kResentFlag) != 0; }
   void mark_resent(PendingPacket packet) { get_flags(packet) |= kResentFlag; }
 
  private:
-  static constexpr std::uint32_t kChunkSlotCount = 256;
   static constexpr std::uint8_t kResentFlag = FlowKey<Ipv4Address>::kResentFlag;
-  struct alignas(64) Chunk {
-    std::array<Slot, kChunkSlotCount> slots;
-  };
 
-  Slot& get_slot(std::uint32_t slot_index) const {
-    return chunks_[slot_index / kChunkSlotCount]->slots[slot_index % kChunkSlotCount];
+  template <typename Address>
+  Request<Address>& get_request(PendingPacket packet) const {
+    return *reinterpret_cast<Request<Address>*>(get_request_bytes(packet));
   }
 
   std::uint8_t& get_flags(PendingPacket packet) const {
-    Slot& slot = get_slot(packet.get_slot_index());
-    return packet.is_ipv6() ? slot.ipv6.key.flags : slot.ipv4.key.flags;
+    return packet.is_ipv6() ? get_request<Ipv6Address>(packet).key.flags
+                            : get_request<Ipv4Address>(packet).key.flags;
   }
 
-  [[gnu::noinline]] void add_chunk() {
-    chunks_.push_back(std::make_unique<Chunk>());
-    for (std::uint32_t index = 0; index < kChunkSlotCount; ++index) {
-      free_indexes_.push_back(static_cast<std::uint32_t>(free_indexes_.size()));
+  [[gnu::always_inline]] void record_verdict(PendingPacket packet, Verdict verdict) {
+    RequestBatch& batch = get_batch(packet);
+    if (batch.verdict != verdict) [[unlikely]] {
+      flush_batch(packet.get_batch_index());
+      batch.verdict = verdict;
     }
+    const std::uint64_t decided_mask = batch.decided_mask;
+    batch.decided_mask = decided_mask | std::uint64_t{1} << packet.get_offset();
+    // A branch here would be mispredicted once per group.
+    decided_indexes_.push_back(packet.get_batch_index());
+    decided_indexes_.pop_back(static_cast<std::size_t>(decided_mask != 0));
   }
 
-  std::size_t capacity_;
-  std::size_t used_count_ = 0;
-  /// A stack whose top is at `used_count_`.
-  std::vector<std::uint32_t> free_indexes_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  void flush_batch(std::uint32_t batch_index);
+
+  ClientSessions& sessions_;
+  std::uint32_t capacity_;
+  std::uint32_t used_count_ = 0;
+  BatchPool<RequestBatch> batches_;
+  /// Includes every batch whose `decided_mask` is not 0.
+  Fifo<std::uint32_t> decided_indexes_;
 };
 
 }  // namespace flowring

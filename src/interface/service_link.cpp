@@ -10,15 +10,15 @@ namespace flowring {
 namespace {
 
 constexpr std::size_t kMaxBatchPacketCount =
-    (kMaxMessageSize - sizeof(RequestsHeader)) / sizeof(RequestPool::Slot);
+    (kMaxMessageSize - sizeof(RequestsHeader)) / sizeof(Ipv6Request);
 
 std::uint32_t count_ipv6_packets(std::span<const PendingPacket> packets) {
   return std::count_if(packets.begin(), packets.end(),
                        [](PendingPacket packet) { return packet.is_ipv6(); });
 }
 
-/// Writes the IPv6 requests of `packets` to `output`, then the IPv4 ones, with room for a whole
-/// slot for each. Returns the oldest arrival time.
+/// Writes the IPv6 requests of `packets` to `output`, then the IPv4 ones, with room for an IPv6
+/// request for each. Returns the arrival time of the oldest of their batches.
 TimePoint copy_requests(std::span<const PendingPacket> packets, std::size_t ipv6_count,
                         const RequestPool& pool, std::byte* __restrict output) {
   TimePoint oldest_arrival_time = TimePoint::max();
@@ -27,10 +27,10 @@ TimePoint copy_requests(std::span<const PendingPacket> packets, std::size_t ipv6
   for (const PendingPacket packet : packets) {
     const std::size_t ipv6_mask = -static_cast<std::size_t>(packet.is_ipv6());
     std::memcpy(output + ((ipv6_offset & ipv6_mask) | (ipv4_offset & ~ipv6_mask)),
-                &pool.get_request(packet), sizeof(RequestPool::Slot));
+                pool.get_request_bytes(packet), sizeof(Ipv6Request));
     ipv6_offset += sizeof(Ipv6Request) & ipv6_mask;
     ipv4_offset += sizeof(Ipv4Request) & ~ipv6_mask;
-    oldest_arrival_time = std::min(oldest_arrival_time, packet.get_arrival_time());
+    oldest_arrival_time = std::min(oldest_arrival_time, pool.get_batch(packet).arrival_time);
   }
   return oldest_arrival_time;
 }
@@ -43,8 +43,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (is_suspended_) [[unlikely]] {
     is_suspended_ = false;
-    const auto packets = get_unsent_packets();
-    std::stable_sort(packets.begin(), packets.end());
+    context.pool.sort_by_arrival_time(get_unsent_packets());
   }
   while (has_unsent_packets()) {
     if (!send_batch(context, now)) {
@@ -111,7 +110,7 @@ void ServiceLink::discard_batches() {
 }
 
 bool ServiceLink::process_tick(Context& context, TimePoint now) {
-  update_congestion(context.max_hold, now);
+  update_congestion(context, now);
   is_blocked_ = false;
   if (get_pending_count() == 0) {
     silent_tick_count_ = 0;
@@ -125,7 +124,7 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
   return SilenceTimer::is_overdue(silent_tick_count_);
 }
 
-void ServiceLink::update_congestion(Duration max_hold, TimePoint now) {
+void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // The queue of a silent card waits for the failover, which must refuse nothing.
   if (!has_unsent_packets() || silent_tick_count_ > SilenceTimer::kTicksPerTimeout / 2) {
     backlog_start_time_ = TimePoint::max();
@@ -139,7 +138,8 @@ void ServiceLink::update_congestion(Duration max_hold, TimePoint now) {
     backlog_start_time_ = now;
     backlog_start_batch_id_ = next_batch_id_;
   }
-  const TimePoint oldest_arrival_time = get_unsent_packets().front().get_arrival_time();
+  const Duration max_hold = context.max_hold;
+  const TimePoint oldest_arrival_time = context.pool.get_arrival_time(get_unsent_packets().front());
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
   // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.

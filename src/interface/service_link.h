@@ -36,11 +36,11 @@ class alignas(64) ServiceLink {
   }
   Congestion get_congestion() const { return congestion_; }
   /// Returns the arrival time of the packet that the next kReplies message answers first.
-  std::optional<TimePoint> get_first_arrival_time() {
-    if (packets_.is_empty()) {
+  std::optional<TimePoint> get_first_arrival_time(const RequestPool& pool) {
+    if (packets_.is_empty() || packets_.get_values().front().is_cancelled()) {
       return std::nullopt;
     }
-    return packets_.get_values().front().get_arrival_time();
+    return pool.get_arrival_time(packets_.get_values().front());
   }
 
   void enqueue_packet(PendingPacket packet) {
@@ -93,7 +93,7 @@ class alignas(64) ServiceLink {
     return packets_.get_values().subspan(sent_count_);
   }
   bool send_batch(Context& context, TimePoint now);
-  void update_congestion(Duration max_hold, TimePoint now);
+  void update_congestion(const Context& context, TimePoint now);
   Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
   /// The first `sent_count_` await a kReplies. Both families share the queue and are told apart
@@ -130,7 +130,7 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
   }
   std::size_t ipv6_index = 0;
   std::size_t ipv4_index = counts.ipv6_count;
-  for (const PendingPacket& packet : packets_.get_values().first(counts.packet_count)) {
+  for (const PendingPacket packet : packets_.get_values().first(counts.packet_count)) {
     const auto is_ipv6 = static_cast<std::size_t>(packet.is_ipv6());
     const std::size_t reply_index = ipv4_index + is_ipv6 * (ipv6_index - ipv4_index);
     ipv6_index += is_ipv6;

@@ -32,7 +32,7 @@ class PacketSteps {
     step.protocol = first_step.protocol;
     step.kind = first_step.kind;
     step.sequence = first_step.sequence;
-    step.request_id = first_step.request_id;
+    step.reserved = first_step.reserved;
   }
 
   void append_step(const Descriptor<Address>& descriptor) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -16,7 +17,7 @@
 namespace flowring {
 
 /// kClientHello: only `session_id` is used.
-/// kClientPackets: followed by `count` descriptors, whose `request_id` is below 2^24.
+/// kClientPackets: followed by `count` descriptors, from 1 to 64.
 struct ClientHeader {
   /// In `header.flags`: the descriptors are Ipv6Descriptor, not Ipv4Descriptor.
   static constexpr std::uint8_t kIpv6Flag = 1;
@@ -28,11 +29,12 @@ struct ClientHeader {
   /// On the card's clock. The card rejects a batch that arrives later.
   std::int64_t deadline_ns = 0;
   std::uint32_t count = 0;
-  std::uint32_t reserved = 0;
+  /// Opaque to the card, which returns it with the verdicts.
+  std::uint32_t batch_id = 0;
 };
 
 /// kClusterView: followed by the result of encode_cluster_view().
-/// kClientVerdicts: followed by `count` ClientVerdict. An empty one is a keep-alive.
+/// kClientVerdicts: followed by `count` VerdictGroup. An empty one is a keep-alive.
 struct SessionHeader {
   /// In `header.flags`: batch `next_batch_sequence` was late. Neither it nor any later batch had an
   /// effect, and the client sends them again from that sequence number.
@@ -50,18 +52,16 @@ struct SessionHeader {
 
 static_assert(sizeof(ClientHeader) == 32 && sizeof(SessionHeader) == 32);
 
-/// A 24-bit request id and its verdict.
-enum class ClientVerdict : std::uint32_t {};
+/// The common verdict of one or more packets of a batch.
+struct VerdictGroup {
+  /// Bit i is the batch's descriptor i.
+  std::uint64_t packet_mask;
+  std::uint32_t batch_id;
+  Verdict verdict;
+  std::array<std::uint8_t, 3> reserved;
+};
 
-constexpr ClientVerdict make_client_verdict(std::uint32_t request_id, Verdict verdict) {
-  return static_cast<ClientVerdict>(request_id << 8U | static_cast<std::uint32_t>(verdict));
-}
-constexpr std::uint32_t get_request_id(ClientVerdict value) {
-  return static_cast<std::uint32_t>(value) >> 8U;
-}
-constexpr Verdict get_verdict(ClientVerdict value) {
-  return static_cast<Verdict>(static_cast<std::uint32_t>(value) & 0xFFU);
-}
+static_assert(sizeof(VerdictGroup) == 16);
 
 /// What a client needs to know of the cluster log.
 struct ClusterView {

@@ -25,8 +25,8 @@ class Environment {
                              std::uint64_t first_packet_id) = 0;
   virtual std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                              std::uint64_t first_packet_id) = 0;
-  /// Returns the number of results written. May block for up to `max_wait` if there is none.
-  virtual std::size_t receive_results(std::span<PacketResult> results, Duration max_wait) = 0;
+  /// Returns the number of groups written. May block for up to `max_wait` if there is none.
+  virtual std::size_t receive_results(std::span<ResultGroup> results, Duration max_wait) = 0;
 
   /// Announces that this worker has opened its sessions. Returns the common start time of the load
   /// once every worker has.

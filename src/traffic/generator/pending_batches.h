@@ -28,7 +28,7 @@ struct alignas(64) PendingBatch {
                                        (packets.packet_count - 1);
   }
 
-  /// From the high bits: the use count of this object (32), its index (26) and zeros (6).
+  /// From the high bits: the use count of this object (32), its index (25) and zeros (7).
   std::uint64_t first_packet_id = 0;
   /// One bit for each packet without a verdict.
   std::uint64_t pending_mask = 0;
@@ -53,7 +53,7 @@ class PendingBatches {
   PendingBatch& acquire_batch() {
     if (free_batches_.empty()) {
       batches_.push_back(std::make_unique<PendingBatch>());
-      batches_.back()->first_packet_id = (batches_.size() - 1) * PacketBatch::kCapacity;
+      batches_.back()->first_packet_id = (batches_.size() - 1) * kIdStride;
       return *batches_.back();
     }
     PendingBatch& batch = *free_batches_.back();
@@ -66,7 +66,7 @@ class PendingBatches {
 
   /// Returns nullptr unless `packet_id` awaits its verdict.
   PendingBatch* find_batch(std::uint64_t packet_id) const {
-    const std::size_t index = static_cast<std::uint32_t>(packet_id) / PacketBatch::kCapacity;
+    const std::size_t index = static_cast<std::uint32_t>(packet_id) / kIdStride;
     if (index >= batches_.size()) [[unlikely]] {
       return nullptr;
     }
@@ -81,6 +81,8 @@ class PendingBatches {
 
  private:
   static constexpr std::size_t kMaxBatchCount = std::size_t{1} << 20U;
+  /// The ids of two batches are never consecutive, so no ResultGroup spans both.
+  static constexpr std::uint32_t kIdStride = 2 * PacketBatch::kCapacity;
 
   std::vector<std::unique_ptr<PendingBatch>> batches_;
   std::vector<PendingBatch*> free_batches_;

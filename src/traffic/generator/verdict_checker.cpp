@@ -1,5 +1,7 @@
 #include "traffic/generator/verdict_checker.h"
 
+#include <immintrin.h>
+
 #include <bit>
 
 #include "traffic/generator/history.h"
@@ -45,21 +47,65 @@ void VerdictChecker::expect_verdicts(PendingBatch& batch) {
   (*counters_)[Counters::kSent] += packet_count;
 }
 
-inline void VerdictChecker::finish_packet(PendingBatch& batch, std::uint32_t offset) {
-  batch.pending_mask ^= std::uint64_t{1} << offset;
+inline void VerdictChecker::finish_packets(PendingBatch& batch, std::uint64_t packet_mask) {
+  pending_count_ -= std::popcount(packet_mask);
+  batch.pending_mask ^= packet_mask;
   if (batch.pending_mask == 0) [[unlikely]] {
     batch.workload->finish_batch(batch.packets);
     batches_.release_batch(batch);
   }
 }
 
-void VerdictChecker::check_results(std::span<const PacketResult> results, TimePoint now) {
-  latest_results_ = {.verdict_count = results.size()};
+inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
+                                                  std::uint64_t packet_mask, TimePoint now) {
+  const auto get_latency_ns = [&](std::uint32_t offset) -> std::uint64_t {
+    return (now - batch.get_due_time(offset)).count();
+  };
+  Histogram& histogram = statistics_.saved_latency_ns;
+  const std::uint64_t max_latency_ns = get_latency_ns(std::countr_zero(packet_mask));
+  latest_results_.max_saved_latency_ns =
+      std::max(latest_results_.max_saved_latency_ns, max_latency_ns);
+  if (batch.due_interval == 0 ||
+      Histogram::is_same_bucket(max_latency_ns, get_latency_ns(std::bit_width(packet_mask) - 1))) {
+    histogram.record_value(max_latency_ns, std::popcount(packet_mask));
+    return;
+  }
+  for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
+    histogram.record_value(get_latency_ns(std::countr_zero(packet_mask)));
+  }
+}
+
+inline std::uint64_t VerdictChecker::check_data_results(const ResultGroup& group, TimePoint now) {
+  PendingBatch* batch =
+      batches_.find_batch(group.first_packet_id + std::countr_zero(group.packet_mask));
+  if (batch == nullptr || group.verdict != kEstablishedVerdict ||
+      group.first_packet_id < batch->first_packet_id) [[unlikely]] {
+    return group.packet_mask;
+  }
+  const std::uint64_t first_offset = group.first_packet_id - batch->first_packet_id;
+  const std::uint64_t data_mask = group.packet_mask << first_offset & batch->pending_mask &
+                                  ~_bzhi_u64(UINT64_MAX, batch->packets.control_count);
+  if (data_mask == 0) {
+    return group.packet_mask;
+  }
+  if (is_timing_) {
+    record_data_latencies(*batch, data_mask, now);
+  }
+  (*counters_)[Counters::kCorrect] += std::popcount(data_mask);
+  counters_->verdict_counts[static_cast<std::size_t>(kEstablishedVerdict)] +=
+      std::popcount(data_mask);
+  finish_packets(*batch, data_mask);
+  return group.packet_mask ^ data_mask >> first_offset;
+}
+
+void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoint now) {
+  latest_results_ = {};
   const bool has_history = !options_.history_path.empty();
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    index += has_history ? 0 : check_data_results(results.subspan(index), now);
-    if (index < results.size()) {
-      check_result(results[index], now);
+  for (const ResultGroup& group : groups) {
+    latest_results_.verdict_count += std::popcount(group.packet_mask);
+    std::uint64_t mask = has_history ? group.packet_mask : check_data_results(group, now);
+    for (; mask != 0; mask &= mask - 1) {
+      check_result({group.first_packet_id + std::countr_zero(mask), group.verdict}, now);
     }
   }
   if (is_timing_) {
@@ -67,31 +113,6 @@ void VerdictChecker::check_results(std::span<const PacketResult> results, TimePo
     statistics_.timeline[std::min(index, Statistics::kMaxIntervalCount - 1)].merge_from(
         latest_results_);
   }
-}
-
-std::size_t VerdictChecker::check_data_results(std::span<const PacketResult> results,
-                                               TimePoint now) {
-  std::array<std::uint64_t, 2048> latencies_ns;
-  std::size_t count = 0;
-  for (const PacketResult& result : results.first(std::min(results.size(), latencies_ns.size()))) {
-    PendingBatch* batch = batches_.find_batch(result.packet_id);
-    const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
-    if (batch == nullptr || offset < batch->packets.control_count ||
-        result.verdict != kEstablishedVerdict) [[unlikely]] {
-      break;
-    }
-    latencies_ns[count] = (now - batch->get_due_time(offset)).count();
-    finish_packet(*batch, offset);
-    ++count;
-  }
-  if (is_timing_) {
-    latest_results_.merge_from({.max_saved_latency_ns = statistics_.saved_latency_ns.record_values(
-                                    std::span(latencies_ns).first(count))});
-  }
-  pending_count_ -= count;
-  (*counters_)[Counters::kCorrect] += count;
-  counters_->verdict_counts[static_cast<std::size_t>(kEstablishedVerdict)] += count;
-  return count;
 }
 
 void VerdictChecker::check_result(PacketResult result, TimePoint now) {
@@ -117,8 +138,7 @@ void VerdictChecker::check_result(PacketResult result, TimePoint now) {
   ++counters_->verdict_counts[static_cast<std::size_t>(result.verdict)];
   record_latency(packet, now - batch->get_due_time(offset));
   record_history(*batch, offset, result.verdict, now);
-  finish_packet(*batch, offset);
-  --pending_count_;
+  finish_packets(*batch, std::uint64_t{1} << offset);
 }
 
 void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload) {

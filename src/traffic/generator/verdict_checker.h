@@ -21,15 +21,16 @@ class VerdictChecker {
 
   /// Expects one result for each packet of `batch`, and releases it after the last.
   void expect_verdicts(PendingBatch& batch);
-  void check_results(std::span<const PacketResult> results, TimePoint now);
+  void check_results(std::span<const ResultGroup> groups, TimePoint now);
   /// Counts every packet that is still pending as missing, and flushes the history.
   void finish_run(TimePoint now);
 
   std::uint64_t get_pending_count() const { return pending_count_; }
 
  private:
-  /// Handles the leading results that are correct verdicts of data packets. Returns their count.
-  std::size_t check_data_results(std::span<const PacketResult> results, TimePoint now);
+  /// Handles the correct verdicts of pending data packets. Returns the mask of the other packets.
+  std::uint64_t check_data_results(const ResultGroup& group, TimePoint now);
+  void record_data_latencies(const PendingBatch& batch, std::uint64_t packet_mask, TimePoint now);
   void check_result(PacketResult result, TimePoint now);
   void handle_correct_verdict(Packet packet, Workload& workload);
   void handle_undecided_packet(Packet packet, Action action, Workload& workload);
@@ -39,7 +40,7 @@ class VerdictChecker {
   void record_latency(Packet packet, Duration latency);
   void record_history(const PendingBatch& batch, std::uint32_t offset,
                       std::optional<Verdict> verdict, TimePoint now);
-  void finish_packet(PendingBatch& batch, std::uint32_t offset);
+  void finish_packets(PendingBatch& batch, std::uint64_t packet_mask);
 
   const GeneratorOptions& options_;
   const TupleSpace& tuples_;

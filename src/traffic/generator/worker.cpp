@@ -204,7 +204,7 @@ class Worker {
   PendingBatches batches_;
   VerdictChecker checker_;
   std::vector<std::unique_ptr<Stream>> streams_;
-  std::vector<PacketResult> results_;
+  std::vector<ResultGroup> results_;
   Phase phase_ = Phase::kOpening;
   std::size_t next_stream_index_ = 0;
   std::uint64_t window_size_ = 0;

@@ -44,7 +44,7 @@ class ProcessEnvironment final : public Environment {
     return client_.submit(ingress_index, descriptors, first_packet_id);
   }
 
-  std::size_t receive_results(std::span<PacketResult> results, Duration max_wait) override {
+  std::size_t receive_results(std::span<ResultGroup> results, Duration max_wait) override {
     if (max_wait > kWakeUpMargin) {
       return client_.wait(results, max_wait - kWakeUpMargin);
     }

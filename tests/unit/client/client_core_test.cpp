@@ -73,7 +73,8 @@ class ClientCoreTest : public testing::Test {
                     encode_cluster_view(view));
   }
 
-  /// Reads the input of `card`, and answers kClientHello.
+  /// Reads the input of `card`, and answers kClientHello. Sets each packet's `reserved` field to
+  /// 64 times its batch id, plus its offset.
   std::vector<Ipv4Descriptor> receive_packets(NodeId card) {
     run_for(0s);
     std::vector<Ipv4Descriptor> packets;
@@ -85,18 +86,21 @@ class ClientCoreTest : public testing::Test {
         send_view(card);
       } else {
         EXPECT_EQ(header.batch_sequence, sessions[card].next_batch_sequence++);
-        const auto descriptors = reader.read_array<Ipv4Descriptor>(header.count);
-        packets.insert(packets.end(), descriptors.begin(), descriptors.end());
+        std::uint32_t position = header.batch_id * 64;
+        for (const Ipv4Descriptor& descriptor : reader.read_array<Ipv4Descriptor>(header.count)) {
+          packets.emplace_back(descriptor).reserved = position++;
+        }
       }
     }
     return packets;
   }
 
   void answer_packets(NodeId card, const std::vector<Ipv4Descriptor>& packets, Verdict verdict) {
-    std::vector<ClientVerdict> values;
+    std::vector<VerdictGroup> values;
     values.reserve(packets.size());
     for (const Ipv4Descriptor& packet : packets) {
-      values.push_back(make_client_verdict(packet.request_id, verdict));
+      values.push_back(
+          {std::uint64_t{1} << packet.reserved % 64, packet.reserved / 64, verdict, {}});
     }
     deliver_message(card, {MessageType::kClientVerdicts}, values.size(),
                     std::as_bytes(std::span(values)));
@@ -152,10 +156,37 @@ TEST_F(ClientCoreTest, duplicate_foreign_and_truncated_input_is_counted_and_drop
   deliver_message(kCardA, {MessageType::kClusterView}, 0,
                   ByteSpan(encode_cluster_view(view)).first(60));
   answer_packets(kCardA, {packets.at(0), packets.at(0)}, kAccept);
-  packets[0].request_id = 0xFFFFFF;
+  packets[0].reserved = 0xFFFFFF;
   answer_packets(kCardA, packets, kDrop);
   EXPECT_THAT(results, ElementsAre(Pair(0, kAccept)));
   EXPECT_EQ(core.get_malformed_count(), 5);
+}
+
+TEST_F(ClientCoreTest, groups_cover_consecutive_ids_and_mix_with_single_results) {
+  for (const std::uint32_t packet_id : {10, 11, 12, 13}) submit_packet(0, packet_id);
+  const std::uint32_t consecutive_id = receive_packets(kCardA).at(0).reserved / 64;
+  for (const std::uint32_t packet_id : {20, 21, 30}) submit_packet(0, packet_id);
+  const std::uint32_t scattered_id = receive_packets(kCardA).at(0).reserved / 64;
+  // The second group repeats packet 13, and the third is empty.
+  const std::vector<VerdictGroup> verdicts{{0b1101, consecutive_id, kAccept, {}},
+                                           {0b1010, consecutive_id, kDrop, {}},
+                                           {0, consecutive_id, kDrop, {}},
+                                           {0b110, scattered_id, kDrop, {}}};
+  SessionHeader header = sessions[kCardA];
+  header.header = {MessageType::kClientVerdicts};
+  header.count = verdicts.size();
+  const MessageBytes bytes = join_parts({to_bytes(header), std::as_bytes(std::span(verdicts))});
+  core.handle_messages({{{kCardA, Channel::kData, bytes}}}, now);
+
+  PacketResult result{};
+  ASSERT_EQ(core.take_results({&result, 1}), 1);
+  EXPECT_EQ(result, (PacketResult{10, kAccept}));
+  std::vector<ResultGroup> groups(8);
+  groups.resize(core.take_result_groups(groups));
+  EXPECT_THAT(groups, ElementsAre(ResultGroup{10, 0b1100, kAccept}, ResultGroup{21, 1, kDrop},
+                                  ResultGroup{30, 1, kDrop}));
+  EXPECT_EQ(core.get_pending_count(), 2);
+  EXPECT_EQ(core.get_malformed_count(), 2);
 }
 
 TEST_F(ClientCoreTest, exit_moves_pending_packets_at_once_and_in_order) {

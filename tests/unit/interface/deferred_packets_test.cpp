@@ -13,11 +13,12 @@ TEST(DeferredPacketsTest, matches_a_set_through_eviction_resizing_and_wraparound
   SCOPED_TRACE(testing::UnitTest::GetInstance()->random_seed());
   DeferredPackets packets;
   std::set<std::uint32_t> expected_numbers;
+  static constexpr std::uint32_t kFirstNumber = UINT32_MAX - 50'000;
   const auto get_number = [](PendingPacket packet) {
-    return static_cast<std::uint32_t>(packet.get_arrival_time().time_since_epoch().count());
+    return kFirstNumber + packet.get_batch_index();
   };
-  for (std::uint32_t number = UINT32_MAX - 50'000; number != 50'000; ++number) {
-    packets.insert_packet(number, PendingPacket(TimePoint(Duration(number)), {}));
+  for (std::uint32_t number = kFirstNumber; number != 50'000; ++number) {
+    packets.insert_packet(number, PendingPacket(number - kFirstNumber, false));
     expected_numbers.insert(number);
 
     const std::uint32_t answered_number = number - random() % (1U << random() % 16);

@@ -25,6 +25,10 @@ TEST(InterfaceCardTest, counts_malformed_messages_and_refuses_packets_before_it_
   deliver_message({to_bytes(ClientHeader{{MessageType::kClientHello}})});
   deliver_message({to_bytes(packets_header.header)});
   deliver_message({to_bytes(packets_header)});
+  for (const std::uint32_t count : {0, 65}) {
+    deliver_message({to_bytes(ClientHeader{.header = packets_header.header, .count = count}),
+                     to_bytes(std::array<Ipv4Descriptor, 65>{})});
+  }
   deliver_message({to_bytes(RepliesHeader{{MessageType::kReplies}})});
   deliver_message({to_bytes(ClientHeader{{MessageType::kLeaseGrant}})});
   deliver_message({to_bytes(packets_header), to_bytes(Ipv4Descriptor{})});
@@ -32,7 +36,7 @@ TEST(InterfaceCardTest, counts_malformed_messages_and_refuses_packets_before_it_
   CardStatistics statistics;
   card.fill_statistics(statistics);
   EXPECT_EQ(statistics.counters.at("ignored_client_batches"), 1);
-  EXPECT_EQ(statistics.counters.at("malformed_data_messages"), 4);
+  EXPECT_EQ(statistics.counters.at("malformed_data_messages"), 6);
   EXPECT_EQ(statistics.verdict_counts.at(make_verdict(Action::kRefused, Reason::kOverload)), 1);
 }
 

@@ -68,25 +68,27 @@ class RouterTest : public testing::Test {
   std::uint32_t submit_packet(PartitionId partition, PacketKind kind = PacketKind::kData) {
     Descriptor<Address> descriptor{};
     descriptor.kind = kind;
-    descriptor.request_id = descriptor.sequence = packet_count;
+    descriptor.sequence = packet_count;
     while (get_partition(hasher.make_request(descriptor).hash, kTestPartitionCount) != partition) {
       ++descriptor.source_port;
     }
     const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1};
-    router.route_packets<Address>({&descriptor, 1},
-                                  sessions.admit_batch(kClient, header, now).value(), now);
+    router.route_packets<Address>(
+        {&descriptor, 1}, sessions.admit_batch(kClient, header, now).value(), packet_count, now);
     return packet_count++;
   }
 
   void run_duty_cycle() {
     router.expire_packets(now);
     router.send_requests(now);
+    router.flush_verdicts();
     sessions.send_output(now);
     for (const MessageBytes& message : sink.take_messages(kClient)) {
       ByteReader reader(message);
       const std::uint32_t count = reader.read_value<SessionHeader>()->count;
-      for (const ClientVerdict value : reader.read_array<ClientVerdict>(count)) {
-        EXPECT_TRUE(verdicts.emplace(get_request_id(value), get_verdict(value)).second);
+      for (const VerdictGroup& group : reader.read_array<VerdictGroup>(count)) {
+        EXPECT_EQ(group.packet_mask, 1);
+        EXPECT_TRUE(verdicts.emplace(group.batch_id, group.verdict).second);
       }
     }
   }
@@ -149,7 +151,7 @@ class RouterTest : public testing::Test {
   RecordingSink sink;
   FlowHasher hasher{HashKey{7}};
   ClientSessions sessions{sink};
-  PacketRouter router{HashKey{7}, kPacketCapacity * 64, sink, sessions};
+  PacketRouter router{HashKey{7}, kPacketCapacity, sink, sessions};
 };
 
 }  // namespace flowring

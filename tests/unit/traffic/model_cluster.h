@@ -39,7 +39,7 @@ class ModelCluster final : public Environment {
     return schedule_packets(ingress_index, descriptors, first_packet_id);
   }
 
-  std::size_t receive_results(std::span<PacketResult> output, Duration max_wait) override {
+  std::size_t receive_results(std::span<ResultGroup> output, Duration max_wait) override {
     const TimePoint next_event = events_.empty() ? TimePoint::max() : events_.begin()->first;
     now = std::max(now + kPollDuration, std::min(now + max_wait, next_event));
     results.clear();
@@ -47,8 +47,21 @@ class ModelCluster final : public Environment {
            results.size() + 1 < output.size()) {
       events_.extract(events_.begin()).mapped()();
     }
-    std::copy(results.begin(), results.end(), output.begin());
-    return results.size();
+    std::size_t group_count = 0;
+    for (const auto& [packet_id, verdict] : results) {
+      const ResultGroup added{packet_id / 32 * 32, std::uint64_t{1} << packet_id % 32, verdict};
+      const auto groups = output.first(group_count);
+      const auto match = std::find_if(groups.begin(), groups.end(), [&](const ResultGroup& group) {
+        return group.first_packet_id == added.first_packet_id && group.verdict == added.verdict &&
+               (group.packet_mask & added.packet_mask) == 0;
+      });
+      if (match == groups.end()) {
+        output[group_count++] = added;
+      } else {
+        match->packet_mask |= added.packet_mask;
+      }
+    }
+    return group_count;
   }
 
   std::optional<TimePoint> poll_load_start() override {

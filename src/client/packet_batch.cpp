@@ -1,0 +1,36 @@
+#include "client/packet_batch.h"
+
+#include <cstddef>
+
+#include "packet/flow_key.h"
+
+namespace flowring {
+
+std::uint8_t& PacketBatch::get_flags(std::uint32_t offset) const {
+  const std::size_t kind_offset =
+      is_ipv6() ? offsetof(Ipv6Descriptor, kind) : offsetof(Ipv4Descriptor, kind);
+  return reinterpret_cast<std::uint8_t&>(get_packet_bytes(offset)[kind_offset]);
+}
+
+void PacketBatch::list_pending_ids() {
+  std::vector<std::uint64_t> pending_ids;
+  pending_ids.reserve(can_compact() ? std::popcount(pending_mask) : kCapacity);
+  for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1) {
+    pending_ids.push_back(get_packet_id(std::countr_zero(mask)));
+  }
+  packet_ids = std::move(pending_ids);
+}
+
+void PacketBatch::prepare_resend() {
+  list_pending_ids();
+  pack_pending_packets(storage.get());
+  count = static_cast<std::uint16_t>(packet_ids.size());
+  step_mask = _pext_u64(step_mask, pending_mask);
+  pending_mask = stored_mask = make_prefix_mask(count);
+  is_resent = true;
+  for (std::uint32_t offset = 0; offset < count; ++offset) {
+    get_flags(offset) |= FlowKey<Ipv4Address>::kResentFlag;
+  }
+}
+
+}  // namespace flowring

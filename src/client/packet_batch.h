@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "packet/batch_pool.h"
+
+namespace flowring {
+
+class CardSession;
+
+/// Descriptors of one ingress and address family that travel in one message.
+struct PacketBatch : StoredBatch {
+  /// A queued batch may take further packets.
+  bool can_compact() const { return session != nullptr; }
+
+  ByteSpan get_descriptor_bytes() const {
+    return {storage.get(), std::size_t{count} * packet_size};
+  }
+  /// Returns the `kind` field of a pending packet, which also holds kResentFlag.
+  std::uint8_t& get_flags(std::uint32_t offset) const;
+
+  std::uint64_t get_packet_id(std::uint32_t offset) const {
+    return packet_ids.empty() ? first_packet_id + offset : packet_ids[offset];
+  }
+
+  /// Adds `added_count` packets with consecutive ids, whose descriptors the caller stores.
+  void append_packets(std::uint64_t packet_id, std::size_t added_count) {
+    if (count == 0) {
+      first_packet_id = packet_id;
+    } else if (!packet_ids.empty() || packet_id != first_packet_id + count) {
+      if (packet_ids.empty()) {
+        list_pending_ids();
+      }
+      for (std::size_t index = 0; index < added_count; ++index) {
+        packet_ids.push_back(packet_id + index);
+      }
+    }
+    count = static_cast<std::uint16_t>(count + added_count);
+    pending_mask = make_prefix_mask(count);
+  }
+
+  /// Renumbers the pending packets from 0, drops the others, and marks them re-sent.
+  void prepare_resend();
+
+  /// Sets `packet_ids` to the ids of the pending packets.
+  void list_pending_ids();
+
+  bool is_resent = false;
+  std::uint16_t count = 0;
+  /// The steps of multi-step packets, whose packet id is a key of the client's step table.
+  std::uint64_t step_mask = 0;
+  /// The session that was sent the batch; nullptr while it is queued or unused.
+  CardSession* session = nullptr;
+  std::uint64_t first_packet_id = 0;
+  /// By offset. Empty while the ids are consecutive from `first_packet_id`.
+  std::vector<std::uint64_t> packet_ids;
+  /// On the client's polling clock. Unique, so it also gives the submission order.
+  Duration submission_time{};
+  std::uint32_t batch_sequence = 0;
+  std::uint16_t ingress_index = 0;
+};
+
+}  // namespace flowring
