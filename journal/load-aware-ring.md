@@ -42,3 +42,17 @@ measured against the record bounds before it is committed.
 Two bugs that the model found: an idle cluster made the card with the fewest records look slow, so it
 never got them back; and a card with one unplaceable connection looked slow, so the connection moved
 from card to card.
+
+## On a running cluster
+
+The machine had 2 to 6 runnable processes per core, which makes cards differ in speed at random.
+
+| Load | Busy time above the mean, first 2 s | From 8 to 16 s | Records above the mean | Last move |
+|---|---|---|---|---|
+| 6 cards, 20 hot connections, 6 M packets/s | 10% | 8% | 6.6% | 8.4 s |
+| 8 cards, 20 hot connections, saturated at 3.1 M packets/s | 31% | 29% | 6.3% | 15.4 s |
+| 8 cards, 20 hot connections, 2 M packets/s: under 20% busy, so no shift | 39% | 42% | 0.8% | none |
+| 8 cards, one paused half of the time, 5 M packets/s | 116% | 44% | 6.5% | 13.9 s |
+
+Only the first meets the target of 10% within 10 s. A slow card also pays twice the fixed cost of each
+cycle, which no shift removes, so its busy time may stay above the mean even on an idle machine.

@@ -50,3 +50,27 @@ time (`RouterTest`, a card that can answer 10,200 packets):
 | Age of the oldest packet | 10,054 | 2 |
 | Predicted wait over 2/3 of `max_hold_ms`, or age over 1/2 | 9,984 | 0 |
 | **Predicted wait over 1/2, or age over 3/4** | 10,200 | 0 |
+
+On 4 + 2 running cards, two runs at twice the peak suspected no card and had no timeout. Their
+throughput was 56% and 174% of the peak measured a moment earlier, because other work on the machine
+varied that much, so they say nothing about the 90% target.
+
+## Cards must agree
+
+Each card first decided alone. In three runs that added a card under a flood, the fullest card ended
+16%, 16% and 21% above the mean in records, and the fullest cards were those that had admitted the
+most of the flood. A lease grant now carries the replica's state, so its owners refuse with it. The
+next run ended at 13%, all on the new card: its empty sketch admits 2,048 connections per flooded
+address first, which is 33,000 records of 170,000 there and under 1% of a chassis card's.
+
+## Floods on a running cluster
+
+4 + 2 cards, 300,000 connections, 200,000 spoofed SYN/s, with 44 to 140 runnable processes on 32
+cores. No run had a wrong verdict or a lost connection. The spread was not separated from that load.
+
+| Change | Packets/s | Worst delay of a saved packet | Legitimate connections refused |
+|---|---|---|---|
+| Add, before the change above | 4 M, 2 M, 2 M | 458, 87, 926 ms | 1,077, 0, 663 |
+| Add | 1 M | 21 ms; p99 at 101% of that without a flood | 0 |
+| Kill | 1 M, three runs | 17, 247, 1,218 ms; the last had 588 timeouts and 94 refused saved packets | 0, 0, 1,445 |
+| Kill, before the change above; saturated already in the warm-up | 2 M | 6.5 s | 31,800 |
