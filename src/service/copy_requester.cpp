@@ -9,37 +9,46 @@ namespace flowring {
 void CopyRequester::add_partition(const Partition& partition) {
   // A partition with one complete copy goes ahead of planned moves.
   const bool is_degraded = state_.get_assignment(partition.id).replicas.size() < 2;
-  unrequested_.insert(is_degraded ? unrequested_.begin() : unrequested_.end(),
-                      {partition.id, partition.term, partition.copy.created_version, {}});
+  RequestQueue& queue = get_queue(partition);
+  queue.unrequested.insert(is_degraded ? queue.unrequested.begin() : queue.unrequested.end(),
+                           {partition.id,
+                            partition.term,
+                            partition.copy.created_version,
+                            partition.copy.covers_from,
+                            {}});
 }
 
 void CopyRequester::handle_complete_copy(const Partition& partition) {
   // Writes queue behind the entries in flight, which take about a millisecond to insert.
   constexpr std::size_t kMaxEntriesInFlight = 32768;
-  window_ = std::clamp(kMaxEntriesInFlight / (partition.copy.get_entry_count() + 1), kMinWindow,
-                       kMaxWindow);
+  get_queue(partition).window = std::clamp(
+      kMaxEntriesInFlight / (partition.copy.get_entry_count() + 1), kMinWindow, kMaxWindow);
 }
 
 TimePoint CopyRequester::send_requests(TimePoint now) {
-  if (unrequested_.empty()) {
-    window_ = kMinWindow;
+  return std::min({send_requests(merges_, now), send_requests(backfills_, now)});
+}
+
+TimePoint CopyRequester::send_requests(RequestQueue& queue, TimePoint now) {
+  if (queue.unrequested.empty()) {
+    queue.window = kMinWindow;
     return TimePoint::max();
   }
-  for (; !requested_.empty(); requested_.pop_front()) {
-    if (find_incomplete_partition(requested_.front()) != nullptr) {
-      if (now - requested_.front().request_time < state_.get_settings().suspicion_timeout) {
+  for (; !queue.requested.empty(); queue.requested.pop_front()) {
+    if (find_incomplete_partition(queue.requested.front()) != nullptr) {
+      if (now - queue.requested.front().request_time < state_.get_settings().suspicion_timeout) {
         break;
       }
       // The request stays valid. A wider window passes over the other requests to a silent card.
-      window_ = std::min(window_ + 2, kMaxWindow);
+      queue.window = std::min(queue.window + 2, kMaxWindow);
     }
   }
-  for (; !unrequested_.empty() && requested_.size() < window_ &&
+  for (; !queue.unrequested.empty() && queue.requested.size() < queue.window &&
          store_.get_resident_headroom() >= kMinHeadroomForBackfill;
-       unrequested_.pop_front()) {
-    if (const Partition* partition = find_incomplete_partition(unrequested_.front())) {
+       queue.unrequested.pop_front()) {
+    if (const Partition* partition = find_incomplete_partition(queue.unrequested.front())) {
       request_entries(*partition);
-      requested_.emplace_back(unrequested_.front()).request_time = now;
+      queue.requested.emplace_back(queue.unrequested.front()).request_time = now;
     }
   }
   return now + std::chrono::milliseconds(1);
@@ -48,7 +57,8 @@ TimePoint CopyRequester::send_requests(TimePoint now) {
 const Partition* CopyRequester::find_incomplete_partition(const PendingCopy& pending) const {
   const Partition* partition = store_.find_partition(pending.partition);
   const bool is_current = partition != nullptr && partition->term == pending.term &&
-                          partition->copy.created_version == pending.created_version;
+                          partition->copy.created_version == pending.created_version &&
+                          partition->copy.covers_from == pending.covers_from;
   return is_current && !partition->copy.is_complete() ? partition : nullptr;
 }
 

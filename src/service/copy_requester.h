@@ -15,7 +15,7 @@ class CopyRequester {
   CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers)
       : state_(state), store_(store), peers_(peers) {}
 
-  /// Call when an incomplete copy is created or enters a new term.
+  /// Call when an incomplete copy is created, enters a new term or gets new sources.
   void add_partition(const Partition& partition);
   /// Call when an incomplete copy becomes complete.
   void handle_complete_copy(const Partition& partition);
@@ -28,23 +28,35 @@ class CopyRequester {
     PartitionId partition;
     RingVersion term;
     RingVersion created_version;
+    /// A merge that lowers it ends the request, and the next sources need a new one.
+    RingVersion covers_from;
     TimePoint request_time;
   };
-
-  /// Returns nullptr if the copy no longer needs the request.
-  const Partition* find_incomplete_partition(const PendingCopy& pending) const;
-  void request_entries(const Partition& partition);
 
   static constexpr std::size_t kMinWindow = 4;
   static constexpr std::size_t kMaxWindow = 1024;
 
+  struct RequestQueue {
+    std::deque<PendingCopy> unrequested;
+    std::deque<PendingCopy> requested;
+    /// The limit on `requested`, from the size of the last partition received.
+    std::size_t window = kMinWindow;
+  };
+
+  RequestQueue& get_queue(const Partition& partition) {
+    return partition.role == PartitionRole::kOwner ? merges_ : backfills_;
+  }
+  TimePoint send_requests(RequestQueue& queue, TimePoint now);
+  /// Returns nullptr if the copy no longer needs the request.
+  const Partition* find_incomplete_partition(const PendingCopy& pending) const;
+  void request_entries(const Partition& partition);
+
   const ClusterState& state_;
   const PartitionStore& store_;
   PeerTable& peers_;
-  std::deque<PendingCopy> unrequested_;
-  std::deque<PendingCopy> requested_;
-  /// The limit on `requested_`, from the size of the last partition received.
-  std::size_t window_ = kMinWindow;
+  /// A backfill waits for its owner's merge, so in one window the cards would block each other.
+  RequestQueue merges_;
+  RequestQueue backfills_;
 };
 
 }  // namespace flowring

@@ -1,5 +1,6 @@
 // Schedules with many flows or many cards.
 
+#include "controller/repair_steps.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -109,6 +110,38 @@ TEST(ClusterScaleTest, copies_are_on_different_hosts_at_every_cluster_size) {
     simulation.cluster.add_member(MemberRole::kServiceCard);
     simulation.wait_until_recovered();
   }
+}
+
+TEST(ClusterScaleTest, chained_merges_of_all_partitions_finish_within_the_hold) {
+  Environment environment(1);
+  Simulation simulation(environment, {.partition_count = kPartitionCount,
+                                      .service_card_count = 4,
+                                      .settings = {.suspicion_timeout = 400ms}});
+  Cluster& cluster = simulation.cluster;
+  add_flows(simulation, 200);
+  send_to_all_flows(simulation, kSyn);
+
+  // Suspects each card in turn, with no time for a backfill, so that every copy is retired.
+  const auto set_suspected = [&](CardId card_id, bool is_suspected) {
+    cluster.injector.commit_entry([&](EntryBuilder& builder) {
+      const ClusterState& state = cluster.get_state();
+      Member member = *state.find_card(card_id);
+      member.is_suspected = is_suspected;
+      builder.update_member(member);
+      TargetMap targets;
+      targets.update_targets(builder.get_members(), state.get_tokens(), kPartitionCount);
+      add_repair_steps(state, targets, builder);
+    });
+  };
+  for (CardId card_id = 1; card_id <= 4; ++card_id) {
+    set_suspected(card_id, true);
+    set_suspected(card_id, false);
+  }
+  for (const MemberProcess* member : cluster.list_live_members()) {
+    cluster.injector.send_log(*member);
+  }
+  environment.run_for(1ms);
+  EXPECT_EQ(send_to_all_flows(simulation, kSynAck)[kAcceptEstablished], 200);
 }
 
 TEST(ClusterScaleTest, full_replica_causes_refusals_and_loses_nothing) {
