@@ -13,7 +13,7 @@ The protocol had been checked only as a model of one partition, and the service 
 | Idle timers | Ignore expiry; or bound it | Each candidate order carries a lower bound on the last activity. Expiry may never be early, and may be late only after a repair or transfer |
 | Scripted schedules | Provoke the real controller; or commit entries directly | Commit directly, through the controller's `EntryBuilder`, while the controller is paused. It then resumes and must converge. Random runs inject wrong suspicions in the same way |
 
-A seed costs about 20 ms of CPU for about 400 packets, measured on a machine shared with other work.
+Seeds 1 to 100,000 pass at commit 2c1a873. A seed costs 22 ms of CPU for about 400 packets, measured on a machine shared with other work.
 
 ## Bugs found
 
