@@ -13,8 +13,7 @@ install(TARGETS flowring)
 install(FILES ${PROJECT_BINARY_DIR}/flowring.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${PROJECT_BINARY_DIR}/flowring.bash RENAME flowring
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
-install(DIRECTORY docs/ TYPE DOC)
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
+install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
 
 # These name /usr/bin/flowring, so only the package has them.
 set(system_files COMPONENT system EXCLUDE_FROM_ALL)

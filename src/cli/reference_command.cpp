@@ -132,7 +132,7 @@ Results go to standard output, and progress and errors to standard error.
   return page + R"(.SH EXIT STATUS
 0 on success, 1 on an error and 2 on invalid usage, unless the command states otherwise.
 .SH SEE ALSO
-\fBnft\fR(8), \fBconntrack\fR(8), and the manual in \fI/usr/share/doc/flowring\fR.
+\fBnft\fR(8), \fBconntrack\fR(8), and the manual in \fI/usr/share/flowring/docs\fR.
 )";
 }
 
