@@ -68,6 +68,22 @@ class SampleCollector {
   std::shared_ptr<const std::vector<RuleDescription>> cached_rules_;
 };
 
+/// The library prefers Brotli, at its slowest quality, to gzip. It leaves a content provider of
+/// known length uncompressed.
+void send_large_content(const Request& request, Response& response, const std::string& content,
+                        const char* content_type) {
+  response.set_header("Cache-Control", "no-store");
+  if (request.get_header_value("Accept-Encoding").find("br") == std::string::npos) {
+    response.set_content(content, content_type);
+    return;
+  }
+  response.set_content_provider(
+      content.size(), content_type,
+      [content](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
+        return sink.write(content.data() + offset, length);
+      });
+}
+
 void send_static_file(const StaticFile& file, Response& response) {
   response.set_header("Content-Security-Policy",
                       "default-src 'self'; base-uri 'none'; frame-ancestors 'none'");
@@ -92,15 +108,13 @@ AccessLevel get_required_access_level(const Request& request) {
 void add_monitoring_routes(httplib::Server& server, AdminBackend& backend) {
   const auto collector = std::make_shared<SampleCollector>(backend);
   server.Get(kMetricsPath, [collector](const Request& request, Response& response) {
-    response.set_content(format_metrics(collector->collect_sample(request)),
-                         "text/plain; version=0.0.4; charset=utf-8");
+    send_large_content(request, response, format_metrics(collector->collect_sample(request)),
+                       "text/plain; version=0.0.4; charset=utf-8");
   });
   server.Get(kDashboardDataPath, [collector](const Request& request, Response& response) {
     const std::optional<ClusterSample> sample = collector->collect_sample(request);
     if (!sample) throw HttpError(kHttpUnavailable, "this controller is not the leader");
-    response.set_header("Cache-Control", "no-store");
-    // The library compresses a bare "application/json" for browsers, at Brotli's slowest quality.
-    response.set_content(format_dashboard_json(*sample), "application/json; charset=utf-8");
+    send_large_content(request, response, format_dashboard_json(*sample), "application/json");
   });
   for (const StaticFile& file : kStaticFiles) {
     server.Get(file.path, [&file](const Request& /*request*/, Response& response) {
