@@ -149,6 +149,7 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
   }
   json result = change_cards(directory, is_forced ? "force-remove" : "remove", selection);
   remove_local_daemons(directory, result.at("ids").get<std::set<CardId>>());
+  if (!directory.has_host_state()) return result;  // The operator maintains client.toml.
   const json members = client.get("/v1/members");
   const FileDescriptor lock = directory.acquire_lock();
   update_client_config(directory, directory.load_host_state(), members);

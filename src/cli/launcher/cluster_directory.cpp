@@ -76,6 +76,11 @@ bool ClusterDirectory::has_host_state() const { return fs::exists(path_ / kHostS
 
 HostState ClusterDirectory::load_host_state() const {
   const fs::path path = path_ / kHostStateFileName;
+  if (!has_host_state()) {
+    throw std::runtime_error(
+        fmt::format("this command needs a directory that `up` or `join` wrote, not directory={}",
+                    path_.string()));
+  }
   try {
     return nlohmann::json::parse(read_text_file(path));
   } catch (const nlohmann::json::exception& error) {
