@@ -6,4 +6,9 @@ namespace flowring {
 /// __builtin_prefetch(), it counts as a side effect: GCC deletes calls to a function that has none.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 %a0" : : "p"(address)); }
 
+/// As prefetch_line(), and takes the line from other cores.
+inline void prefetch_line_for_write(const void* address) {
+  asm volatile("prefetchw %a0" : : "p"(address));
+}
+
 }  // namespace flowring

@@ -185,7 +185,7 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   }
   ServiceLink& link = links_[found->second];
   link.record_activity();
-  link.record_clock(header->clock_ns, now);
+  link.record_timing(*header, now);
 
   const Verdict first_exceptional_reply = holds_.empty() ? kDeferredReply : Verdict{0};
   const auto handle_reply = [&](PendingPacket packet, Verdict verdict) {

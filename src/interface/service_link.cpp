@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kMaxBatchPacketCount =
     (kMaxMessageSize - sizeof(RequestsHeader)) / sizeof(Ipv6Request);
 
+constexpr std::size_t kUnpacedPacketCount = 128;
+constexpr int kBatchesPerRoundTrip = 3;
+
 std::uint32_t count_ipv6_packets(std::span<const PendingPacket> packets) {
   return std::count_if(packets.begin(), packets.end(),
                        [](PendingPacket packet) { return packet.is_ipv6(); });
@@ -38,7 +41,9 @@ TimePoint copy_requests(std::span<const PendingPacket> packets, std::size_t ipv6
 }  // namespace
 
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
-  if ((is_suspended_ || is_blocked_) && !batches_.is_empty()) {
+  // A service card that has yet to answer would not read another small batch any sooner.
+  const bool is_paced = now < next_send_time_ && get_unsent_packets().size() < kUnpacedPacketCount;
+  if ((is_suspended_ || is_blocked_ || is_paced) && !batches_.is_empty()) {
     return false;
   }
   if (is_suspended_) [[unlikely]] {
@@ -83,6 +88,8 @@ bool ServiceLink::send_batch(Context& context, TimePoint now) {
   unsent_ipv6_count_ -= ipv6_count;
   const BatchCounts counts{static_cast<std::uint16_t>(packets.size()), header->ipv6_count};
   batches_.push_back(counts);
+  round_trip_.record_request(next_batch_id_, now);
+  next_send_time_ = now + round_trip_.get_estimate() / kBatchesPerRoundTrip;
   next_batch_id_ += counts.get_id_count();
   return true;
 }

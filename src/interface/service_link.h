@@ -6,6 +6,7 @@
 #include "base/fifo.h"
 #include "interface/deferred_packets.h"
 #include "interface/request_pool.h"
+#include "interface/round_trip_estimator.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
 
@@ -73,7 +74,12 @@ class alignas(64) ServiceLink {
   /// Forgets the unanswered batches after the transport lost them. Requires no pending packets.
   void discard_batches();
 
-  void record_clock(std::int64_t clock_ns, TimePoint now) { clock_.record_reading(clock_ns, now); }
+  void record_timing(const RepliesHeader& header, TimePoint now) {
+    clock_.record_reading(header.clock_ns, now);
+    if (header.header.type == MessageType::kReplies) {
+      round_trip_.record_reply(header.batch_id, now);
+    }
+  }
   void record_activity() { silent_tick_count_ = 0; }
 
   /// Handles a SilenceTimer tick. Returns whether the service card is overdue.
@@ -110,6 +116,8 @@ class alignas(64) ServiceLink {
   Fifo<BatchCounts> batches_;
   std::uint32_t oldest_batch_id_ = 0;
   std::uint32_t next_batch_id_ = 0;
+  TimePoint next_send_time_;
+  RoundTripEstimator round_trip_;
   NodeId node_id_;
   PeerClock clock_;
   /// Since when the service card has been replying without the queue becoming empty.

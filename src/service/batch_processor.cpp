@@ -36,6 +36,7 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     backlog_.record_cycle(request_count_, deadline, now);
   }
   verdicts_.assign(request_count_, kSteadyVerdict);
+  written_partitions_.resize(std::max<std::size_t>(written_partitions_.size(), request_count_));
   const auto get_verdicts = [&](const Batch& batch) {
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   };
@@ -67,11 +68,15 @@ void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
   const std::uint32_t partition_count = store_.get_partition_count();
   lookups.resize(lookups.size() + requests.size(), boost::container::default_init);
   Lookup<Address>* lookup = lookups.data() + lookups.size() - requests.size();
+  std::uint16_t* written_end = written_partitions_.data() + written_partition_count_;
   for (const Request<Address>& request : requests) {
-    const TableView<Address>* view = views + get_partition(request.hash, partition_count);
-    prefetch_line(view);
-    *lookup++ = {&request, view, first_tag++};
+    const PartitionId id = get_partition(request.hash, partition_count);
+    prefetch_line(views + id);
+    *lookup++ = {&request, views + id, first_tag++};
+    *written_end = static_cast<std::uint16_t>(id);
+    written_end += request.get_kind() != PacketKind::kData ? 1 : 0;
   }
+  written_partition_count_ = written_end - written_partitions_.data();
 }
 
 template <typename Address>
@@ -86,6 +91,10 @@ void BatchProcessor::process_lookups(TimePoint now) {
   const std::array min_timeouts_ms = {
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp),
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp)};
+  for (const std::uint16_t id :
+       std::span(written_partitions_).first(std::exchange(written_partition_count_, 0))) {
+    store_.prefetch_partition(id);
+  }
   const Batch* batch = batches_.data();
   std::size_t steady_count = lookups.size();
 

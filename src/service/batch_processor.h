@@ -69,6 +69,9 @@ class BatchProcessor {
   std::uint32_t request_count_ = 0;
   PerFamily<Lookups> lookups_;
   std::vector<Verdict> verdicts_;
+  /// The partitions of the requests whose kind suggests a write, for prefetching.
+  std::vector<std::uint16_t> written_partitions_;
+  std::size_t written_partition_count_ = 0;
 };
 
 }  // namespace flowring

@@ -82,7 +82,10 @@ class PartitionStore {
     const Slot<Address>* home = get_views<Address>()[to_partition(hash)].get_home_slot(hash);
     prefetch_line(home);
     prefetch_line(home + kSlotsPerBucket<Address>);
-    if (const Partition* partition = find_partition(to_partition(hash))) {
+    prefetch_partition(to_partition(hash));
+  }
+  void prefetch_partition(PartitionId id) const {
+    if (const Partition* partition = find_partition(id)) {
       prefetch_line(&partition->copy);
       prefetch_line(&partition->term);
       prefetch_line(&partition->merged_sources);

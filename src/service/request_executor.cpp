@@ -49,6 +49,7 @@ template <typename Address>
 Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<Address>& slot,
                                          const RequestOrigin& origin, TimePoint now) {
   Partition* partition = store_.find_partition(store_.to_partition(request.hash));
+  store_.prefetch_partition(store_.to_partition(request.hash));
   if (partition == nullptr || partition->hold_state != HoldState::kAwaitingAuthority ||
       !acquire_authority(*partition, now)) [[likely]] {
     return run_request(request, slot, origin, now);

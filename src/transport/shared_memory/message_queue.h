@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "base/prefetch.h"
-#include "transport/link.h"
+#include "transport/shared_memory/queue_publisher.h"
 
 // A single-producer, single-consumer queue of messages in shared memory.
 //
@@ -19,20 +19,13 @@
 
 namespace flowring {
 
-inline constexpr std::uint32_t kQueueLineSize = 64;
 inline constexpr std::uint32_t kQueueBlockSize = 2 * kMaxMessageSize;
 inline constexpr std::uint32_t kQueueBlockCount = 32;
-
-struct alignas(8) QueueEntryHeader {
-  std::uint32_t sequence;
-  std::uint16_t message_size;
-  std::uint16_t next_line_index;
-};
 
 /// All zero bytes are an empty queue.
 struct QueueMemory {
   std::atomic_ref<QueueEntryHeader> get_header(std::uint32_t offset) {
-    return std::atomic_ref(*reinterpret_cast<QueueEntryHeader*>(&bytes[offset]));
+    return get_entry_header(&bytes[offset]);
   }
 
   alignas(4096) std::array<std::byte, std::size_t{kQueueBlockSize} * kQueueBlockCount> bytes;
@@ -47,26 +40,14 @@ constexpr std::uint32_t get_queue_entry_size(std::size_t message_size) {
   return (sizeof(QueueEntryHeader) + message_size + kQueueLineSize - 1) & ~(kQueueLineSize - 1);
 }
 
-/// Copies `input` to cache lines that another core has read, and returns the end of the output.
-inline std::byte* copy_to_queue(ByteSpan input, std::byte* output) {
-  constexpr std::size_t kMinStringCopySize = 1024;
-  if (input.size() < kMinStringCopySize) {
-    return std::copy(input.begin(), input.end(), output);
-  }
-  // Faster for such lines than the vector stores of memcpy() (journal/shared-memory-link.md).
-  const std::byte* source = input.data();
-  std::size_t size = input.size();
-  asm volatile("rep movsb" : "+D"(output), "+S"(source), "+c"(size) : : "memory");
-  return output;
-}
-
 class QueueWriter {
  public:
   QueueWriter(QueueMemory& memory, QueueReleaseCount& release_count)
       : memory_(&memory), shared_release_count_(&release_count) {}
 
-  /// Publishes one message of at most kMaxMessageSize bytes. Returns false if the queue is full.
-  bool write_message(MessageParts parts) {
+  /// Adds one message of at most kMaxMessageSize bytes to `publisher`, the same for every call.
+  /// Returns false if the queue is full.
+  bool write_message(MessageParts parts, QueuePublisher& publisher) {
     const std::size_t size = get_message_size(parts);
     std::uint32_t next_offset = offset_ + get_queue_entry_size(size);
     const std::uint32_t used_size = offset_ % kQueueBlockSize + get_queue_entry_size(size);
@@ -81,20 +62,15 @@ class QueueWriter {
       }
     }
 
-    // Old payload at `next_offset` must not look like the next header.
-    const auto next_header = memory_->get_header(next_offset);
-    if (next_header.load(std::memory_order_relaxed).sequence == sequence_ + 1) {
-      next_header.store({sequence_, 0, 0}, std::memory_order_relaxed);
-    }
-    std::byte* output = &memory_->bytes[offset_ + sizeof(QueueEntryHeader)];
-    for (const ByteSpan part : parts) {
-      output = copy_to_queue(part, output);
-    }
-    memory_->get_header(offset_).store({sequence_++, static_cast<std::uint16_t>(size),
-                                        static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
-                                       std::memory_order_release);
+    publisher.add_message({{sequence_++, static_cast<std::uint16_t>(size),
+                            static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
+                           &memory_->bytes[offset_],
+                           &memory_->bytes[next_offset]},
+                          parts);
     offset_ = next_offset;
-    prefetch_next_entry(size);
+    if (offset_ % kQueueBlockSize + size > kPreferredUsedSize) {
+      prefetch_line(shared_release_count_);
+    }
     return true;
   }
 
@@ -105,16 +81,6 @@ class QueueWriter {
   static constexpr std::uint32_t kMaxUsedSize =
       kQueueBlockSize - get_queue_entry_size(kMaxMessageSize);
   static constexpr std::uint32_t kBacklogBlockCount = 4;
-
-  /// Takes ownership of the lines for another message of `size` bytes, except the first line, which
-  /// the reader polls.
-  void prefetch_next_entry(std::size_t size) const {
-    constexpr std::size_t kMaxPrefetchSize = 2048;
-    const std::size_t prefetch_size = std::min(size, kMaxPrefetchSize);
-    for (std::size_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
-      asm volatile("prefetchw %0" : : "m"(memory_->bytes[offset_ + line]));
-    }
-  }
 
   void reclaim_blocks() {
     // Pairs with the release store in QueueReader::read_messages().
@@ -148,6 +114,15 @@ class QueueReader {
 
   void prefetch_header() const { prefetch_line(&memory_->bytes[offset_]); }
 
+  /// If a message is waiting, prefetches its second line and the header after it. Branch-free.
+  void prefetch_message() const {
+    const QueueEntryHeader header = memory_->get_header(offset_).load(std::memory_order_relaxed);
+    const std::uint32_t mask = -static_cast<std::uint32_t>(header.sequence == sequence_);
+    prefetch_line(memory_->bytes.data() + offset_ + (kQueueLineSize & mask));
+    prefetch_line(memory_->bytes.data() +
+                  ((header.next_line_index * kQueueLineSize & mask) | (offset_ & ~mask)));
+  }
+
   bool has_message() const {
     return memory_->get_header(offset_).load(std::memory_order_relaxed).sequence == sequence_;
   }
@@ -162,7 +137,7 @@ class QueueReader {
     }
     std::size_t byte_count = 0;
     while (byte_count < byte_budget) {
-      // Pairs with the release store in QueueWriter::write_message().
+      // Pairs with the release store in QueuePublisher.
       const QueueEntryHeader header = memory_->get_header(offset_).load(std::memory_order_acquire);
       if (header.sequence != sequence_) {
         break;

@@ -68,6 +68,7 @@ Link* SharedMemoryEndpoint::open_link(NodeId peer) {
 }
 
 void SharedMemoryEndpoint::remove_peer(NodeId peer) {
+  publisher_.publish_messages();
   while (auto entry = links_.extract(peer)) {
     SharedMemoryLink* link = closed_links_.emplace_back(std::move(entry.mapped())).get();
     const int descriptor = link->get_socket().get();
@@ -99,7 +100,10 @@ void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
 
 void SharedMemoryEndpoint::read_messages(std::vector<InboundMessage>& messages) {
   for (const SharedMemoryLink* link : polled_links_) {
-    link->prefetch_input();  // Overlaps the cache misses of all links.
+    link->prefetch_headers();  // Overlaps the cache misses of all links.
+  }
+  for (const SharedMemoryLink* link : polled_links_) {
+    link->prefetch_data_message();
   }
   first_read_index_ = read_links(polled_links_, first_read_index_, messages);
 }
@@ -108,6 +112,7 @@ void SharedMemoryEndpoint::notify_peers() {
   if (written_links_.empty()) {
     return;
   }
+  publisher_.publish_messages();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (SharedMemoryLink* link : written_links_) {
     if (link->was_ever_polled()) {
@@ -250,9 +255,9 @@ bool SharedMemoryEndpoint::read_socket(SharedMemoryLink& link) {
 SharedMemoryLink& SharedMemoryEndpoint::add_link(NodeId peer, SharedMemoryLink::Side side,
                                                  FileDescriptor socket,
                                                  SharedMapping<LinkMemory> memory) {
-  const auto entry =
-      links_.emplace(peer, std::make_unique<SharedMemoryLink>(peer, side, std::move(socket),
-                                                              std::move(memory), written_links_));
+  const auto entry = links_.emplace(
+      peer, std::make_unique<SharedMemoryLink>(peer, side, std::move(socket), std::move(memory),
+                                               publisher_, written_links_));
   SharedMemoryLink& link = *entry->second;
   links_by_socket_.emplace(link.get_socket().get(), &link);
   return link;

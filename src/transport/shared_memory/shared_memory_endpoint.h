@@ -20,6 +20,7 @@ class SharedMemoryEndpoint {
  public:
   /// Listens only if `context.config.uses_shared_memory`. Throws std::system_error.
   explicit SharedMemoryEndpoint(LinkContext& context);
+  ~SharedMemoryEndpoint() { publisher_.publish_messages(); }
 
   /// A link stays valid until remove_peer() or a PeerEvent for its peer.
   Link* find_link(NodeId peer) const;
@@ -35,6 +36,7 @@ class SharedMemoryEndpoint {
   /// Handles connections, notifications and exits. Appends the last messages of exited peers.
   void poll_sockets(std::vector<InboundMessage>& messages);
   void read_messages(std::vector<InboundMessage>& messages);
+  /// Publishes the messages sent since the last call, and wakes their readers.
   void notify_peers();
 
   /// Returns a descriptor that is readable when poll_sockets() has work or a sleep must end.
@@ -61,6 +63,7 @@ class SharedMemoryEndpoint {
   void review_polled_links(std::vector<InboundMessage>& messages);
   void handle_link_end(const SharedMemoryLink& link, std::vector<InboundMessage>& messages);
 
+  QueuePublisher publisher_;
   LinkContext& context_;
   std::vector<SharedMemoryLink*> polled_links_;
   std::vector<SharedMemoryLink*> written_links_;

@@ -15,13 +15,14 @@ std::array<QueueEnd, 2> attach_queues(LinkMemory& memory, std::size_t reader_sid
 }  // namespace
 
 SharedMemoryLink::SharedMemoryLink(NodeId peer, Side side, FileDescriptor socket,
-                                   SharedMapping<LinkMemory> memory,
+                                   SharedMapping<LinkMemory> memory, QueuePublisher& publisher,
                                    std::vector<SharedMemoryLink*>& written_links)
     : readers_(attach_queues<QueueReader>(*memory, side)),
       peer_(peer),
       side_(side),
       writers_(attach_queues<QueueWriter>(*memory, 1 - side)),
       memory_(std::move(memory)),
+      publisher_(publisher),
       written_links_(written_links),
       socket_(std::move(socket)) {}
 
@@ -32,7 +33,7 @@ void SharedMemoryLink::complete_handshake(SharedMapping<NodeStatus> peer_status,
 }
 
 bool SharedMemoryLink::send_message(Channel channel, MessageParts parts) {
-  if (!writers_[to_index(channel)].write_message(parts)) {
+  if (!writers_[to_index(channel)].write_message(parts, publisher_)) {
     return false;
   }
   has_new_data_traffic_ |= channel == Channel::kData;

@@ -25,7 +25,7 @@ class SharedMemoryLink final : public Link {
 
   /// The link appends itself to `written_links` when it needs a call of notify_peer().
   SharedMemoryLink(NodeId peer, Side side, FileDescriptor socket, SharedMapping<LinkMemory> memory,
-                   std::vector<SharedMemoryLink*>& written_links);
+                   QueuePublisher& publisher, std::vector<SharedMemoryLink*>& written_links);
 
   NodeId get_peer() const { return peer_; }
   const FileDescriptor& get_socket() const { return socket_; }
@@ -41,7 +41,11 @@ class SharedMemoryLink final : public Link {
   /// it. Returns whether a system call was needed.
   bool notify_peer();
 
-  void prefetch_input() const { readers_[to_index(Channel::kData)].prefetch_header(); }
+  void prefetch_headers() const {
+    readers_[0].prefetch_header();
+    readers_[1].prefetch_header();
+  }
+  void prefetch_data_message() const { readers_[to_index(Channel::kData)].prefetch_message(); }
   bool has_input() const { return readers_[0].has_message() || readers_[1].has_message(); }
 
   /// As QueueReader::read_messages().
@@ -73,6 +77,7 @@ class SharedMemoryLink final : public Link {
   std::array<QueueWriter, kChannels.size()> writers_;
   SharedMapping<LinkMemory> memory_;
   SharedMapping<NodeStatus> peer_status_;
+  QueuePublisher& publisher_;
   std::vector<SharedMemoryLink*>& written_links_;
   TimePoint data_traffic_time_{};
   FileDescriptor socket_;

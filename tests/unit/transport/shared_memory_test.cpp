@@ -27,6 +27,13 @@ class MessageQueueTest : public testing::Test {
   std::unique_ptr<QueueReleaseCount> release_count = std::make_unique<QueueReleaseCount>();
   QueueWriter writer{*memory, *release_count};
   QueueReader reader{*memory, *release_count};
+
+  bool write_message(MessageParts parts) {
+    QueuePublisher publisher;
+    const bool is_written = writer.write_message(parts, publisher);
+    publisher.publish_messages();
+    return is_written;
+  }
 };
 
 TEST_F(MessageQueueTest, old_payload_is_never_read_as_a_header) {
@@ -36,29 +43,29 @@ TEST_F(MessageQueueTest, old_payload_is_never_read_as_a_header) {
     for (std::uint32_t& value : future_sequences) {
       value = sequence + random() % 16;
     }
-    ASSERT_TRUE(writer.write_message({std::as_bytes(std::span(future_sequences))}));
+    ASSERT_TRUE(write_message({std::as_bytes(std::span(future_sequences))}));
     ASSERT_EQ(read_messages().size(), 1U);
   }
 }
 
 TEST_F(MessageQueueTest, messages_stay_valid_until_the_next_read) {
   std::size_t count = 0;
-  while (writer.write_message({to_byte_span(make_test_message(count))})) {
+  while (write_message({to_byte_span(make_test_message(count))})) {
     ++count;
   }
   const std::vector<ByteSpan> messages = read_messages();
   ASSERT_EQ(messages.size(), count);
-  EXPECT_FALSE(writer.write_message({to_byte_span(make_test_message(count))}));
+  EXPECT_FALSE(write_message({to_byte_span(make_test_message(count))}));
   for (std::size_t index = 0; index < count; ++index) {
     ASSERT_TRUE(to_text(messages[index]) == make_test_message(index)) << index;
   }
   EXPECT_TRUE(read_messages().empty());
-  EXPECT_TRUE(writer.write_message({to_byte_span(make_test_message(count))}));
+  EXPECT_TRUE(write_message({to_byte_span(make_test_message(count))}));
 }
 
 TEST_F(MessageQueueTest, reader_that_keeps_up_touches_two_pages) {
   for (int count = 0; count < 10000; ++count) {
-    ASSERT_TRUE(writer.write_message({to_byte_span(std::string(120, 'x'))}));
+    ASSERT_TRUE(write_message({to_byte_span(std::string(120, 'x'))}));
     read_messages();
   }
   EXPECT_LE(std::count(memory->bytes.begin(), memory->bytes.end(), std::byte{'x'}), 2 * 4096);
@@ -68,7 +75,7 @@ TEST_F(MessageQueueTest, concurrent_reader_sees_every_message_in_order) {
   constexpr std::size_t kMessageCount = 50000;
   const std::jthread writer_thread([&] {
     for (std::size_t index = 0; index < kMessageCount; ++index) {
-      while (!writer.write_message({to_byte_span(make_test_message(index))})) {
+      while (!write_message({to_byte_span(make_test_message(index))})) {
         std::this_thread::yield();
       }
     }
