@@ -36,8 +36,8 @@ check paid at once: seven tests filtered an address that the cluster did not use
 
 ## Findings in the product
 
-1. **Repair storms did not end.** With 4 service cards, 100 k connections and a 25 ms timeout, one
-   crash on the loaded machine led to wrong suspicions. Each repair added a retired copy to most
+1. **Repair storms did not end.** With 4 to 6 service cards, 100 to 200 k connections and a 25 ms
+   timeout, the loaded machine led to wrong suspicions. Each repair added a retired copy to most
    partitions, and the time to apply and merge grows with their number. Cards reached 500,000 to
    676,000 retired copies, stalled for over 1 s, were suspected again, and decided no packet until the
    run was stopped after 60 to 100 s, in 3 of 3 runs. No verdict was wrong.
@@ -47,7 +47,7 @@ check paid at once: seven tests filtered an address that the cluster did not use
    | Longer default timeouts | Slows every failover, and only moves the threshold. Not built |
    | Timeouts that grow with a partition's retired copies | Also delays the second card of a failed host. Not built |
    | A cap on concurrent suspicions | Must exceed a host's cards, and the storm needs only two. Not built |
-   | Timeouts that double when a silent card returns, until the cluster has settled | Chosen. The same load converged after all 32 faults of 3 runs, in at most 23 s. A first fault is detected as fast as before |
+   | Timeouts that double when a silent card returns, until the cluster has settled | Chosen. Similar loads converged after all 32 faults of 3 runs, in at most 23 s. A first fault is detected as fast as before |
 
    The storm now ends, but on a starved machine it still starts, and packets time out meanwhile. The
    lease does not adapt, and `up` selects longer timeouts only if the machine is loaded at that time.
@@ -60,6 +60,17 @@ check paid at once: seven tests filtered an address that the cluster did not use
    `--controller-peers`, `up` now adds 2 s.
 4. **A crashed etcd member could return only through a rolling restart**, which waits for each member's
    health in turn and so could not restore two. `restart --crashed` starts them together.
+5. **Recovery from retired copies took up to 85 s after a storm of 1 s**, with idle cards. A merge that
+   only revealed older sources kept its slot in the request window, so every 1,024 partitions waited
+   for a suspicion timeout. The random simulations have at most 256 partitions, and never fill the
+   window. The first guess, backfills blocking their owners' merges, was the smaller cause.
+
+   | Version | Recovery on real processes | Simulated, 65,536 partitions: of 200 packets, decided within `max_hold_ms` |
+   |---|---|---|
+   | Before | 10 s, 85 s | 116 |
+   | Separate windows for merges and backfills | 3.7 s, 9 s, over 24 s | 153 |
+   | A merge that lowers `covers_from` frees its slot | 1.5 s, 1.5 s, 6 s | 200 |
+   | Both (chosen) | 0.9 s, 1.8 s, 2.1 s | 200 |
 
 ## Failures that were the tests'
 

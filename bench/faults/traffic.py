@@ -10,8 +10,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from driver.measurement import FAILURE_FIELDS
-
 from .convergence import find_imbalance, find_leaks, list_nonzero_fields, wait_for_convergence
 from .deployment import HANG_TIMEOUT_S, CheckError, Deployment, JsonObject, wait_until_empty
 from .history import History, parse_history
@@ -20,6 +18,10 @@ from .history_checker import HistoryChecker, Violation
 IDLE_TIMEOUT_SETTINGS = [f"{state}_timeout_ms" for state in (
     "tcp_half_open", "tcp_established", "tcp_half_closed", "tcp_closed", "udp_unreplied",
     "udp_replied", "dns")]
+FAILURE_FIELDS = (
+    "wrong_verdict_count", "lost_connection_count", "unanswered_packet_count",
+    "refused_saved_packet_count", "refused_connection_count", "aborted",
+)
 DAY_MS = 86_400_000
 
 

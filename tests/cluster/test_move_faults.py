@@ -8,7 +8,7 @@ import pytest
 from cluster import wait_until
 from fault_scenario import STORES, TRANSPORTS, run_scenario
 from faults.convergence import wait_for_failover
-from faults.deployment import index_members
+from faults.deployment import HANG_TIMEOUT_S, index_members
 from faults.injection import FAULTS, PROCESS_FAULTS
 from faults.traffic import check_admission
 from log_stepper import STEP_KINDS, LogStepper
@@ -84,6 +84,8 @@ def test_rebalance_finishes_after_its_controller_fails(
             check_admission(deployment)
             if store == "etcd":
                 wait_for_failover(deployment, [leader])
+                deployment.set_settings(**NORMAL_PACING)
+                wait_until(lambda: not deployment.get_status()["rebalancing"], HANG_TIMEOUT_S)
         deployment.set_settings(**NORMAL_PACING)
         wait_until(lambda: len(deployment.get_status()["service_cards"]) == card_count)
         if command[0] == "remove":
