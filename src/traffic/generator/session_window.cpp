@@ -25,24 +25,6 @@ void SessionWindow::finish_opening(std::uint32_t index) {
   retired_count_ = open_end_ - std::min(open_end_, session_count_);
 }
 
-bool SessionWindow::mark_failed(std::uint32_t index) {
-  const bool was_failed = is_failed(index);
-  failure_masks_[index / 64] |= std::uint64_t{1} << index % 64;
-  return !was_failed;
-}
-
-bool SessionWindow::clear_failure(std::uint32_t index) {
-  if (!is_failed(index)) {
-    return false;
-  }
-  std::uint64_t& mask = failure_masks_[index / 64];
-  mask &= ~(std::uint64_t{1} << index % 64);
-  if (mask == 0) {
-    failure_masks_.erase(index / 64);
-  }
-  return true;
-}
-
 std::optional<std::uint32_t> SessionWindow::take_closable_session() {
   if (closed_count_ == closable_count_ && batch_counts_[epoch_ ^ 1U] == 0) {
     // Every batch in flight was filled after the current epoch started.
@@ -52,7 +34,7 @@ std::optional<std::uint32_t> SessionWindow::take_closable_session() {
   }
   while (closed_count_ < closable_count_) {
     const std::uint32_t index = hot_count_ + closed_count_++;
-    if (!clear_failure(index)) {
+    if (!failed_indices_.erase_index(index)) {
       return index;
     }
   }

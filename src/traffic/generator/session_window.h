@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <optional>
+
+#include "traffic/generator/index_set.h"
 
 namespace flowring::generator {
 
@@ -41,15 +42,9 @@ class SessionWindow {
   void finish_opening(std::uint32_t index);
 
   /// Excludes `index` from further packets. Returns false if it already was.
-  bool mark_failed(std::uint32_t index);
-  bool has_failures() const { return !failure_masks_.empty(); }
-  bool is_failed(std::uint32_t index) const {
-    if (!has_failures()) {
-      return false;
-    }
-    const auto entry = failure_masks_.find(index / 64);
-    return entry != failure_masks_.end() && (entry->second >> index % 64 & 1U) != 0;
-  }
+  bool mark_failed(std::uint32_t index) { return failed_indices_.insert_index(index); }
+  bool has_failures() const { return !failed_indices_.is_empty(); }
+  bool is_failed(std::uint32_t index) const { return failed_indices_.contains_index(index); }
 
   /// Each batch holds an epoch from when it is filled until its last verdict. A retired session
   /// becomes closable only after every batch that could contain it has released its epoch.
@@ -65,9 +60,6 @@ class SessionWindow {
   std::optional<std::uint32_t> take_closable_session();
 
  private:
-  /// Returns whether `index` was marked as failed.
-  bool clear_failure(std::uint32_t index);
-
   std::uint32_t session_count_;
   std::uint32_t hot_count_;
   std::uint32_t started_count_ = 0;
@@ -83,8 +75,7 @@ class SessionWindow {
 
   std::uint8_t epoch_ = 0;
   std::array<std::uint32_t, 2> batch_counts_{};
-  /// A sparse bitmap: the key is the index divided by 64.
-  boost::unordered_flat_map<std::uint32_t, std::uint64_t> failure_masks_;
+  IndexSet failed_indices_;
 };
 
 }  // namespace flowring::generator
