@@ -70,16 +70,23 @@ class WideAes128 {
     }
   }
 
-  FLOWRING_AVX512_AES __m512i encrypt_blocks(__m512i blocks) const {
-    blocks ^= round_keys_[0];
+  /// Encrypts in place, interleaving the rounds of all `vectors`.
+  template <typename... Vectors>
+  FLOWRING_AVX512_AES void encrypt_blocks(Vectors&... vectors) const {
+    ((vectors ^= round_keys_[0]), ...);
 #pragma GCC unroll 9
     for (int round = 1; round < Aes128::kRoundCount; ++round) {
-      blocks = _mm512_aesenc_epi128(blocks, round_keys_[round]);
+      (apply_round(vectors, round), ...);
     }
-    return _mm512_aesenclast_epi128(blocks, round_keys_[Aes128::kRoundCount]);
+    ((vectors = _mm512_aesenclast_epi128(vectors, round_keys_[Aes128::kRoundCount])), ...);
   }
 
  private:
+  FLOWRING_AVX512_AES void apply_round(__m512i& blocks, int round) const {
+    blocks = _mm512_aesenc_epi128(blocks, round_keys_[round]);
+    asm volatile("" : "+v"(blocks));  // Keeps the compiler from undoing the interleaving.
+  }
+
   __m512i round_keys_[Aes128::kRoundCount + 1];
 };
 
@@ -101,8 +108,8 @@ FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
   const __m512i swapped =
       _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_swap_shuffle()));
   const __m512i keys = _mm512_mask_or_epi64(tuples, is_reversed, swapped, reversed_bit);
-  const __m512i hashes =
-      cipher.encrypt_blocks(keys & broadcast_words(UINT64_MAX, FlowHasher::kTailKeyMask));
+  __m512i hashes = keys & broadcast_words(UINT64_MAX, FlowHasher::kTailKeyMask);
+  cipher.encrypt_blocks(hashes);
 
   // Indexes from 16 select hashes. The blends keep each descriptor's `sequence`.
   const __m512i front_indexes =
@@ -140,9 +147,15 @@ FLOWRING_AVX512_AES inline __mmask8 compare_endpoints(__m512i sources, __m512i d
   return static_cast<__mmask8>(result * 3);
 }
 
-FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
-                                                   const Ipv6Descriptor* input,
-                                                   Ipv6Request* output) {
+/// Four IPv6 requests, with one block of each in every vector.
+struct Ipv6Group {
+  __m512i lows;
+  __m512i highs;
+  __m512i tails;
+  __m512i hashes;
+};
+
+FLOWRING_AVX512_AES inline Ipv6Group order_endpoints(const Ipv6Descriptor* input) {
   const auto* input_vectors = reinterpret_cast<const __m512i*>(input);
   const __m512i first = _mm512_loadu_si512(input_vectors);
   const __m512i second = _mm512_loadu_si512(input_vectors + 1);
@@ -158,25 +171,47 @@ FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
   const __m512i highs = _mm512_mask_blend_epi64(is_reversed, destinations, sources);
   const __m512i swapped_tails = _mm512_rolv_epi32(tails, broadcast_words(16, 0));
   tails = _mm512_mask_or_epi64(tails, is_reversed, swapped_tails, reversed_bit);
+  return {lows, highs, tails, lows};
+}
 
-  __m512i hashes = cipher.encrypt_blocks(lows);
-  hashes = cipher.encrypt_blocks(hashes ^ highs);
-  hashes = cipher.encrypt_blocks(hashes ^ (tails & broadcast_words(FlowHasher::kTailKeyMask, 0)));
-  tails = _mm512_mask_shuffle_epi32(tails, 0x8888, hashes, _MM_PERM_AAAA);
+FLOWRING_AVX512_AES inline void store_requests(const Ipv6Group& group, Ipv6Request* output) {
+  const __m512i tails = _mm512_mask_shuffle_epi32(group.tails, 0x8888, group.hashes, _MM_PERM_AAAA);
+  auto* vectors = reinterpret_cast<__m512i*>(output);
+  _mm512_storeu_si512(vectors, select_blocks<0, 4, 8, 1>(group.lows, group.highs, tails));
+  _mm512_storeu_si512(vectors + 1, select_blocks<5, 9, 2, 6>(group.lows, group.highs, tails));
+  _mm512_storeu_si512(vectors + 2, select_blocks<10, 3, 7, 11>(group.lows, group.highs, tails));
+}
 
-  auto* output_vectors = reinterpret_cast<__m512i*>(output);
-  _mm512_storeu_si512(output_vectors, select_blocks<0, 4, 8, 1>(lows, highs, tails));
-  _mm512_storeu_si512(output_vectors + 1, select_blocks<5, 9, 2, 6>(lows, highs, tails));
-  _mm512_storeu_si512(output_vectors + 2, select_blocks<10, 3, 7, 11>(lows, highs, tails));
+/// The 30 rounds of one group depend on each other, so only several groups fill the AES units.
+template <std::size_t... Indexes>
+FLOWRING_AVX512_AES inline void make_ipv6_groups(const WideAes128& cipher,
+                                                 const Ipv6Descriptor* input, Ipv6Request* output) {
+  const __m512i tail_mask = broadcast_words(FlowHasher::kTailKeyMask, 0);
+  std::array groups{order_endpoints(input + Indexes * kLaneCount)...};
+  cipher.encrypt_blocks(groups[Indexes].hashes...);
+  cipher.encrypt_blocks((groups[Indexes].hashes ^= groups[Indexes].highs)...);
+  cipher.encrypt_blocks((groups[Indexes].hashes ^= groups[Indexes].tails & tail_mask)...);
+  (store_requests(groups[Indexes], output + Indexes * kLaneCount), ...);
+}
+
+FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
+                                                   const Ipv6Descriptor* input,
+                                                   Ipv6Request* output) {
+  make_ipv6_groups<0>(cipher, input, output);
 }
 
 /// Converts whole groups of kLaneCount descriptors. Returns the number converted.
 template <typename Address>
-FLOWRING_AVX512_AES std::size_t make_wide_requests(const Aes128& cipher,
-                                                   std::span<const Descriptor<Address>> descriptors,
-                                                   Request<Address>* output) {
+[[gnu::flatten]] FLOWRING_AVX512_AES std::size_t make_wide_requests(
+    const Aes128& cipher, std::span<const Descriptor<Address>> descriptors,
+    Request<Address>* output) {
   const WideAes128 wide_cipher(cipher);
   std::size_t index = 0;
+  if constexpr (std::is_same_v<Address, Ipv6Address>) {
+    for (; index + 4 * kLaneCount <= descriptors.size(); index += 4 * kLaneCount) {
+      make_ipv6_groups<0, 1, 2, 3>(wide_cipher, &descriptors[index], output + index);
+    }
+  }
   for (; index + kLaneCount <= descriptors.size(); index += kLaneCount) {
     make_four_requests(wide_cipher, &descriptors[index], output + index);
   }
