@@ -21,7 +21,8 @@ class Fifo {
   /// Any other non-const method invalidates the result.
   std::span<Value> get_values() { return {head_, tail_}; }
 
-  [[gnu::always_inline]] void push_back(Value value) {
+  /// `value` must not be an element of this queue.
+  [[gnu::always_inline]] void push_back(const Value& value) {
     if (tail_ == end_) [[unlikely]] {
       grow_storage(1);
     }
@@ -39,7 +40,10 @@ class Fifo {
 
   void pop_front(std::size_t count) {
     head_ += count;
-    if (static_cast<std::size_t>(head_ - storage_.get()) > 2 * get_size() + kMinMoveDistance) {
+    if (is_empty()) {
+      head_ = tail_ = storage_.get();
+    } else if (static_cast<std::size_t>(head_ - storage_.get()) >
+               2 * get_size() + kMinMoveDistance) {
       tail_ = std::copy(head_, tail_, storage_.get());
       head_ = storage_.get();
     }

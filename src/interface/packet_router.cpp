@@ -15,13 +15,13 @@ constexpr std::size_t kOpeningShareDivisor = 4;
 /// Limits the scans for expired packets, each of which reads every pending packet's handle.
 constexpr int kExpiryScansPerMaxHold = 32;
 
-/// Bit k is is_counted_packet() of kind k.
-constexpr std::uint64_t kCountedKindMask = [] {
-  std::uint64_t mask = 0;
-  for (unsigned kind = 0; kind <= FlowKey<Ipv4Address>::kKindMask; ++kind) {
-    mask |= static_cast<std::uint64_t>(is_counted_packet(static_cast<PacketKind>(kind))) << kind;
+/// All kinds below this one are counted.
+constexpr unsigned kFirstUncountedKind = [] {
+  unsigned kind = 0;
+  while (is_counted_packet(static_cast<PacketKind>(kind))) {
+    ++kind;
   }
-  return mask;
+  return kind;
 }();
 
 template <typename Address>
@@ -71,13 +71,13 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   // A loop of its own overlaps the cache misses in the steering table.
   std::array<LinkIndex, StoredBatch::kCapacity> link_indexes;
   LinkIndex max_link_index = 0;
-  std::uint64_t kind_mask = 0;
+  std::uint8_t combined_flags = 0;
   for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
     link_indexes[offset] = steering_table_[get_partition(requests[offset].hash, partition_count)];
     max_link_index = std::max(max_link_index, link_indexes[offset]);
-    kind_mask |= std::uint64_t{1} << static_cast<unsigned>(requests[offset].get_kind());
+    combined_flags |= requests[offset].key.flags;
   }
-  if ((kind_mask & ~kCountedKindMask) != 0) [[unlikely]] {
+  if ((combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind) [[unlikely]] {
     batch.uncounted_mask = find_uncounted_packets<Address>(requests);
   }
   if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
@@ -91,7 +91,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   const std::span unsent_flags(unsent_flags_);
   for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
     const LinkIndex link_index = link_indexes[offset];
-    links[link_index].enqueue_packet(first_packet + offset);
+    links[link_index].enqueue_packet(first_packet + offset, requests[offset]);
     unsent_flags[link_index] = 1;
   }
 }
@@ -143,7 +143,7 @@ void PacketRouter::steer_packet(PendingPacket packet) {
     holds_.at(partition).packets.push_back(packet);
     ++held_count_;
   } else {
-    links_[steering_table_[partition]].enqueue_packet(packet);
+    links_[steering_table_[partition]].enqueue_stored_packet(packet, context_.pool);
     unsent_flags_[steering_table_[partition]] = 1;
     has_unsent_packets_ = true;
   }
@@ -201,7 +201,9 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   bool is_expected = true;
   if (header->header.type == MessageType::kReplies) {
     const auto verdicts = reader.read_array<Verdict>(header->count);
-    is_expected = !reader.is_truncated() && link.apply_replies(*header, verdicts, handle_reply);
+    is_expected = !reader.is_truncated() &&
+                  link.apply_replies(*header, verdicts, holds_.empty() ? &context_.pool : nullptr,
+                                     handle_reply);
   } else {
     for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
       if (const auto packet = link.take_deferred_packet(reply)) {

@@ -35,10 +35,10 @@ void RequestPool::flush_batch(std::uint32_t batch_index) {
 }
 
 [[gnu::flatten]] void RequestPool::flush_verdicts() {
-  for (const std::uint32_t batch_index : decided_indexes_.get_values()) {
-    flush_batch(batch_index);
+  for (const PendingPacket packet : decided_packets_.get_values()) {
+    flush_batch(packet.get_batch_index());
   }
-  decided_indexes_.pop_back(decided_indexes_.get_size());
+  decided_packets_.pop_back(decided_packets_.get_size());
 }
 
 void RequestPool::sort_by_arrival_time(std::span<PendingPacket> packets) const {

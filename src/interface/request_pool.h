@@ -40,13 +40,24 @@ class RequestPool {
   PendingPacket allocate_batch(std::size_t packet_count, bool is_ipv6);
   /// Requires get_free_count() >= `packet_count`.
   void admit_packets(std::uint32_t packet_count) { used_count_ += packet_count; }
-  void refuse_packet(PendingPacket packet, Verdict verdict) { record_verdict(packet, verdict); }
+  void refuse_packet(PendingPacket packet, Verdict verdict) {
+    ++used_count_;
+    finish_packet(packet, verdict);
+  }
 
   /// Ends an admitted packet.
-  [[gnu::always_inline]] void finish_packet(PendingPacket packet, Verdict verdict) {
-    record_verdict(packet, verdict);
-    --used_count_;
+  void finish_packet(PendingPacket packet, Verdict verdict) {
+    if (get_batch(packet).verdict != verdict) {
+      flush_batch(packet.get_batch_index());
+      get_batch(packet).verdict = verdict;
+    }
+    finish_common_packets({&packet, 1}, &verdict);
   }
+
+  /// Ends the leading `packets` whose verdict repeats the previous one of their batch, and returns
+  /// their count. It stops at any reply that is not a verdict. No packet may be cancelled.
+  std::size_t finish_common_packets(std::span<const PendingPacket> packets,
+                                    const Verdict* verdicts);
 
   /// Passes all verdicts to their sessions, and frees the finished batches.
   void flush_verdicts();
@@ -57,8 +68,10 @@ class RequestPool {
   const RequestBatch& get_batch(PendingPacket packet) const {
     return batches_.get_batch(packet.get_batch_index());
   }
-  std::byte* get_request_bytes(PendingPacket packet) const {
-    return get_batch(packet).get_packet_bytes(packet.get_offset());
+  template <typename Address>
+  Request<Address>& get_request(PendingPacket packet) const {
+    return *reinterpret_cast<Request<Address>*>(
+        get_batch(packet).get_packet_bytes(packet.get_offset()));
   }
   /// Unique within a card, so it also gives the arrival order.
   TimePoint get_arrival_time(PendingPacket packet) const {
@@ -76,27 +89,9 @@ class RequestPool {
  private:
   static constexpr std::uint8_t kResentFlag = FlowKey<Ipv4Address>::kResentFlag;
 
-  template <typename Address>
-  Request<Address>& get_request(PendingPacket packet) const {
-    return *reinterpret_cast<Request<Address>*>(get_request_bytes(packet));
-  }
-
   std::uint8_t& get_flags(PendingPacket packet) const {
     return packet.is_ipv6() ? get_request<Ipv6Address>(packet).key.flags
                             : get_request<Ipv4Address>(packet).key.flags;
-  }
-
-  [[gnu::always_inline]] void record_verdict(PendingPacket packet, Verdict verdict) {
-    RequestBatch& batch = get_batch(packet);
-    if (batch.verdict != verdict) [[unlikely]] {
-      flush_batch(packet.get_batch_index());
-      batch.verdict = verdict;
-    }
-    const std::uint64_t decided_mask = batch.decided_mask;
-    batch.decided_mask = decided_mask | std::uint64_t{1} << packet.get_offset();
-    // A branch here would be mispredicted once per group.
-    decided_indexes_.push_back(packet.get_batch_index());
-    decided_indexes_.pop_back(static_cast<std::size_t>(decided_mask != 0));
   }
 
   void flush_batch(std::uint32_t batch_index);
@@ -105,8 +100,31 @@ class RequestPool {
   std::uint32_t capacity_;
   std::uint32_t used_count_ = 0;
   BatchPool<RequestBatch> batches_;
-  /// Includes every batch whose `decided_mask` is not 0.
-  Fifo<std::uint32_t> decided_indexes_;
+  /// Includes a packet of every batch whose `decided_mask` is not 0.
+  Fifo<PendingPacket> decided_packets_;
 };
+
+inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPacket> packets,
+                                                      const Verdict* verdicts) {
+  const std::span<RequestBatch> batches = batches_.get_batches();
+  PendingPacket* const decided_packets = decided_packets_.extend_back(packets.size());
+  std::size_t decided_count = 0;
+  std::size_t count = 0;
+  for (; count < packets.size(); ++count) {
+    const PendingPacket packet = packets[count];
+    RequestBatch& batch = batches[packet.get_batch_index()];
+    if (batch.verdict != verdicts[count]) [[unlikely]] {
+      break;
+    }
+    const std::uint64_t decided_mask = batch.decided_mask;
+    batch.decided_mask = decided_mask | std::uint64_t{1} << packet.get_offset();
+    // A branch here would be mispredicted once per group.
+    decided_packets[decided_count] = packet;
+    decided_count += static_cast<std::size_t>(decided_mask == 0);
+  }
+  decided_packets_.pop_back(packets.size() - decided_count);
+  used_count_ -= count;
+  return count;
+}
 
 }  // namespace flowring

@@ -1,7 +1,6 @@
 #include "interface/service_link.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "wire/silence_timer.h"
@@ -15,40 +14,60 @@ constexpr std::size_t kMaxBatchPacketCount =
 constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
 
-std::uint32_t count_ipv6_packets(std::span<const PendingPacket> packets) {
-  return std::count_if(packets.begin(), packets.end(),
-                       [](PendingPacket packet) { return packet.is_ipv6(); });
+using PacketSpan = std::span<const PendingPacket>;
+
+TimePoint get_front_arrival_time(PacketSpan packets, const RequestPool& pool) {
+  return packets.empty() ? TimePoint::max() : pool.get_arrival_time(packets.front());
 }
 
-/// Writes the IPv6 requests of `packets` to `output`, then the IPv4 ones, with room for an IPv6
-/// request for each. Returns the arrival time of the oldest of their batches.
-TimePoint copy_requests(std::span<const PendingPacket> packets, std::size_t ipv6_count,
-                        const RequestPool& pool, std::byte* __restrict output) {
-  TimePoint oldest_arrival_time = TimePoint::max();
-  std::size_t ipv6_offset = 0;
-  std::size_t ipv4_offset = ipv6_count * sizeof(Ipv6Request);
-  for (const PendingPacket packet : packets) {
-    const std::size_t ipv6_mask = -static_cast<std::size_t>(packet.is_ipv6());
-    std::memcpy(output + ((ipv6_offset & ipv6_mask) | (ipv4_offset & ~ipv6_mask)),
-                pool.get_request_bytes(packet), sizeof(Ipv6Request));
-    ipv6_offset += sizeof(Ipv6Request) & ipv6_mask;
-    ipv4_offset += sizeof(Ipv4Request) & ~ipv6_mask;
-    oldest_arrival_time = std::min(oldest_arrival_time, pool.get_batch(packet).arrival_time);
+TimePoint find_oldest_arrival_time(PacketSpan packets, bool is_ordered, const RequestPool& pool) {
+  TimePoint oldest_time = get_front_arrival_time(packets, pool);
+  if (!is_ordered) {
+    for (const PendingPacket packet : packets) {
+      oldest_time = std::min(oldest_time, pool.get_arrival_time(packet));
+    }
   }
-  return oldest_arrival_time;
+  return oldest_time;
+}
+
+/// Returns the IPv6 packets' share of a full batch, which takes the older front packet each time.
+std::size_t count_ipv6_share(PacketSpan ipv6_packets, PacketSpan ipv4_packets,
+                             const RequestPool& pool) {
+  std::size_t low = kMaxBatchPacketCount - std::min(kMaxBatchPacketCount, ipv4_packets.size());
+  std::size_t high = std::min(kMaxBatchPacketCount, ipv6_packets.size());
+  while (low < high) {
+    const std::size_t middle = (low + high) / 2;
+    if (pool.get_arrival_time(ipv6_packets[middle]) <
+        pool.get_arrival_time(ipv4_packets[kMaxBatchPacketCount - 1 - middle])) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
 }
 
 }  // namespace
 
+void ServiceLink::enqueue_stored_packet(PendingPacket packet, const RequestPool& pool) {
+  is_ordered_ = false;
+  if (packet.is_ipv6()) {
+    enqueue_packet(packet, pool.get_request<Ipv6Address>(packet));
+  } else {
+    enqueue_packet(packet, pool.get_request<Ipv4Address>(packet));
+  }
+}
+
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
   // A service card that has yet to answer would not read another small batch any sooner.
-  const bool is_paced = now < next_send_time_ && get_unsent_packets().size() < kUnpacedPacketCount;
-  if ((is_suspended_ || is_blocked_ || is_paced) && !batches_.is_empty()) {
+  const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;
+  if ((is_suspended_ || is_blocked_ || is_paced) && !batch_sizes_.is_empty()) {
     return false;
   }
   if (is_suspended_) [[unlikely]] {
     is_suspended_ = false;
-    context.pool.sort_by_arrival_time(get_unsent_packets());
+    ipv6_queue_.sort_by_arrival_time(context.pool);
+    ipv4_queue_.sort_by_arrival_time(context.pool);
   }
   while (has_unsent_packets()) {
     if (!send_batch(context, now)) {
@@ -57,56 +76,58 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   backlog_start_time_ = TimePoint::max();
   congestion_ = Congestion::kNone;
+  is_ordered_ = true;
   return true;
 }
 
 bool ServiceLink::send_batch(Context& context, TimePoint now) {
-  std::span<const PendingPacket> packets = get_unsent_packets();
-  std::uint32_t ipv6_count = unsent_ipv6_count_;
-  if (packets.size() > kMaxBatchPacketCount) {
-    packets = packets.first(kMaxBatchPacketCount);
-    ipv6_count = count_ipv6_packets(packets);
+  PacketSpan ipv6_packets = ipv6_queue_.get_packets();
+  PacketSpan ipv4_packets = ipv4_queue_.get_packets();
+  if (get_unsent_count() > kMaxBatchPacketCount) {
+    ipv6_packets = ipv6_packets.first(count_ipv6_share(ipv6_packets, ipv4_packets, context.pool));
+    ipv4_packets = ipv4_packets.first(kMaxBatchPacketCount - ipv6_packets.size());
   }
-  alignas(64) std::array<std::byte, kMaxMessageSize> message;
   const TimePoint oldest_arrival_time =
-      copy_requests(packets, ipv6_count, context.pool, &message[sizeof(RequestsHeader)]);
-  const auto* header = new (message.data()) RequestsHeader{
+      std::min({now, find_oldest_arrival_time(ipv6_packets, is_ordered_, context.pool),
+                find_oldest_arrival_time(ipv4_packets, is_ordered_, context.pool)});
+  const RequestsHeader header{
       .header = {.type = MessageType::kRequests, .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
-      .ipv6_count = static_cast<std::uint16_t>(ipv6_count),
-      .ipv4_count = static_cast<std::uint16_t>(packets.size() - ipv6_count),
-      .deadline_ns =
-          clock_.compute_deadline(std::min(now, oldest_arrival_time) + context.max_hold, now)};
-  const std::size_t size = sizeof *header + header->ipv6_count * sizeof(Ipv6Request) +
-                           header->ipv4_count * sizeof(Ipv4Request);
-
-  is_blocked_ = !context.sink.send_message(node_id_, Channel::kData, {{message.data(), size}});
+      .ipv6_count = static_cast<std::uint16_t>(ipv6_packets.size()),
+      .ipv4_count = static_cast<std::uint16_t>(ipv4_packets.size()),
+      .deadline_ns = clock_.compute_deadline(oldest_arrival_time + context.max_hold, now)};
+  is_blocked_ = !context.sink.send_message(
+      node_id_, Channel::kData,
+      {to_bytes(header), ipv6_queue_.get_request_bytes(header.ipv6_count),
+       ipv4_queue_.get_request_bytes(header.ipv4_count)});
   if (is_blocked_) {
     return false;
   }
-  sent_count_ += packets.size();
-  unsent_ipv6_count_ -= ipv6_count;
-  const BatchCounts counts{static_cast<std::uint16_t>(packets.size()), header->ipv6_count};
-  batches_.push_back(counts);
+
+  const std::size_t packet_count = ipv6_packets.size() + ipv4_packets.size();
+  PendingPacket* sent_packets = sent_packets_.extend_back(packet_count);
+  sent_packets = std::copy(ipv6_packets.begin(), ipv6_packets.end(), sent_packets);
+  std::copy(ipv4_packets.begin(), ipv4_packets.end(), sent_packets);
+  ipv6_queue_.pop_packets(ipv6_packets.size());
+  ipv4_queue_.pop_packets(ipv4_packets.size());
+  batch_sizes_.push_back(static_cast<std::uint16_t>(packet_count));
   round_trip_.record_request(next_batch_id_, now);
   next_send_time_ = now + round_trip_.get_estimate() / kBatchesPerRoundTrip;
-  next_batch_id_ += counts.get_id_count();
+  next_batch_id_ += get_id_count(packet_count);
   return true;
 }
 
 void ServiceLink::take_packets(const PacketFilter& filter) {
   deferred_packets_.take_packets([&](PendingPacket packet) { return filter(packet, true); });
-  for (PendingPacket& packet : packets_.get_values().first(sent_count_)) {
+  for (PendingPacket& packet : sent_packets_.get_values()) {
     if (!packet.is_cancelled() && filter(packet, true)) {
       packet.cancel_attempt();
       ++cancelled_count_;
     }
   }
-  const auto unsent = get_unsent_packets();
-  const auto kept_end = std::remove_if(unsent.begin(), unsent.end(),
-                                       [&](PendingPacket packet) { return filter(packet, false); });
-  packets_.pop_back(unsent.end() - kept_end);
-  unsent_ipv6_count_ = count_ipv6_packets(get_unsent_packets());
+  const auto unsent_filter = [&](PendingPacket packet) { return filter(packet, false); };
+  ipv6_queue_.take_packets(unsent_filter);
+  ipv4_queue_.take_packets(unsent_filter);
 }
 
 void ServiceLink::discard_batches() {
@@ -124,7 +145,7 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
     return false;
   }
   // Deferred replies have no time limit, so an empty batch tests whether the card still answers.
-  if (++silent_tick_count_ > 1 && batches_.is_empty() && !has_unsent_packets() &&
+  if (++silent_tick_count_ > 1 && batch_sizes_.is_empty() && !has_unsent_packets() &&
       send_batch(context, now)) {
     silent_tick_count_ = 1;
   }
@@ -146,7 +167,9 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
     backlog_start_batch_id_ = next_batch_id_;
   }
   const Duration max_hold = context.max_hold;
-  const TimePoint oldest_arrival_time = context.pool.get_arrival_time(get_unsent_packets().front());
+  const TimePoint oldest_arrival_time =
+      std::min(get_front_arrival_time(ipv6_queue_.get_packets(), context.pool),
+               get_front_arrival_time(ipv4_queue_.get_packets(), context.pool));
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
   // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.
@@ -167,7 +190,7 @@ Duration ServiceLink::predict_queueing_delay(Duration max_hold, TimePoint now) {
     backlog_start_time_ += elapsed / 2;
     backlog_start_batch_id_ += drained_count / 2;
   }
-  return elapsed / drained_count * std::ssize(get_unsent_packets());
+  return elapsed / drained_count * static_cast<std::int64_t>(get_unsent_count());
 }
 
 }  // namespace flowring

@@ -5,7 +5,7 @@
 
 #include "base/fifo.h"
 #include "interface/deferred_packets.h"
-#include "interface/request_pool.h"
+#include "interface/request_queue.h"
 #include "interface/round_trip_estimator.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
@@ -33,21 +33,31 @@ class alignas(64) ServiceLink {
 
   NodeId get_node_id() const { return node_id_; }
   std::size_t get_pending_count() const {
-    return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
+    return get_unsent_count() + sent_packets_.get_size() - cancelled_count_ +
+           deferred_packets_.get_count();
   }
   Congestion get_congestion() const { return congestion_; }
   /// Returns the arrival time of the packet that the next kReplies message answers first.
   std::optional<TimePoint> get_first_arrival_time(const RequestPool& pool) {
-    if (packets_.is_empty() || packets_.get_values().front().is_cancelled()) {
+    if (sent_packets_.is_empty() || sent_packets_.get_values().front().is_cancelled()) {
       return std::nullopt;
     }
-    return pool.get_arrival_time(packets_.get_values().front());
+    return pool.get_arrival_time(sent_packets_.get_values().front());
   }
 
-  void enqueue_packet(PendingPacket packet) {
-    packets_.push_back(packet);
-    unsent_ipv6_count_ += packet.is_ipv6() ? 1 : 0;
+  /// Queues a packet that is younger than all others.
+  template <typename Address>
+  [[gnu::always_inline]] void enqueue_packet(PendingPacket packet,
+                                             const Request<Address>& request) {
+    if constexpr (std::is_same_v<Address, Ipv6Address>) {
+      ipv6_queue_.push_packet(packet, request);
+    } else {
+      ipv4_queue_.push_packet(packet, request);
+    }
   }
+
+  /// Queues a packet of any age.
+  void enqueue_stored_packet(PendingPacket packet, const RequestPool& pool);
 
   /// Sends the queued packets. Returns false if some remain.
   bool send_requests(Context& context, TimePoint now);
@@ -58,10 +68,11 @@ class alignas(64) ServiceLink {
 
   /// Matches a kReplies message with the oldest batch, and calls `handle_reply(packet, verdict)`
   /// for each packet that it does not defer. That function must not modify this link.
+  /// Unless `pool` is nullptr, most verdicts go directly to it instead.
   /// Returns false if the message does not match.
   template <typename Handler>
   bool apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                     const Handler& handle_reply);
+                     RequestPool* pool, const Handler& handle_reply);
 
   /// Removes and returns the packet of `reply`, unless its attempt was cancelled.
   std::optional<PendingPacket> take_deferred_packet(const DeferredReply& reply) {
@@ -86,34 +97,30 @@ class alignas(64) ServiceLink {
   bool process_tick(Context& context, TimePoint now);
 
  private:
-  struct BatchCounts {
-    std::uint16_t packet_count;
-    std::uint16_t ipv6_count;
-
-    /// A batch's id is the attempt number of its first request. An empty batch uses one number.
-    std::uint32_t get_id_count() const { return std::max<std::uint32_t>(packet_count, 1); }
-  };
-
-  bool has_unsent_packets() const { return packets_.get_size() != sent_count_; }
-  std::span<PendingPacket> get_unsent_packets() {
-    return packets_.get_values().subspan(sent_count_);
+  /// A batch's id is the attempt number of its first request. An empty batch uses one number.
+  static std::uint32_t get_id_count(std::size_t packet_count) {
+    return std::max<std::uint32_t>(packet_count, 1);
   }
+
+  std::size_t get_unsent_count() const { return ipv6_queue_.get_size() + ipv4_queue_.get_size(); }
+  bool has_unsent_packets() const { return get_unsent_count() != 0; }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
   Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
-  /// The first `sent_count_` await a kReplies. Both families share the queue and are told apart
-  /// without branches, since a batch is often too short for its loops to be predicted.
-  Fifo<PendingPacket> packets_;
-  std::uint32_t unsent_ipv6_count_ = 0;
-  std::uint32_t sent_count_ = 0;
+  RequestQueue<Ipv6Address> ipv6_queue_;
+  RequestQueue<Ipv4Address> ipv4_queue_;
+  /// They await a kReplies, and are in the order of their requests.
+  Fifo<PendingPacket> sent_packets_;
   std::uint32_t cancelled_count_ = 0;
   Congestion congestion_ = Congestion::kNone;
+  /// Both queues are certainly in arrival order.
+  bool is_ordered_ = true;
   bool is_suspended_ = false;
   /// The sink refused a batch. The next attempt follows a reply or a tick.
   bool is_blocked_ = false;
   std::uint32_t silent_tick_count_ = 0;
-  Fifo<BatchCounts> batches_;
+  Fifo<std::uint16_t> batch_sizes_;
   std::uint32_t oldest_batch_id_ = 0;
   std::uint32_t next_batch_id_ = 0;
   TimePoint next_send_time_;
@@ -128,34 +135,32 @@ class alignas(64) ServiceLink {
 
 template <typename Handler>
 bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                                const Handler& handle_reply) {
-  if (batches_.is_empty() || header.batch_id != oldest_batch_id_) {
+                                RequestPool* pool, const Handler& handle_reply) {
+  if (batch_sizes_.is_empty() || header.batch_id != oldest_batch_id_ ||
+      verdicts.size() != batch_sizes_.get_values().front()) {
     return false;
   }
-  const BatchCounts counts = batches_.get_values().front();
-  if (verdicts.size() != counts.packet_count) {
-    return false;
-  }
-  std::size_t ipv6_index = 0;
-  std::size_t ipv4_index = counts.ipv6_count;
-  for (const PendingPacket packet : packets_.get_values().first(counts.packet_count)) {
-    const auto is_ipv6 = static_cast<std::size_t>(packet.is_ipv6());
-    const std::size_t reply_index = ipv4_index + is_ipv6 * (ipv6_index - ipv4_index);
-    ipv6_index += is_ipv6;
-    ipv4_index += 1 - is_ipv6;
-    const Verdict verdict = verdicts[reply_index];
+  const auto packets = sent_packets_.get_values().first(verdicts.size());
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    if (pool != nullptr && cancelled_count_ == 0 && verdicts[index] != kDeferredReply) [[likely]] {
+      index += pool->finish_common_packets(packets.subspan(index), &verdicts[index]);
+      if (index == packets.size()) {
+        break;
+      }
+    }
+    const PendingPacket packet = packets[index];
+    const Verdict verdict = verdicts[index];
     if (packet.is_cancelled()) [[unlikely]] {
       --cancelled_count_;
     } else if (verdict == kDeferredReply) [[unlikely]] {
-      deferred_packets_.insert_packet(oldest_batch_id_ + reply_index, packet);
+      deferred_packets_.insert_packet(oldest_batch_id_ + index, packet);
     } else {
       handle_reply(packet, verdict);
     }
   }
-  packets_.pop_front(counts.packet_count);
-  sent_count_ -= counts.packet_count;
-  batches_.pop_front(1);
-  oldest_batch_id_ += counts.get_id_count();
+  sent_packets_.pop_front(packets.size());
+  batch_sizes_.pop_front(1);
+  oldest_batch_id_ += get_id_count(packets.size());
   is_blocked_ = false;
   return true;
 }

@@ -23,6 +23,20 @@ TEST_F(RouterTest, steers_by_partition_and_matches_replies_of_both_families) {
   EXPECT_EQ(router.get_pending_count(), 1);
 }
 
+TEST_F(RouterTest, backlog_of_both_families_drains_oldest_first) {
+  for (int index = 0; index < 1000; ++index) {
+    index % 7 < 2 || index > 600 ? submit_packet<Ipv6Address>(0) : submit_packet(0);
+  }
+  std::uint32_t expected_number = 0;
+  for (Batch& batch : receive_batches(kCardA)) {
+    std::sort(batch.packet_numbers.begin(), batch.packet_numbers.end());
+    for (const std::uint32_t packet_number : batch.packet_numbers) {
+      ASSERT_EQ(packet_number, expected_number++);
+    }
+  }
+  EXPECT_EQ(expected_number, packet_count);
+}
+
 TEST_F(RouterTest, deferred_reply_delays_no_other_packet_and_counts_once) {
   submit_packet(0);
   submit_packet(0);
