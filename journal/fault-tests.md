@@ -82,3 +82,22 @@ check paid at once: seven tests filtered an address that the cluster did not use
 - The first soak on etcd stopped after 716 s: 20 ms after SIGKILL a member apparently had not exited
   yet, so it was not restarted. A crash now waits for the exit, and convergence includes etcd. The soak
   was repeated with the same seed. `status` does not show a missing etcd member.
+
+## Soak runs on the loaded machine
+
+No run had a wrong verdict. The three that reached the final audit had no lost connection, duplicate
+record or leaked copy. Only the shortest had no timeout or refusal, so **the 30-minute soak has not
+passed yet**.
+
+| Cluster and load | Suspicion timeout, hold | Has the fixes | Seconds, events | Timeouts, refusals |
+|---|---|---|---|---|
+| One host, SQLite, 300 k packets/s | 250 ms, 4 s | 4 | 1,800, 1,983 | 38, 4 |
+| Three hosts, etcd, 30 k/s | Those of `up` | 1 to 4 | 241, 179 | 0, 0 |
+| Three hosts, etcd, UDP, 30 k/s, seed 649987464 | 250 ms, 4 s | 1 to 4 | 1,081, 820 | 1,864, 240 |
+| One host, etcd, 300 k/s | 150 ms, 1 s | All | About 400 (stopped), 407 | 1.6 M, 482 k |
+
+- The last run failed only within 22 s, in which its generator also stalled for over 4 s. The first
+  run, beside it, had its slowest late events in the same seconds. A stall of the machine is likely, but
+  not proven.
+- The third failed in one event: a host crash, then three wrong suspicions, then a recovery of 5 s. That
+  matches finding 5, which its binary lacked. The run has not been repeated with the fix.
