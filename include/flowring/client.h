@@ -21,6 +21,8 @@ struct ClientOptions {
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
   /// The calling thread has a core to itself, so wait() polls without yielding before it sleeps.
   bool has_dedicated_core = false;
+  /// Uses only this host's interface cards while one is available, which saves a network hop.
+  bool prefers_local_cards = false;
 };
 
 /// A captured frame. The client reads `bytes` only during submit().

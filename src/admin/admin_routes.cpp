@@ -106,11 +106,13 @@ json get_settings(AdminBackend& backend, const Request& /*request*/) {
   return values;
 }
 
+template <bool kOnlyRaises>
 json set_settings(AdminBackend& backend, const Request& request) {
   const json body = parse_body(request);
   SetSettingsCommand command;
+  command.only_raises = kOnlyRaises;
   for (const auto& [name, value] : body.items()) {
-    command.values[name] = value.is_string() ? value.get<std::string>() : value.dump();
+    command.values[name] = value.is_string() ? value.template get<std::string>() : value.dump();
   }
   run_admin_command(backend, request, std::move(command));
   return get_settings(backend, request);
@@ -192,7 +194,8 @@ void add_admin_routes(httplib::Server& server, AdminBackend& backend) {
   server.Get("/v1/policy", make_handler(get_policy));
   server.Post("/v1/policy", make_handler(load_policy));
   server.Get("/v1/settings", make_handler(get_settings));
-  server.Post("/v1/settings", make_handler(set_settings));
+  server.Post("/v1/settings", make_handler(set_settings<false>));
+  server.Post("/v1/settings/raise", make_handler(set_settings<true>));
   server.Post("/v1/cards/allocate", make_handler(allocate_card_ids));
   server.Post("/v1/cards/wait", make_handler(wait_until_balanced));
   server.Post("/v1/cards/remove", make_handler(remove_cards<Mode::kRemove>));

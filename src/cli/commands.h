@@ -23,6 +23,7 @@ void register_key_command(CLI::App& app, GlobalOptions& options);
 void register_conntrack_command(CLI::App& app, GlobalOptions& options);
 void register_bridge_command(CLI::App& app, GlobalOptions& options);
 void register_daemon_commands(CLI::App& app, GlobalOptions& options);
+void register_relay_command(CLI::App& app, GlobalOptions& options);
 void register_replay_command(CLI::App& app, GlobalOptions& options);
 void register_generate_command(CLI::App& app, GlobalOptions& options);
 

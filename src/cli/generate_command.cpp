@@ -60,8 +60,9 @@ int generate_traffic(const GeneratorOptions& options, const std::filesystem::pat
                      bool prints_json) {
   std::signal(SIGINT, request_stop);
   std::signal(SIGTERM, request_stop);
-  // Only the JSON report reads the samples.
-  const std::launch policy = prints_json ? std::launch::async : std::launch::deferred;
+  // The samples cover the whole cluster, so they mean nothing to the generator of one host.
+  const bool reads_samples = prints_json && !options.prefers_local_cards;
+  const std::launch policy = reads_samples ? std::launch::async : std::launch::deferred;
   std::future<CpuSample> start_sample;
   std::future<CpuSample> end_sample;
   generator::Report report = generator::run_generator(
@@ -71,7 +72,7 @@ int generate_traffic(const GeneratorOptions& options, const std::filesystem::pat
            [&] { start_sample = std::async(policy, fetch_cpu_sample, directory); },
        .handle_measurement_end =
            [&] { end_sample = std::async(policy, fetch_cpu_sample, directory); }});
-  if (prints_json) {
+  if (reads_samples) {
     report.card_cpu_seconds = subtract_cpu_samples(std::move(start_sample), std::move(end_sample));
   }
   fmt::print("{}", prints_json ? format_json_report(report) : format_text_report(report));
@@ -133,6 +134,8 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
                    "Packets in flight for each worker; 0 is automatic");
   command.add_option("--burst", options.burst_size,
                      "Most consecutive packets to one interface card");
+  command.add_flag("--local-cards", options.prefers_local_cards,
+                   "Prefer this host's interface cards");
   command.add_option("--udp-timeout", options.udp_timeout_s,
                      "The cluster's timeout of replied UDP, in seconds");
   command.add_option("--tcp-timeout", options.tcp_timeout_s,

@@ -38,6 +38,11 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->check(CLI::Range(0, 65000));
   command.add_option("--mtu", options.mtu, "The size of the largest IP packet to send")
       ->check(CLI::Range(kMinMtu, kMaxMtu));
+  command
+      .add_option("--relay-datagram-rate", options.relay_datagram_rate,
+                  "The relay's most datagrams a second that are not full")
+      ->transform(expand_count)
+      ->capture_default_str();
   command.add_option("--key-file", options.key_file, "A file with the cluster key");
   command.add_option("--service-cpus", options.cpus.service_cpus,
                      "CPUs of the service cards, such as 0-15, or none");
@@ -109,6 +114,8 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       ->delimiter(',')
       ->expected(2)
       ->type_name("ADDRESS[:PORT]");
+  command.add_option("--relay-port", cluster.relay_port,
+                     "Combine the frames between two hosts, with a relay at this port of each");
   command.callback([arguments, &options] { run_up_command(*arguments, options); });
 }
 

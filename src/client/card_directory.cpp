@@ -13,11 +13,18 @@ auto get_rank(const CardSession& session) {
   return std::pair(session.is_overdue(), session.get_status());
 }
 
+bool is_available(const ClusterView::Card& card) {
+  return card.status == ClusterView::CardStatus::kAvailable;
+}
+
 }  // namespace
 
-CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, MessageSink& sink,
-                             Listener& listener)
-    : seed_addresses_(std::move(seed_addresses)), sink_(sink), listener_(listener) {}
+CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, std::string preferred_host,
+                             MessageSink& sink, Listener& listener)
+    : seed_addresses_(std::move(seed_addresses)),
+      preferred_host_(std::move(preferred_host)),
+      sink_(sink),
+      listener_(listener) {}
 
 TimePoint CardDirectory::send_session_requests(TimePoint now) {
   if (std::exchange(needs_hello_, false)) {
@@ -160,8 +167,12 @@ void CardDirectory::update_routes() {
   };
   routes_.clear();
   has_missing_card_ = substitutes.empty();
+  const auto is_preferred = [this](const ClusterView::Card& card) {
+    return is_available(card) && !preferred_host_.empty() && card.address.host == preferred_host_;
+  };
+  const bool has_preferred_card = std::any_of(view_.cards.begin(), view_.cards.end(), is_preferred);
   for (const ClusterView::Card& card : view_.cards) {
-    if (card.status == ClusterView::CardStatus::kAvailable) {
+    if (has_preferred_card ? is_preferred(card) : is_available(card)) {
       CardSession* session = find_session(card.node_id);
       has_missing_card_ |= !session->is_open() && !session->has_exited();
       routes_.push_back(session->is_usable() ? session : get_substitute());

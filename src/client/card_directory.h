@@ -20,7 +20,9 @@ class CardDirectory {
     virtual void handle_session_loss(const CardSession& session) = 0;
   };
 
-  CardDirectory(std::vector<NodeAddress> seed_addresses, MessageSink& sink, Listener& listener);
+  /// See ClientCoreConfig for the first two parameters.
+  CardDirectory(std::vector<NodeAddress> seed_addresses, std::string preferred_host,
+                MessageSink& sink, Listener& listener);
 
   const ClusterView& get_view() const { return view_; }
   bool has_view() const { return view_.max_hold != Duration::zero(); }
@@ -60,6 +62,7 @@ class CardDirectory {
   void update_routes();
 
   std::vector<NodeAddress> seed_addresses_;
+  std::string preferred_host_;
   MessageSink& sink_;
   Listener& listener_;
   ClusterView view_;

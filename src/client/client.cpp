@@ -32,7 +32,9 @@ class Client::Implementation {
   Implementation(const std::filesystem::path& cluster_directory, const ClientConfig& config,
                  const ClientOptions& options)
       : transport(make_client_transport_config(cluster_directory, config)),
-        core({config.interface_cards, options.max_pending_packet_count}, transport),
+        core({config.interface_cards, options.max_pending_packet_count,
+              options.prefers_local_cards ? config.host : ""},
+             transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
 
   /// Runs at least one duty cycle, then more until `is_done()` or `deadline`.

@@ -7,7 +7,7 @@ namespace flowring {
 
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
     : max_pending_count_(config.max_pending_packet_count),
-      directory_(config.seed_addresses, sink, *this) {}
+      directory_(config.seed_addresses, config.preferred_host, sink, *this) {}
 
 /// Each multi-step packet has a free batch reserved for its next step.
 bool ClientCore::has_room() const {

@@ -21,6 +21,8 @@ struct ClientCoreConfig {
   /// Addresses of interface cards. One that answers is enough.
   std::vector<NodeAddress> seed_addresses;
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
+  /// While this host has available interface cards, the others serve only as substitutes.
+  std::string preferred_host{};
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.

@@ -8,6 +8,7 @@ namespace flowring {
 
 AssignmentTable::AssignmentTable(std::uint32_t partition_count) : run_indexes_(partition_count) {
   FLOWRING_CHECK(partition_count <= kPartitionCount);
+  runs_.reserve(partition_count);  // Unused pages are not resident, but outgrown arrays would be.
   if (partition_count != 0) {
     runs_.push_back({{0, partition_count}, {}});
   }

@@ -125,7 +125,10 @@ TimePoint ControllerSession::process_timeouts(TimePoint now) {
 }
 
 void ControllerSession::send_heartbeat(TimePoint now) {
-  heartbeat_time_ = now + state_.get_settings().heartbeat_interval;
+  // The members of a host share a clock. They send together, so that a relay can combine them.
+  const Duration interval = state_.get_settings().heartbeat_interval;
+  heartbeat_time_ = now + interval * 3 / 2;
+  heartbeat_time_ -= heartbeat_time_.time_since_epoch() % interval;
   if (leader_ == config_.node_id) {
     return;
   }

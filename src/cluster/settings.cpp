@@ -234,4 +234,17 @@ Settings apply_setting_values(Settings settings, const SettingValues& values) {
   return settings;
 }
 
+SettingValues select_higher_values(const Settings& settings, SettingValues values) {
+  for (const SettingDescription& setting : describe_settings(settings)) {
+    if (const auto found = values.find(setting.name); found != values.end()) {
+      Settings validated_settings;
+      set_setting_value(validated_settings, found->first, found->second);
+      if (std::stoull(found->second) <= setting.value) {
+        values.erase(found);
+      }
+    }
+  }
+  return values;
+}
+
 }  // namespace flowring

@@ -56,4 +56,7 @@ void set_setting_value(Settings& settings, const std::string& name, const std::s
 /// value is out of range, or the result is inconsistent.
 Settings apply_setting_values(Settings settings, const SettingValues& values);
 
+/// Returns `values` without those that `settings` already reaches. Throws std::invalid_argument.
+SettingValues select_higher_values(const Settings& settings, SettingValues values);
+
 }  // namespace flowring

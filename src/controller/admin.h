@@ -26,6 +26,8 @@ struct LoadPolicyCommand {
 /// Completes when every reachable card has applied `values`.
 struct SetSettingsCommand {
   SettingValues values;
+  /// Leaves each setting unchanged that is already higher, and completes at the commit.
+  bool only_raises = false;
 };
 
 /// Takes `card_ids` and the cards of `host` out of service. Completes with AdminResult::rebalance.

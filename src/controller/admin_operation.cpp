@@ -130,7 +130,10 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
   using OperationBase::OperationBase;
 
   bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
-    const Settings settings = apply_setting_values(state_.get_settings(), command_.values);
+    const Settings settings = apply_setting_values(
+        state_.get_settings(), command_.only_raises
+                                   ? select_higher_values(state_.get_settings(), command_.values)
+                                   : command_.values);
     if (settings != state_.get_settings()) {
       builder.set_settings(settings);
       return false;
@@ -140,7 +143,7 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return complete_if(has_heartbeats_from(committed_version_, context_));
+    return complete_if(command_.only_raises || has_heartbeats_from(committed_version_, context_));
   }
 
  private:

@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "daemon/daemon_runtime.h"
@@ -15,7 +16,13 @@ void run_card(const DaemonConfig& config, CardConfig card_config) {
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());
   const MemberAgent& agent = card.get_agent();
-  runtime.run_polling_loop(card, [&agent] { return !agent.is_removed(); });
+  runtime.run_polling_loop(card, [&agent, was_joined = false]() mutable {
+    if (!was_joined && agent.is_joined()) {
+      was_joined = true;
+      ::malloc_trim(0);  // Returns the memory that decoding the first snapshot used.
+    }
+    return !agent.is_removed();
+  });
   if (!agent.is_removed()) return;
   if (!agent.is_joined()) throw std::runtime_error("cannot join: " + agent.get_removal_reason());
   spdlog::warn("no longer a member: {}", agent.get_removal_reason());

@@ -41,6 +41,7 @@ struct DaemonConfig {
   std::string key_file;
   std::string transport = "auto";
   std::uint32_t mtu = 1500;
+  std::uint16_t relay_port = 0;
   std::vector<int> cpus;
   bool dedicated_cpu = false;
   std::string log_level = "info";

@@ -41,6 +41,7 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .cluster_key = key_,
                   .uses_shared_memory = config.transport == "auto",
                   .mtu = config.mtu,
+                  .relay_port = config.relay_port,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
   raise_open_file_limit();
   start_logging(config);

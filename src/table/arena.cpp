@@ -27,7 +27,8 @@ class HugePageMapping {
       throw std::system_error(errno, std::generic_category(),
                               fmt::format("cannot reserve {} bytes for the tables", size_));
     }
-    madvise(address_, size_, MADV_HUGEPAGE);  // Advice only: small pages are slower but correct.
+    // Advice only: small pages are slower but correct. It omits the allocator's end marker.
+    madvise(address_, size_ - 2 * kHugePageSize, MADV_HUGEPAGE);
   }
   HugePageMapping(const HugePageMapping&) = delete;
   HugePageMapping& operator=(const HugePageMapping&) = delete;
@@ -70,9 +71,7 @@ struct Arena::Implementation {
   std::size_t used_size = 0;
 };
 
-Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {
-  implementation_->prefaulter.set_target_size(compute_headroom(0));
-}
+Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {}
 
 Arena::~Arena() = default;
 

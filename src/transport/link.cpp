@@ -1,10 +1,18 @@
 #include "transport/link.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <algorithm>
 
 namespace flowring {
+
+void wait_until_readable(std::array<int, 2> descriptors, Duration timeout) {
+  using namespace std::chrono_literals;
+  const timespec duration{timeout / 1s, timeout % 1s / 1ns};
+  std::array<pollfd, 2> requests{{{descriptors[0], POLLIN, 0}, {descriptors[1], POLLIN, 0}}};
+  ::ppoll(requests.data(), requests.size(), &duration, nullptr);
+}
 
 std::map<std::string, std::uint64_t> TransportCounters::to_map() const {
   return {
@@ -27,6 +35,8 @@ std::map<std::string, std::uint64_t> TransportCounters::to_map() const {
       {"udp_dropped_forged", udp_dropped_forged},
       {"udp_dropped_replayed", udp_dropped_replayed},
       {"udp_dropped_closed_link", udp_dropped_closed_link},
+      {"relay_frames_sent", relay_frames_sent},
+      {"relay_frames_dropped", relay_frames_dropped},
   };
 }
 

@@ -61,6 +61,9 @@ std::size_t read_links(const std::vector<LinkType*>& links, std::size_t first_in
   return first_index;
 }
 
+/// Sleeps until one of `descriptors` is readable, a signal arrives or `timeout` has passed.
+void wait_until_readable(std::array<int, 2> descriptors, Duration timeout);
+
 struct TransportCounters {
   std::uint64_t messages_sent = 0;
   std::uint64_t messages_received = 0;
@@ -81,6 +84,8 @@ struct TransportCounters {
   std::uint64_t udp_dropped_forged = 0;
   std::uint64_t udp_dropped_replayed = 0;
   std::uint64_t udp_dropped_closed_link = 0;
+  std::uint64_t relay_frames_sent = 0;
+  std::uint64_t relay_frames_dropped = 0;
 
   std::map<std::string, std::uint64_t> to_map() const;
 };

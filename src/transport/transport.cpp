@@ -1,12 +1,12 @@
 #include "transport/transport.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/check.h"
+#include "transport/relay/relay_client.h"
 #include "transport/shared_memory/shared_memory_endpoint.h"
 #include "transport/udp/udp_endpoint.h"
 
@@ -24,10 +24,16 @@ constexpr Duration kBlockedSendRetryInterval = 500us;
 
 struct Transport::State {
   explicit State(const TransportConfig& config)
-      : context{config}, udp(context), shared_memory(context) {}
+      : context{config},
+        relay(config.relay_port == 0 ? nullptr
+                                     : std::make_unique<RelayClient>(context, shared_memory)),
+        udp(context, relay.get()),
+        shared_memory(context) {}
 
   Link* find_or_open_link(NodeId peer);
   void poll_sockets();
+  void receive_relayed_frames();
+  void remove_closed_routes();
   void publish_events();
   void sleep_until(TimePoint deadline);
 
@@ -40,6 +46,7 @@ struct Transport::State {
   TimePoint next_socket_poll_time{};
   bool has_blocked_send = false;
   std::atomic<bool> is_interrupted = false;
+  std::unique_ptr<RelayClient> relay;
   UdpEndpoint udp;
   SharedMemoryEndpoint shared_memory;
 };
@@ -76,10 +83,25 @@ void Transport::State::poll_sockets() {
   if (is_due) {
     next_socket_poll_time = context.now + kSocketPollInterval;
     shared_memory.poll_sockets(messages);
+    if (relay) {
+      relay->consume_events();
+      relay->extract_frames(messages);  // Drops the last frames of an exited relay.
+    }
   }
   if (is_due || udp.is_active()) {
     udp.poll_socket();
   }
+  remove_closed_routes();
+}
+
+void Transport::State::receive_relayed_frames() {
+  for (const ReceivedDatagram& frame : relay->extract_frames(messages)) {
+    udp.handle_datagram(frame);
+  }
+  remove_closed_routes();
+}
+
+void Transport::State::remove_closed_routes() {
   for (const PeerEvent& event : context.pending_events) {
     if (event.kind != PeerEvent::Kind::kDiscovered) {
       routes.erase(event.peer);
@@ -109,11 +131,8 @@ void Transport::State::sleep_until(TimePoint deadline) {
     return;
   }
   if (shared_memory.begin_sleep() && !is_interrupted.load()) {
-    const Duration duration = std::min<Duration>(deadline - now, 1h);
-    const timespec timeout{duration / 1s, duration % 1s / 1ns};
-    std::array<pollfd, 2> requests{
-        {{shared_memory.get_descriptor(), POLLIN, 0}, {udp.get_descriptor(), POLLIN, 0}}};
-    ::ppoll(requests.data(), requests.size(), &timeout, nullptr);
+    wait_until_readable({shared_memory.get_descriptor(), udp.get_descriptor()},
+                        std::min<Duration>(deadline - now, 1h));
     ++context.counters.sleeps;
     next_socket_poll_time = {};
   }
@@ -182,7 +201,12 @@ Transport::Input Transport::receive_input(TimePoint now) {
   }
   if (state.context.pending_events.empty()) {
     state.shared_memory.read_messages(state.messages);
-    state.udp.read_messages(state.messages);
+    if (state.relay) {
+      state.receive_relayed_frames();
+    }
+    if (state.context.pending_events.empty()) {
+      state.udp.read_messages(state.messages);
+    }
   } else if (state.messages.empty()) {
     state.publish_events();
   }
@@ -193,7 +217,11 @@ Transport::Input Transport::receive_input(TimePoint now) {
 void Transport::transmit_output(TimePoint now) {
   state_->context.now = now;
   state_->shared_memory.notify_peers();
+  if (state_->relay) {
+    state_->relay->flush_output();
+  }
   state_->udp.transmit_frames();
+  state_->shared_memory.notify_peers();  // The relay.
 }
 
 void Transport::wait_until(TimePoint deadline) {
@@ -203,7 +231,8 @@ void Transport::wait_until(TimePoint deadline) {
   }
   if (state.context.pending_events.empty()) {
     state.sleep_until(
-        std::min({deadline, state.udp.get_deadline(), state.shared_memory.get_deadline()}));
+        std::min({deadline, state.udp.get_deadline(), state.shared_memory.get_deadline(),
+                  state.relay ? state.relay->get_deadline() : TimePoint::max()}));
   }
 }
 

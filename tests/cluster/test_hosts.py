@@ -1,5 +1,7 @@
 """join and host drains. Each host is a directory with its own loopback address."""
 
+import socket
+
 from cluster import finish_traffic, is_process_running, wait_until
 
 CARD_COUNTS = ("--service-cards", 2, "--interface-cards", 1)
@@ -54,6 +56,35 @@ def test_spread_control_plane_survives_the_first_host(start_cluster, create_clus
     assert len(status["service_cards"]) == 4
     assert status["lost_partition_count"] == 0
     assert status["connection_count"] >= 19_000
+
+
+def test_relays_carry_the_traffic_and_restart(start_cluster, create_cluster):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        relay_port = probe.getsockname()[1]
+    first_host = start_cluster(*get_host_options(1), "--relay-port", relay_port)
+    second_host = create_cluster()
+    second_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    generator = second_host.start_traffic(3)
+    assert "restarting relay" in second_host.run("restart", "--rolling").stderr
+    finish_traffic(generator)
+
+    def get_interface_cards():
+        return first_host.wait_until_balanced()["interface_cards"]
+
+    cards = get_interface_cards()
+    assert all(card["counters"]["relay_frames_sent"] > 0 for card in cards)
+    second_host.run("generate", "--local-cards", "--connections", "1k", "--packet-rate", "10k",
+                    "--duration", 0.2)
+    for before, after in zip(cards, get_interface_cards(), strict=True):
+        assert (after["packet_count"] > before["packet_count"]) == (after["host"] == "host2")
+
+
+def test_join_raises_the_timeouts(start_cluster, create_cluster):
+    first_host = start_cluster(*get_host_options(1))
+    first_host.run("settings", "set", "suspicion_timeout_ms=25", "lease_duration_ms=20")
+    create_cluster().run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    assert first_host.run_json("settings", "show")["suspicion_timeout_ms"] > 25
 
 
 def test_join_with_another_key_is_refused(cluster, create_cluster, tmp_path):

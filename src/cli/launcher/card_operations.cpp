@@ -93,6 +93,13 @@ void restart_etcd_member(const ClusterDirectory& directory, const HostState& sta
                     [&] { return is_etcd_healthy(directory, state.etcd_members[index]); });
 }
 
+void restart_relay(const ClusterDirectory& directory, const HostState& state) {
+  Launch launch(directory, state);
+  launch.commit();
+  const FileDescriptor lock = directory.acquire_lock();
+  launch.restart_relay();
+}
+
 /// A card that another host's command removed has exited, but still has its files.
 std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
                                               const json& members) {
@@ -196,6 +203,7 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
     ++restarted_count;
   };
   // Nothing waits for one process alone: it may need the others for a quorum.
+  if (state.relay_port != 0) restart_if_crashed(kRelayProcessName, [&] { launch.restart_relay(); });
   for (const std::size_t index : list_local_etcd_members(state)) {
     restart_if_crashed(get_etcd_process_name(index), [&] { launch.restart_etcd_member(index); });
   }
@@ -224,6 +232,9 @@ std::size_t restart_host(const ClusterDirectory& directory) {
   for (const std::size_t index : list_local_etcd_members(state)) {
     steps.emplace_back(get_etcd_process_name(index),
                        [&, index] { restart_etcd_member(directory, state, index); });
+  }
+  if (state.relay_port != 0) {
+    steps.emplace_back(kRelayProcessName, [&] { restart_relay(directory, state); });
   }
   std::vector<DaemonConfig> daemons =
       load_member_configs(directory, client.call_any_controller("/v1/members"));

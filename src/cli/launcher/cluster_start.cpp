@@ -138,11 +138,12 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   state.address = choose_host_address(options.host, "127.0.0.1");
   state.transport = options.host.transport.value_or(DaemonConfig{}.transport);
   state.mtu = options.host.mtu.value_or(DaemonConfig{}.mtu);
+  state.relay_port = options.relay_port;
+  state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
-  plan.timeouts =
-      choose_timeouts(machine, plan.counts, !is_loopback_address(state.address.ip_address));
+  plan.timeouts = choose_timeouts(machine, plan.counts, {});
   if (!options.controller_peers.empty()) plan.timeouts = add_election_allowance(plan.timeouts);
   apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
@@ -193,6 +194,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);
 
   Launch launch(directory, state, options.host.timeout_s);
+  launch.restart_relay();
   place_control_plane(options, launch.get_ports(), state);
   directory.save_host_state(state);
   start_processes(directory, options, plan, launch);

@@ -15,6 +15,7 @@ struct ClusterOptions {
   std::vector<std::string> controller_peers;
   std::optional<std::string> policy_text;
   SettingValues settings;
+  std::uint16_t relay_port = 0;
 };
 
 /// Implements `up`. Throws std::exception, after stopping the processes that it started.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/round_trip.h"
 
 namespace flowring {
 namespace {
@@ -71,6 +72,23 @@ CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch&
   return reply.at("first_id");
 }
 
+/// Raises the cluster's timeouts to those that this host needs, unless `up --set` chose them.
+/// Returns false if the cluster has not started.
+bool raise_timeouts(AdminClient& client, const SettingValues& timeouts,
+                    const ControllerOptions& options, const Launch& launch) {
+  if (std::any_of(timeouts.begin(), timeouts.end(),
+                  [&](const auto& timeout) { return options.settings.contains(timeout.first); })) {
+    return true;
+  }
+  bool is_started = false;
+  launch.wait_until("the timeouts fit this host", [&] {
+    is_started = !client.call_any_controller("/v1/members").empty();
+    if (is_started) client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
+    return true;
+  });
+  return is_started;
+}
+
 }  // namespace
 
 void join_cluster(const ClusterDirectory& directory, const JoinOptions& options) {
@@ -91,18 +109,25 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
       directory, {{seed}, key, directory.get_tls_files().authority}, launch);
   state.transport = host.transport.value_or(source.transport);
   state.mtu = host.mtu.value_or(source.mtu);
+  state.relay_port = source.relay_port;
+  state.relay_datagram_rate = host.relay_datagram_rate;
   state.record_limit = source.record_limit;
   state.start_generation = source.controller.start_generation;
   state.controllers = source.controllers;
   check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight),
                counts.service + 1);
+  launch.restart_relay();
   if (const std::optional<std::size_t> index = find_local_controller(state)) {
     start_local_controller(*index, source, state, launch);
   }
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
+  const SettingValues timeouts =
+      choose_timeouts(machine, counts, measure_round_trips(key, state.address.ip_address, seed));
+  const bool was_started = raise_timeouts(client, timeouts, source.controller, launch);
   launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);
+  if (!was_started) raise_timeouts(client, timeouts, source.controller, launch);
   fmt::print("started {} service cards and {} interface cards on host {}\ndirectory: {}\n",
              counts.service, counts.interface, state.address.host, directory.get_path().string());
 }

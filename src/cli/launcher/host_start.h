@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/launcher/launch.h"
+#include "transport/transport_config.h"
 
 // The steps that `up`, `join` and `down` share.
 
@@ -18,6 +19,7 @@ struct HostOptions {
   std::optional<std::uint16_t> port;
   std::optional<std::string> transport;
   std::optional<std::uint32_t> mtu;
+  std::uint32_t relay_datagram_rate = kDefaultRelayDatagramRate;
   std::string key_file;
   CpuOverrides cpus;
   std::uint32_t timeout_s = kDefaultLaunchTimeoutSeconds;

@@ -20,6 +20,9 @@ struct HostState {
   NodeAddress address;
   std::string transport;
   std::uint32_t mtu = 0;
+  /// 0 if the cluster has no relays.
+  std::uint16_t relay_port = 0;
+  std::uint32_t relay_datagram_rate = 0;
   CpuLayout cpu_layout;
   /// Of a service card of weight 1.
   std::uint64_t record_limit = 0;

@@ -71,6 +71,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.key_file = "../cluster.key";
   config.transport = state_.transport;
   config.mtu = state_.mtu;
+  config.relay_port = state_.relay_port;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
   return config;
@@ -115,6 +116,18 @@ void Launch::restart_etcd_member(std::size_t member_index) {
   ports_.lock_port(state_.etcd_members.at(member_index).peer_port);
   replace_process(get_etcd_process_name(member_index),
                   make_etcd_arguments(directory_, state_, member_index), true);
+}
+
+void Launch::restart_relay() {
+  if (state_.relay_port == 0) return;
+  ports_.lock_port(state_.relay_port);
+  replace_process(
+      kRelayProcessName,
+      {std::filesystem::read_symlink("/proc/self/exe"), "relay", "--address",
+       state_.address.ip_address, "--port", std::to_string(state_.relay_port), "--mtu",
+       std::to_string(state_.mtu), "--datagram-rate", std::to_string(state_.relay_datagram_rate),
+       "--key-file", directory_.get_key_path()},
+      true);
 }
 
 void Launch::replace_process(const std::string& name, std::vector<std::string> arguments,

@@ -11,6 +11,7 @@
 namespace flowring {
 
 inline constexpr std::uint32_t kDefaultLaunchTimeoutSeconds = 300;
+inline constexpr const char* kRelayProcessName = "relay";
 
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
 /// destructor removes them again. While it exists, SIGINT and SIGTERM make the waits throw.
@@ -33,6 +34,8 @@ class Launch {
   /// Replaces the process, if one is running, with a new one from the same configuration file.
   void restart_daemon(const DaemonConfig& config);
   void restart_etcd_member(std::size_t member_index);
+  /// Does nothing if the cluster has no relays.
+  void restart_relay();
 
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
   void wait_until(const std::string& description, const std::function<bool()>& condition,

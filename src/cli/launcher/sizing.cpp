@@ -17,9 +17,11 @@ constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 
 constexpr std::uint32_t kLargeMachineCoreCount = 16;
 constexpr std::uint32_t kMaxFastCardsPerCore = 3;
-constexpr std::uint32_t kRemoteSuspicionTimeoutMs = 150;
 /// An etcd election starts within 1 s, and a split vote needs a second one.
 constexpr Duration kElectionAllowance = std::chrono::seconds(2);
+constexpr std::uint32_t kSharedCoreSuspicionTimeoutMs = 150;
+/// Under load, the longest round trip is many times the median of idle hosts.
+constexpr int kRoundTripSafetyFactor = 32;
 
 }  // namespace
 
@@ -59,16 +61,23 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
   }
 }
 
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts) {
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
+                              RoundTripTimes round_trips) {
   const std::uint32_t cards_per_core =
       (counts.get_total() + machine.core_count - 1) / machine.core_count;
   const bool has_ample_cores = !machine.is_overloaded &&
                                machine.core_count >= kLargeMachineCoreCount &&
                                cards_per_core <= kMaxFastCardsPerCore;
-  if (has_ample_cores && !has_remote_hosts) return {};
+  const std::uint32_t default_ms = Settings{}.suspicion_timeout / std::chrono::milliseconds(1);
+  const std::uint32_t scheduling_ms =
+      has_ample_cores ? default_ms : std::max(80 * cards_per_core, kSharedCoreSuspicionTimeoutMs);
+  const std::uint32_t network_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(kRoundTripSafetyFactor * round_trips.median +
+                                                   2 * round_trips.maximum)
+          .count();
   const std::uint32_t suspicion_ms =
-      has_ample_cores ? kRemoteSuspicionTimeoutMs
-                      : std::clamp(80 * cards_per_core, kRemoteSuspicionTimeoutMs, 1000U);
+      std::min(std::max(scheduling_ms, default_ms + network_ms), 1000U);
+  if (suspicion_ms == default_ms) return {};
   const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
   return {{"suspicion_timeout_ms", std::to_string(suspicion_ms)},
           {"lease_duration_ms", std::to_string(suspicion_ms * 4 / 5)},

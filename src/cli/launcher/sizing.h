@@ -33,8 +33,16 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight);
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
                   std::uint32_t service_card_count);
 
+/// Measured to another host; 0 without one.
+struct RoundTripTimes {
+  Duration median{};
+  /// Includes the stalls of both hosts.
+  Duration maximum{};
+};
+
 /// Returns failure detection timeouts that a healthy card meets under full load.
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts, bool has_remote_hosts);
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
+                              RoundTripTimes round_trips);
 
 /// Returns `timeouts` for hosts that each run cards and an etcd member. When one fails, packets
 /// also wait for the elections of etcd and of the controllers.

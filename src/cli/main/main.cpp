@@ -24,7 +24,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_key_command,
     register_conntrack_command,
     register_bridge_command,
-    register_daemon_commands,
+    register_daemon_commands, register_relay_command,
     register_replay_command,
     register_generate_command,
     register_reference_command,

@@ -60,6 +60,7 @@ struct GeneratorOptions {
   std::uint32_t window_size = 0;
   /// The most consecutive packets of one family that a worker sends to one interface card.
   std::uint32_t burst_size = 512;
+  bool prefers_local_cards = false;
 
   double timeline_interval_s = 1;
   std::string history_path;

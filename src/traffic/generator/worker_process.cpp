@@ -29,7 +29,8 @@ class ProcessEnvironment final : public Environment {
         output_(output),
         client_(config.cluster_directory,
                 {.max_pending_packet_count = get_load_window_size(options) + PacketBatch::kCapacity,
-                 .has_dedicated_core = !config.cpus.empty()}) {}
+                 .has_dedicated_core = !config.cpus.empty(),
+                 .prefers_local_cards = options.prefers_local_cards}) {}
 
   TimePoint get_time() override { return Clock::now(); }
   double get_cpu_seconds() override { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }

@@ -53,7 +53,7 @@ Link* SharedMemoryEndpoint::find_link(NodeId peer) const {
   return entry == links_.end() ? nullptr : entry->second.get();
 }
 
-Link* SharedMemoryEndpoint::open_link(NodeId peer) {
+SharedMemoryLink* SharedMemoryEndpoint::open_link(NodeId peer) {
   const TransportConfig& config = context_.config;
   FileDescriptor socket = connect_to_local_peer(config.cluster_key, peer);
   if (!socket.is_open()) {

@@ -25,7 +25,7 @@ class SharedMemoryEndpoint {
   /// A link stays valid until remove_peer() or a PeerEvent for its peer.
   Link* find_link(NodeId peer) const;
   /// Returns nullptr if `peer` cannot share memory with this node. Throws std::system_error.
-  Link* open_link(NodeId peer);
+  SharedMemoryLink* open_link(NodeId peer);
   void remove_peer(NodeId peer);
   std::size_t get_link_count() const { return links_.size(); }
   std::size_t get_polled_link_count() const { return polled_links_.size(); }

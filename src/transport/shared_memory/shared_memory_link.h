@@ -51,11 +51,14 @@ class SharedMemoryLink final : public Link {
   /// As QueueReader::read_messages().
   std::size_t read_messages(Channel channel, std::size_t byte_budget,
                             std::vector<InboundMessage>& messages) {
+    byte_budget = std::max<std::size_t>(byte_budget, min_read_budget_);
     return readers_[to_index(channel)].read_messages(byte_budget, [&](ByteSpan bytes) {
       messages.push_back({peer_, channel, bytes});
       has_new_data_traffic_ |= channel == Channel::kData;
     });
   }
+
+  void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 
   bool is_polled() const { return is_polled_; }
   bool was_ever_polled() const { return was_ever_polled_; }
@@ -69,6 +72,7 @@ class SharedMemoryLink final : public Link {
  private:
   std::array<QueueReader, kChannels.size()> readers_;
   NodeId peer_;
+  std::uint32_t min_read_budget_ = 0;
   Side side_;
   bool is_polled_ = false;
   bool was_ever_polled_ = false;

@@ -14,6 +14,11 @@ constexpr Duration kMinTimeoutMargin = 200us;
 constexpr Duration kInitialRoundTripTime = 2ms;
 constexpr Duration kMaxProbeInterval = 500ms;
 
+/// A path with a shorter round trip has no queue, and never coalesces.
+constexpr Duration kMinCoalescingRoundTripTime = 1ms;
+constexpr Duration kMaxCoalescingInterval = 10ms;
+constexpr std::size_t kMaxCoalescedSize = std::size_t{16} * 1024;
+
 constexpr std::size_t kMinCongestionWindow = std::size_t{32} * 1024;
 constexpr std::size_t kInitialCongestionWindow = std::size_t{128} * 1024;
 /// The growth of the congestion window for each window of acknowledged bytes.
@@ -29,6 +34,14 @@ ReliableLink::ReliableLink(std::size_t max_body_size)
     : max_segment_size_(max_body_size - sizeof(SegmentHeader)),
       congestion_window_(kInitialCongestionWindow) {
   advertised_offset_limits_.fill(kInitialStreamPosition + kStreamWindowSize);
+}
+
+bool ReliableLink::send_message(Channel channel, MessageParts parts) {
+  SendStream& stream = send_streams_[to_index(channel)];
+  // A full stream would take seconds to pass through a small window. The caller can refuse load.
+  const bool is_backlogged = channel == Channel::kData && delay_window_.is_reduced() &&
+                             stream.get_unsent_size() >= 2 * delay_window_.get_size();
+  return !is_backlogged && stream.append_message(parts);
 }
 
 bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimePoint now) {
@@ -68,7 +81,7 @@ bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimeP
 void ReliableLink::handle_segment(const SegmentHeader& header, ByteSpan payload, TimePoint now) {
   receive_streams_[header.channel_index].insert_segment(header.sequence, payload);
   acknowledgement_deadline_ =
-      std::min(acknowledgement_deadline_, has_gap() ? now : now + kAcknowledgementDelay);
+      std::min(acknowledgement_deadline_, has_gap() ? now : now + get_acknowledgement_delay());
 }
 
 void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
@@ -82,7 +95,10 @@ void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
   if (acknowledged_size > 0) {
     const auto sample_us =
         static_cast<std::int32_t>(to_timestamp_us(now) - header.echoed_timestamp_us);
-    update_round_trip_time(std::max(sample_us, 1) * 1us);
+    const Duration sample = std::max(sample_us, 1) * 1us;
+    update_round_trip_time(sample);
+    delay_window_.record_acknowledgement(sample, acknowledged_size,
+                                         get_in_flight_size() + acknowledged_size, now);
     congestion_window_ = std::min<std::size_t>(
         congestion_window_ + kCongestionWindowIncrement * acknowledged_size / congestion_window_,
         kStreamWindowSize);
@@ -138,7 +154,7 @@ void ReliableLink::detect_losses(TimePoint now) {
 Duration ReliableLink::get_probe_timeout(TimePoint now) const {
   const Duration timeout = round_trip_time_.value_or(kInitialRoundTripTime) +
                            std::max(4 * round_trip_variation_, kMinTimeoutMargin) +
-                           kAcknowledgementDelay;
+                           kAcknowledgementDelay + 3 * get_coalescing_interval();
   // Exponential back-off by 9/8: the link resumes within an eighth of an outage's duration.
   return std::min(std::max(timeout, (now - silence_start_time_) / 8), kMaxProbeInterval);
 }
@@ -147,15 +163,36 @@ std::size_t ReliableLink::get_in_flight_size() const {
   return send_streams_[0].get_in_flight_size() + send_streams_[1].get_in_flight_size();
 }
 
+std::size_t ReliableLink::get_window_size(Channel channel) const {
+  return channel == Channel::kData ? std::min(congestion_window_, delay_window_.get_size())
+                                   : congestion_window_;
+}
+
 std::optional<Channel> ReliableLink::find_sendable_channel() const {
   // The congestion window applies to each channel separately, so data never blocks control.
   for (const Channel channel : kChannels) {
     const SendStream& stream = send_streams_[to_index(channel)];
-    if (stream.get_in_flight_size() < congestion_window_ && stream.has_sendable_segment()) {
+    if (stream.get_in_flight_size() < get_window_size(channel) && stream.has_sendable_segment()) {
       return channel;
     }
   }
   return std::nullopt;
+}
+
+Duration ReliableLink::get_coalescing_interval() const {
+  const Duration excess = round_trip_time_.value_or(Duration{}) - kMinCoalescingRoundTripTime;
+  return std::clamp(excess, Duration{}, kMaxCoalescingInterval);
+}
+
+/// Outlasts the coalescing interval, so that the next segment carries the acknowledgement.
+Duration ReliableLink::get_acknowledgement_delay() const {
+  return kAcknowledgementDelay + 2 * get_coalescing_interval();
+}
+
+bool ReliableLink::should_coalesce_data(TimePoint now) const {
+  const SendStream& stream = send_streams_[to_index(Channel::kData)];
+  return now != data_send_time_ && now < data_send_time_ + get_coalescing_interval() &&
+         stream.get_unsent_size() < kMaxCoalescedSize && !stream.has_lost_segment();
 }
 
 bool ReliableLink::prepare_frame(TimePoint now) {
@@ -168,7 +205,11 @@ bool ReliableLink::prepare_frame(TimePoint now) {
     silence_start_time_ = now;
     probe_deadline_ = now + get_probe_timeout(now);
   }
-  return now >= get_deadline() || find_sendable_channel().has_value();
+  const std::optional<Channel> channel = find_sendable_channel();
+  const bool is_coalescing = channel == Channel::kData && should_coalesce_data(now);
+  coalescing_deadline_ =
+      is_coalescing ? data_send_time_ + get_coalescing_interval() : TimePoint::max();
+  return now >= get_deadline() || (channel && !is_coalescing);
 }
 
 SegmentHeader ReliableLink::make_header(TimePoint now) {
@@ -198,11 +239,12 @@ ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint
   const std::optional<Channel> channel = find_sendable_channel();
   if (channel) {
     header.channel_index = to_index(*channel);
+    data_send_time_ = channel == Channel::kData ? now : data_send_time_;
     const SendStream::Transmission transmission = send_streams_[header.channel_index].take_segment(
-        max_segment_size_, frame.frame_number, now);
+        std::min(max_segment_size_, get_window_size(*channel)), frame.frame_number, now);
     header.sequence = transmission.sequence;
     frame.is_retransmission = transmission.is_retransmission;
-    if (frame.is_retransmission || get_in_flight_size() >= congestion_window_ / 2) {
+    if (frame.is_retransmission || get_in_flight_size() >= get_window_size(*channel) / 2) {
       header.flags |= SegmentHeader::kRequestsAcknowledgement;
     }
     append_payload(transmission.payload);
@@ -220,7 +262,8 @@ ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint
 }
 
 TimePoint ReliableLink::get_deadline() const {
-  return std::min({acknowledgement_deadline_, loss_deadline_, probe_deadline_});
+  return std::min(
+      {acknowledgement_deadline_, loss_deadline_, probe_deadline_, coalescing_deadline_});
 }
 
 }  // namespace flowring

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "transport/udp/delay_window.h"
 #include "transport/udp/stream.h"
 
 namespace flowring {
@@ -34,6 +35,9 @@ static_assert(sizeof(SegmentHeader) == 40);
 /// Every transmission has a new frame number. A segment is lost if a later frame has arrived and
 /// 1.25 round trips have passed. When acknowledgements stop, the link sends small probes, whose
 /// answer reveals the losses, so a slow or paused receiver causes no retransmission.
+///
+/// On a slow path, small amounts of data wait for up to one round trip after the previous
+/// segment. Queueing lengthens the round trip, so the frame rate settles below the path's limit.
 class ReliableLink {
  public:
   struct OutboundFrame {
@@ -45,9 +49,7 @@ class ReliableLink {
   explicit ReliableLink(std::size_t max_body_size);
 
   /// Returns false, and queues nothing, if the channel is full.
-  bool send_message(Channel channel, MessageParts parts) {
-    return send_streams_[to_index(channel)].append_message(parts);
-  }
+  bool send_message(Channel channel, MessageParts parts);
 
   /// Returns false if `body` is malformed. Invalidates the messages read so far.
   bool handle_frame(std::uint64_t frame_number, ByteSpan body, TimePoint now);
@@ -78,7 +80,11 @@ class ReliableLink {
   void detect_losses(TimePoint now);
   Duration get_probe_timeout(TimePoint now) const;
   std::size_t get_in_flight_size() const;
+  std::size_t get_window_size(Channel channel) const;
   std::optional<Channel> find_sendable_channel() const;
+  Duration get_coalescing_interval() const;
+  Duration get_acknowledgement_delay() const;
+  bool should_coalesce_data(TimePoint now) const;
   bool has_gap() const { return receive_streams_[0].has_gap() || receive_streams_[1].has_gap(); }
   SegmentHeader make_header(TimePoint now);
 
@@ -93,11 +99,15 @@ class ReliableLink {
   /// Losses up to this frame have already reduced the congestion window.
   std::uint64_t recovery_frame_number_ = 0;
   std::size_t congestion_window_;
+  DelayWindow delay_window_;
   std::optional<Duration> round_trip_time_;
   Duration round_trip_variation_{};
   TimePoint loss_deadline_ = TimePoint::max();
   TimePoint probe_deadline_ = TimePoint::max();
   TimePoint silence_start_time_{};
+  /// When the data channel last sent a segment.
+  TimePoint data_send_time_{};
+  TimePoint coalescing_deadline_ = TimePoint::max();
 
   // Receiving.
   std::uint64_t received_frame_number_ = 0;

@@ -41,7 +41,7 @@ bool SendStream::append_message(MessageParts parts) {
 }
 
 std::size_t SendStream::get_sendable_size() const {
-  const std::size_t unsent_size = buffer_.get_size() - (sent_offset_ - acknowledged_offset_);
+  const std::size_t unsent_size = get_unsent_size();
   if (unsent_size == 0 || segments_.size() == kMaxOutstandingSegmentCount) {
     return 0;
   }

@@ -84,6 +84,10 @@ class SendStream {
   /// and not after `latest_send_time`.
   LossReport detect_losses(std::uint64_t received_frame_number, TimePoint latest_send_time);
 
+  std::size_t get_unsent_size() const {
+    return buffer_.get_size() - (sent_offset_ - acknowledged_offset_);
+  }
+  bool has_lost_segment() const { return lost_count_ > 0; }
   /// Returns whether every queued byte has been acknowledged.
   bool is_empty() const { return buffer_.get_size() == 0; }
   std::size_t get_in_flight_size() const { return in_flight_size_; }

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "transport/relay/relay_client.h"
 #include "transport/udp/reliable_link.h"
 
 namespace flowring {
@@ -19,15 +20,22 @@ constexpr std::size_t kMaxReceiveBatchCount = 8;
 /// Counts against the byte budget, which thereby also limits the number of messages.
 constexpr std::size_t kMessageOverhead = 32;
 
+std::size_t compute_max_frame_size(const UdpSocket& socket, bool is_relayed) {
+  const std::size_t size = socket.get_max_datagram_size();
+  return is_relayed ? std::min(size - sizeof(BundleItemHeader), kMaxRelayedFrameSize) : size;
+}
+
 }  // namespace
 
 struct UdpEndpoint::UdpLink final : Link {
-  UdpLink(UdpEndpoint& owner, const FrameHeader& first_header, const SocketAddress& peer_address)
+  UdpLink(UdpEndpoint& owner, const FrameHeader& first_header, const SocketAddress& peer_address,
+          bool uses_relay)
       : endpoint(owner),
+        is_relayed(uses_relay),
         header(first_header),
         address(peer_address),
         signer(owner.context_.config.cluster_key, first_header),
-        streams(owner.socket_.get_max_datagram_size() - kFrameOverhead) {}
+        streams(compute_max_frame_size(owner.socket_, uses_relay) - kFrameOverhead) {}
 
   bool send_message(Channel channel, MessageParts parts) override {
     if (!streams.send_message(channel, parts)) {
@@ -50,7 +58,8 @@ struct UdpEndpoint::UdpLink final : Link {
   UdpEndpoint& endpoint;
   TimePoint deadline = TimePoint::max();  ///< Finite exactly while in `scheduled_links_`.
   bool is_readable = false;               ///< True exactly while in `readable_links_`.
-  FrameHeader header;                     ///< Of the last frame sent.
+  bool is_relayed;
+  FrameHeader header;  ///< Of the last frame sent.
   SocketAddress address;
   FrameAuthenticator signer;
   std::optional<FrameAuthenticator> verifier;  ///< Set together with `header.receiver_epoch`.
@@ -58,7 +67,8 @@ struct UdpEndpoint::UdpLink final : Link {
   ReplayWindow replay_window;
 };
 
-UdpEndpoint::UdpEndpoint(LinkContext& context) : context_(context), socket_(context) {}
+UdpEndpoint::UdpEndpoint(LinkContext& context, RelayClient* relay)
+    : context_(context), relay_(relay), socket_(context) {}
 
 UdpEndpoint::~UdpEndpoint() {
   for (const auto& [peer, link] : links_) {
@@ -87,14 +97,19 @@ std::optional<SocketAddress> UdpEndpoint::parse_peer_address(const NodeAddress& 
 
 Link* UdpEndpoint::open_link(NodeId peer, const NodeAddress& address) {
   const auto socket_address = parse_peer_address(address);
-  return socket_address ? &add_link(peer, *socket_address) : nullptr;
+  // Only a member's address has a `host`. A client is not attached to a relay.
+  const bool is_relayed = relay_ != nullptr && !address.host.empty() &&
+                          address.ip_address != context_.config.address.ip_address;
+  return socket_address ? &add_link(peer, *socket_address, is_relayed) : nullptr;
 }
 
-UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& address) {
+UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& address,
+                                            bool is_relayed) {
   FLOWRING_CHECK(last_epoch_ < std::numeric_limits<LinkEpoch>::max());  // A key must not repeat.
   const FrameHeader header{
       .sender = context_.config.node_id, .receiver = peer, .sender_epoch = ++last_epoch_};
-  return *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address)).first->second;
+  return *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address, is_relayed))
+              .first->second;
 }
 
 void UdpEndpoint::remove_peer(NodeId peer) {
@@ -181,7 +196,7 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   }
   if (header.type != FrameType::kStream) {
     handle_unlinked_frame(header, *datagram.source);
-  } else if (UdpLink* accepted_link = accept_epoch(header, *datagram.source)) {
+  } else if (UdpLink* accepted_link = accept_epoch(header, datagram)) {
     accepted_link->header.receiver_epoch = header.sender_epoch;
     accepted_link->verifier = std::move(verifier);
     handle_stream_frame(*accepted_link, frame);
@@ -207,7 +222,7 @@ bool UdpEndpoint::verify_datagram(FrameAuthenticator& authenticator, const Frame
 /// Returns the link for an authentic frame whose `sender_epoch` no open link has, or nullptr if the
 /// frame belongs to a closed link.
 UdpEndpoint::UdpLink* UdpEndpoint::accept_epoch(const FrameHeader& header,
-                                                const SocketAddress& source) {
+                                                const ReceivedDatagram& datagram) {
   UdpLink* link = find_udp_link(header.sender);
   if (link != nullptr && link->verifier) {
     if (header.sender_epoch < link->header.receiver_epoch) {
@@ -220,7 +235,7 @@ UdpEndpoint::UdpLink* UdpEndpoint::accept_epoch(const FrameHeader& header,
     return nullptr;
   }
   if (header.receiver_epoch == kNoEpoch) {
-    return link != nullptr ? link : &add_link(header.sender, source);
+    return link != nullptr ? link : &add_link(header.sender, *datagram.source, datagram.is_relayed);
   }
   if (link != nullptr && header.receiver_epoch == link->header.sender_epoch) {
     return link;
@@ -290,7 +305,9 @@ void UdpEndpoint::schedule_link(UdpLink& link) {
     scheduled_links_.push_back(&link);
   }
   transmit_deadline_ = TimePoint::min();
-  active_deadline_ = context_.now + kActivityTimeout;
+  if (!link.is_relayed) {
+    active_deadline_ = context_.now + kActivityTimeout;
+  }
 }
 
 void UdpEndpoint::transmit_frames() {
@@ -314,7 +331,11 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
     const std::size_t size = frame.body_size + kFrameOverhead;
     link.header.frame_number = frame.frame_number;
     link.signer.sign_frame(link.header, {datagram, size});
-    socket_.commit_datagram(link.address, size);
+    if (link.is_relayed) {
+      relay_->send_frame(link.address, {datagram, size});
+    } else {
+      socket_.commit_datagram(link.address, size);
+    }
     context_.counters.udp_retransmissions += frame.is_retransmission ? 1 : 0;
   }
   link.deadline = link.streams.get_deadline();

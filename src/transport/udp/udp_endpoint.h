@@ -11,6 +11,8 @@
 
 namespace flowring {
 
+class RelayClient;
+
 /// Opens, authenticates and closes a node's UDP links, and answers discovery. Not thread-safe.
 ///
 /// A link needs no handshake. Each side names it by an epoch of its own, which selects the key of
@@ -18,8 +20,8 @@ namespace flowring {
 /// only higher ones, so a closed link cannot be replayed.
 class UdpEndpoint {
  public:
-  /// Throws as UdpSocket does.
-  explicit UdpEndpoint(LinkContext& context);
+  /// `relay` is nullptr on a host without a relay. Throws as UdpSocket does.
+  UdpEndpoint(LinkContext& context, RelayClient* relay);
   /// Tells the peers, unreliably, that this node has exited.
   ~UdpEndpoint();
 
@@ -34,6 +36,8 @@ class UdpEndpoint {
   void release_closed_links();
   /// Moves datagrams from the socket to the links, which invalidates the messages read so far.
   void poll_socket();
+  /// Moves one datagram to its link, with the same effect.
+  void handle_datagram(const ReceivedDatagram& datagram);
   void read_messages(std::vector<InboundMessage>& messages);
   void transmit_frames();
 
@@ -52,7 +56,7 @@ class UdpEndpoint {
 
   UdpLink* find_udp_link(NodeId peer) const;
   std::optional<SocketAddress> parse_peer_address(const NodeAddress& address);
-  UdpLink& add_link(NodeId peer, const SocketAddress& address);
+  UdpLink& add_link(NodeId peer, const SocketAddress& address, bool is_relayed);
   void close_link(UdpLink& link);
   void handle_link_end(UdpLink& link, PeerEvent::Kind kind);
   void schedule_link(UdpLink& link);
@@ -60,14 +64,14 @@ class UdpEndpoint {
   void send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch receiver_epoch,
                            const SocketAddress& address);
 
-  void handle_datagram(const ReceivedDatagram& datagram);
   bool verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
                        const ReceivedDatagram& datagram);
-  UdpLink* accept_epoch(const FrameHeader& header, const SocketAddress& source);
+  UdpLink* accept_epoch(const FrameHeader& header, const ReceivedDatagram& datagram);
   void handle_stream_frame(UdpLink& link, const ParsedFrame& frame);
   void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
 
   LinkContext& context_;
+  RelayClient* relay_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<UdpLink>> links_;
   std::vector<UdpLink*> readable_links_;
   /// The links that have output or a running timer.

@@ -22,6 +22,12 @@ union SocketAddress {
   /// The result has an empty `host`.
   NodeAddress to_node_address() const;
   std::string to_string() const;
+  std::uint16_t get_port() const { return ntohs(storage.sin6_port); }
+  SocketAddress with_port(std::uint16_t port) const {
+    SocketAddress address = *this;
+    address.storage.sin6_port = htons(port);
+    return address;
+  }
 
   sockaddr_in6 storage{};
   sockaddr generic;
@@ -30,6 +36,7 @@ union SocketAddress {
 struct ReceivedDatagram {
   const SocketAddress* source = nullptr;
   ByteSpan bytes;
+  bool is_relayed = false;
 };
 
 /// A non-blocking UDP socket that batches with sendmmsg(), recvmmsg(), GSO and GRO.

@@ -44,11 +44,23 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
     for (const std::uint32_t card_count : {0, 4, 48, 1000}) {
       for (const bool is_remote : {false, true}) {
         const Settings settings = apply_setting_values(
-            {}, choose_timeouts(make_machine(core_count), {card_count, 12}, is_remote));
+            {}, choose_timeouts(make_machine(core_count), {card_count, 12},
+                                {std::chrono::milliseconds(is_remote ? 1 : 0)}));
         EXPECT_EQ(settings == Settings{}, core_count == 32 && card_count <= 48 && !is_remote);
       }
     }
   }
+}
+
+TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
+  const auto choose_timeout = [](int round_trip_us) {
+    return choose_timeouts(make_machine(32), {8, 4},
+                           {std::chrono::microseconds(round_trip_us), std::chrono::milliseconds(5)})
+        .at("suspicion_timeout_ms");
+  };
+  EXPECT_EQ(choose_timeout(100), "39");
+  EXPECT_EQ(choose_timeout(2000), "99");
+  EXPECT_EQ(choose_timeout(400'000), "1000");
 }
 
 TEST(MachineTest, ReadsAncestorCgroupLimitsAndLoad) {

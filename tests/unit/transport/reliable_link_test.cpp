@@ -191,6 +191,32 @@ TEST(ReliableLinkTest, segments_carry_the_acknowledgements) {
   EXPECT_NEAR(to_seconds(network.get_link(0).get_round_trip_time().value()), 40e-6, 2e-6);
 }
 
+TEST(ReliableLinkTest, slow_path_coalesces_data_but_not_control_messages) {
+  for (const Channel channel : kChannels) {
+    SimulatedNetwork network({.one_way_delay = 4ms}, 0);
+    network.make_message = make_small_message;
+    for (int step = 0; step < 10000; ++step) {
+      network.send_next_message(0, channel);
+      network.run_for(100us);
+    }
+    EXPECT_EQ(network.frame_count < 1000, channel == Channel::kData) << network.frame_count;
+    EXPECT_LT(network.get_latency(1), channel == Channel::kData ? 16ms : 5ms);
+  }
+}
+
+TEST(ReliableLinkTest, data_leaves_no_long_queue_ahead_of_control_messages) {
+  SimulatedNetwork network({.time_per_byte = 1us}, 0);  // A full window would take 500 ms.
+  for (int step = 0; step < 10; ++step) {
+    measure_goodput(network);
+  }
+  EXPECT_GT(network.delivered_size, 1'700'000U);
+  network.is_data_read = false;
+  network.latencies.clear();
+  network.send_next_message(0, Channel::kControl);
+  network.run_for(50ms);
+  EXPECT_EQ(network.latencies.size(), 1U);
+}
+
 TEST(ReliableLinkTest, a_loss_costs_a_few_round_trips) {
   // A lost message is revealed by the next one, or, if it is the last one, by a probe.
   for (const auto& [interval, limit] : {std::pair{50us, 2000us}, std::pair{20000us, 3500us}}) {

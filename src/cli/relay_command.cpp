@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/count.h"
+#include "cli/stop_signal.h"
+#include "daemon/process_resources.h"
+#include "transport/relay/host_relay.h"
+
+namespace flowring {
+namespace {
+
+struct RelayArguments {
+  TransportConfig config;
+  std::string key_file;
+  std::uint32_t datagram_rate = kDefaultRelayDatagramRate;
+};
+
+void run_relay_command(RelayArguments& arguments) {
+  arguments.config.cluster_key = load_cluster_key(arguments.key_file);
+  raise_open_file_limit();
+  request_low_scheduling_latency();
+  std::signal(SIGHUP, SIG_IGN);
+  HostRelay relay(arguments.config, arguments.datagram_rate);
+  relay.run_until_stopped(install_stop_signal_handler());
+  for (const auto& [name, value] : relay.get_counters().to_map()) {
+    if (value != 0) fmt::print(stderr, "{}={}\n", name, value);
+  }
+}
+
+}  // namespace
+
+void register_relay_command(CLI::App& app, GlobalOptions& /*options*/) {
+  const auto arguments = std::make_shared<RelayArguments>();
+  NodeAddress& address = arguments->config.address;
+  CLI::App& command = *app.add_subcommand("relay", "Run this host's relay in the foreground");
+  command.add_option("--address", address.ip_address, "The ip_address of this host's daemons")
+      ->required();
+  command.add_option("--port", address.port, "The relay_port of every daemon")
+      ->check(CLI::Range(1, 65535))
+      ->required();
+  command.add_option("--key-file", arguments->key_file, "A file with the cluster key")->required();
+  command.add_option("--mtu", arguments->config.mtu, "The mtu of this host's daemons")
+      ->check(CLI::Range(kMinMtu, kMaxMtu))
+      ->capture_default_str();
+  command
+      .add_option("--datagram-rate", arguments->datagram_rate,
+                  "The most datagrams a second that are not full")
+      ->transform(expand_count)
+      ->check(CLI::Range(1000, 10'000'000))
+      ->capture_default_str();
+  command.callback([arguments] { run_relay_command(*arguments); });
+}
+
+}  // namespace flowring
