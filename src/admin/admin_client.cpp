@@ -112,6 +112,10 @@ json AdminClient::call_any_controller(const std::string& path,
   }
 }
 
+json AdminClient::list_host_members(const std::string& host) {
+  return call_any_controller(httplib::append_query_params("/v1/members", {{"host", host}}));
+}
+
 bool AdminClient::find_leader() {
   const std::size_t first_index = preferred_index_;
   std::size_t failure_count = 0;

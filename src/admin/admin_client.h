@@ -30,6 +30,8 @@ class AdminClient {
   nlohmann::json post(const std::string& path, const nlohmann::json& body);
   nlohmann::json post_text(const std::string& path, const std::string& body);
 
+  /// Asks any controller. The reply stays small in a large cluster, so it suits polling.
+  nlohmann::json list_host_members(const std::string& host);
   /// Tries each controller once, leading or not. A request with a `body` is a POST.
   nlohmann::json call_any_controller(const std::string& path,
                                      const std::optional<std::string>& body = std::nullopt);

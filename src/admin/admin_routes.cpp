@@ -79,8 +79,15 @@ json get_status(AdminBackend& backend, const Request& request) {
   return run_admin_command(backend, request, GetStatusCommand{}).status;
 }
 
-json get_members(AdminBackend& backend, const Request& /*request*/) {
-  return read_state(backend, [](const ClusterState& state) { return state.get_members(); });
+json get_members(AdminBackend& backend, const Request& request) {
+  const std::string host = request.get_param_value("host");
+  return read_state(backend, [&](const ClusterState& state) {
+    std::vector<Member> members;
+    std::copy_if(state.get_members().begin(), state.get_members().end(),
+                 std::back_inserter(members),
+                 [&](const Member& member) { return host.empty() || member.address.host == host; });
+    return members;
+  });
 }
 
 json get_policy(AdminBackend& backend, const Request& /*request*/) {

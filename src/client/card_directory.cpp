@@ -17,6 +17,22 @@ bool is_available(const ClusterView::Card& card) {
   return card.status == ClusterView::CardStatus::kAvailable;
 }
 
+/// Keeps the cards of `host` and a few substitutes. A session with every card would make each
+/// change of the card list cost the product of the cluster's clients and cards.
+void remove_distant_cards(std::vector<ClusterView::Card>& cards, const std::string& host) {
+  constexpr int kSubstituteCount = 4;
+  const auto is_local = [&](const ClusterView::Card& card) { return card.address.host == host; };
+  const auto first_local = std::find_if(cards.begin(), cards.end(), is_local);
+  if (host.empty() || first_local == cards.end()) {
+    return;
+  }
+  std::rotate(cards.begin(), first_local, cards.end());
+  int remote_count = 0;
+  std::erase_if(cards, [&](const ClusterView::Card& card) {
+    return !is_local(card) && (!is_available(card) || ++remote_count > kSubstituteCount);
+  });
+}
+
 }  // namespace
 
 CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, std::string preferred_host,
@@ -63,8 +79,9 @@ void CardDirectory::handle_view(CardSession& session, const SessionHeader& heade
 
 void CardDirectory::replace_view(const ClusterView& view) {
   view_ = view;
+  remove_distant_cards(view_.cards, preferred_host_);
   auto unlisted_sessions = std::exchange(sessions_, {});
-  for (const ClusterView::Card& card : view.cards) {
+  for (const ClusterView::Card& card : view_.cards) {
     if (const auto found = unlisted_sessions.find(card.node_id); found != unlisted_sessions.end()) {
       sessions_[card.node_id] = std::move(found->second);
       unlisted_sessions.erase(found);

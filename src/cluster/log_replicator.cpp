@@ -9,8 +9,18 @@ namespace {
 
 constexpr std::size_t kMaxRecentEntryCount = 4096;
 constexpr std::size_t kMaxRecentBytes = std::size_t{2} << 20U;
-/// A missing entry is usually already on its way from the controller.
-constexpr Duration kFetchDelay = std::chrono::milliseconds(1);
+constexpr std::size_t kMaxDirectEntryCount = 96;
+constexpr std::size_t kMaxDirectSnapshotCount = 8;
+
+/// A missing entry is usually already on its way from the controller, whose broadcast takes longer
+/// in a larger cluster. A snapshot costs the polling thread of its source milliseconds.
+Duration compute_fetch_delay(const ClusterState& state) {
+  using namespace std::chrono_literals;
+  if (state.get_version() == 0) {
+    return state.get_settings().heartbeat_timeout / 4;
+  }
+  return std::max<Duration>(1ms, 30us * std::ssize(state.get_members()));
+}
 
 }  // namespace
 
@@ -42,6 +52,7 @@ void LogReplicator::apply_snapshot(std::string_view snapshot_bytes, TimePoint no
 }
 
 void LogReplicator::finish_change(const StateChange& change, TimePoint now) {
+  snapshot_bytes_.reset();
   if (fetch_ && fetch_->version <= state_.get_version()) {
     fetch_.reset();
   }
@@ -90,7 +101,11 @@ void LogReplicator::publish_last_entry(TimePoint now) {
 
 void LogReplicator::broadcast_message(const std::vector<const Member*>& recipients,
                                       proto::ControlMessage message) {
-  for (const RelayGroup& group : make_relay_groups(recipients)) {
+  const std::size_t max_direct_count =
+      message.log_data().snapshot().empty() || state_.get_members().size() <= kMaxDirectEntryCount
+          ? kMaxDirectEntryCount
+          : kMaxDirectSnapshotCount;
+  for (const RelayGroup& group : make_relay_groups(recipients, max_direct_count)) {
     message.mutable_log_data()->mutable_relay_targets()->Assign(group.targets.begin(),
                                                                 group.targets.end());
     channel_.send_message(group.relays, message);
@@ -155,9 +170,12 @@ void LogReplicator::record_response(NodeId peer, TimePoint now) {
   responses_[peer] = {state_.get_version(), now + state_.get_settings().heartbeat_timeout};
 }
 
-proto::ControlMessage LogReplicator::make_snapshot_message() const {
+proto::ControlMessage LogReplicator::make_snapshot_message() {
+  if (!snapshot_bytes_) {
+    snapshot_bytes_ = state_.serialize_snapshot();
+  }
   proto::ControlMessage message = make_entries_message(0);
-  message.mutable_log_data()->set_snapshot(state_.serialize_snapshot());
+  message.mutable_log_data()->set_snapshot(*snapshot_bytes_);
   return message;
 }
 
@@ -177,10 +195,8 @@ void LogReplicator::note_peer_version(NodeId peer, RingVersion version, TimePoin
   }
   const Settings& settings = state_.get_settings();
   if (!fetch_) {
-    // A snapshot costs a card's polling thread milliseconds, so wait longer for the controller's.
     fetch_ = Fetch{};
-    fetch_->request_time =
-        now + (state_.get_version() == 0 ? settings.suspicion_timeout / 2 : kFetchDelay);
+    fetch_->request_time = now + compute_fetch_delay(state_);
   }
   fetch_->version = std::max(fetch_->version, version);
   fetch_->source = peer;
@@ -209,7 +225,8 @@ TimePoint LogReplicator::process_timeouts(TimePoint now) {
       fetch_.reset();
       return TimePoint::max();
     }
-    fetch_->request_time = now + state_.get_settings().suspicion_timeout / 4;
+    fetch_->request_time =
+        now + std::max(state_.get_settings().suspicion_timeout / 4, compute_fetch_delay(state_));
   }
   return fetch_->request_time;
 }

@@ -68,7 +68,7 @@ class LogReplicator {
   void record_response(NodeId peer, TimePoint now);
   void broadcast_message(const std::vector<const Member*>& recipients,
                          proto::ControlMessage message);
-  proto::ControlMessage make_snapshot_message() const;
+  proto::ControlMessage make_snapshot_message();
   proto::ControlMessage make_entries_message(std::size_t entry_count) const;
 
   NodeId self_;
@@ -83,6 +83,8 @@ class LogReplicator {
   std::optional<Fetch> fetch_;
   std::map<NodeId, Response> responses_;
   std::uint64_t rejected_count_ = 0;
+  /// The last snapshot that was sent, until the state changes.
+  std::optional<std::string> snapshot_bytes_;
 };
 
 }  // namespace flowring

@@ -5,18 +5,18 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kMaxDirectRecipientCount = 96;
 constexpr std::size_t kRelaysPerGroup = 2;
 constexpr std::size_t kMaxTargetsPerGroup = 30;
 
 }  // namespace
 
-std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& recipients) {
+std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& recipients,
+                                          std::size_t max_direct_count) {
   // The first group lists the recipients that get the entry directly and pass it to nobody.
   std::vector<RelayGroup> groups(1);
   std::map<std::string_view, std::size_t> group_indexes_by_host;
   for (const Member* member : recipients) {
-    if (recipients.size() <= kMaxDirectRecipientCount || member->is_suspected) {
+    if (recipients.size() <= max_direct_count || member->is_suspected) {
       groups.front().relays.push_back(member->node_id);
       continue;
     }

@@ -1,5 +1,7 @@
 #include "controller/membership.h"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 namespace flowring {
@@ -17,7 +19,17 @@ void Membership::handle_member_change(TimePoint now) {
 }
 
 void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
+  // Each new member gets a snapshot of up to a megabyte, and heartbeat replies queue behind them.
+  constexpr std::ptrdiff_t kMaxSnapshotsInFlight = 32;
+  const std::vector<Member>& members = state_.get_members();
+  auto snapshot_count = std::count_if(members.begin(), members.end(), [&](const Member& member) {
+    return member.is_reachable() && peers_.get_record(member.node_id).ring_version == 0 &&
+           peers_.is_heard(member.node_id, now);
+  });
   for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+    if (snapshot_count >= kMaxSnapshotsInFlight) {
+      return;
+    }
     Member member = *joiner->join_request;
     if (const Member* predecessor = state_.find_card(member.card_id)) {
       if (!can_replace(*predecessor, *joiner, now)) {
@@ -28,6 +40,7 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       }
     }
     builder.update_member(std::move(member));
+    ++snapshot_count;
   }
 }
 

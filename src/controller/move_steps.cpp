@@ -10,6 +10,20 @@ namespace {
 /// cluster own many small partitions.
 constexpr std::uint32_t kPacingPartitionCount = 2048;
 
+/// Returns how many more planned backfills may be open in the whole cluster. This bounds the size
+/// of an entry and the copy traffic when hundreds of cards join together.
+std::int64_t compute_backfill_budget(const ClusterState& state, const AssignmentSummary& summary) {
+  constexpr std::int64_t kCardShareCount = 4;
+  std::int64_t open_count = 0;
+  for (const auto& [node, usage] : summary.usage_by_node) {
+    open_count += usage.backfill_count;
+  }
+  const std::int64_t limit = std::max<std::int64_t>(
+      state.get_settings().max_open_backfills,
+      kCardShareCount * state.get_partition_count() / std::ssize(summary.usage_by_node));
+  return limit - std::max<std::int64_t>(open_count - summary.degraded_partition_count, 0);
+}
+
 bool is_at_target(const Assignment& assignment, const TargetRun& target) {
   const bool is_settled = assignment.transfer_source == kNoNode &&
                           assignment.replicas.size() <= 1 &&
@@ -90,6 +104,9 @@ class MovePlanner {
         scale * (is_transfer ? settings.max_open_transfers : settings.max_open_backfills)) {
       return false;
     }
+    if (!is_transfer && backfill_budget_-- <= 0) {
+      return false;
+    }
     ++open_count;
     return true;
   }
@@ -98,6 +115,7 @@ class MovePlanner {
   const PeerRecordTable& peers_;
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
+  std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
 };
 
 }  // namespace

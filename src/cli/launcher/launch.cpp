@@ -171,7 +171,7 @@ void Launch::wait_until(const std::string& description, const std::function<bool
 json Launch::wait_until_serving(AdminClient& client) {
   wait_until("every started process has joined the cluster", [&] {
     std::map<CardId, pid_t> missing_pids = daemon_pids_;
-    for (const json& member : client.call_any_controller("/v1/members")) {
+    for (const json& member : client.list_host_members(state_.address.host)) {
       const auto daemon = missing_pids.find(member.at("id").get<CardId>());
       if (daemon != missing_pids.end() && member.at("pid") == daemon->second)
         missing_pids.erase(daemon);

@@ -18,6 +18,9 @@ RelayClient::RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memo
           {"", context.config.address.ip_address, context.config.relay_port})) {}
 
 void RelayClient::send_frame(const SocketAddress& destination, ByteSpan frame) {
+  if (!writer_) {
+    flush_output();
+  }
   if (writer_ && writer_->write_message({destination, context_.config.address.port}, frame)) {
     ++context_.counters.relay_frames_sent;
     return;

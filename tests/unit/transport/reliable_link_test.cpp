@@ -213,8 +213,8 @@ TEST(ReliableLinkTest, data_leaves_no_long_queue_ahead_of_control_messages) {
   network.is_data_read = false;
   network.latencies.clear();
   network.send_next_message(0, Channel::kControl);
-  network.run_for(50ms);
-  EXPECT_EQ(network.latencies.size(), 1U);
+  network.run_for(1s);
+  EXPECT_LT(network.get_latency(1) / 1ms, 60);  // Twice the target delay.
 }
 
 TEST(ReliableLinkTest, a_loss_costs_a_few_round_trips) {
