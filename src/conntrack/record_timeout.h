@@ -10,11 +10,12 @@
 
 namespace flowring {
 
+inline constexpr std::uint16_t kDnsPort = 53;
+
 /// Returns the idle timeout of a live record.
 template <typename Address>
 inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
                                     const Timeouts& timeouts) {
-  constexpr std::uint16_t kDnsPort = 53;
   const std::uint16_t port = value.is_origin_reversed() ? key.low_port : key.high_port;
   const auto apply_override = [&](std::uint32_t default_ms) {
     for (const PortTimeout& port_timeout : timeouts.port_overrides) {
@@ -68,8 +69,7 @@ inline bool is_expired(const FlowKey<Address>& key, const RecordValue& value,
 inline std::uint32_t get_min_steady_timeout_ms(const Timeouts& timeouts, std::uint8_t protocol) {
   const bool is_tcp = protocol == ip_protocol::kTcp;
   std::uint32_t minimum_ms =
-      is_tcp ? timeouts.tcp_established_ms
-             : std::min({timeouts.udp_replied_ms, timeouts.dns_ms, timeouts.other_ms});
+      is_tcp ? timeouts.tcp_established_ms : std::min(timeouts.udp_replied_ms, timeouts.other_ms);
   for (const PortTimeout& port_timeout : timeouts.port_overrides) {
     if ((port_timeout.protocol == ip_protocol::kTcp) == is_tcp) {
       minimum_ms = std::min(minimum_ms, port_timeout.timeout_ms);

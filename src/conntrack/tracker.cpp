@@ -219,11 +219,13 @@ class PacketDecider {
 
   bool is_steady() const {
     const RecordValue& value = decision_.value;
-    const bool is_stable =
-        value.state == RecordState::kReplied
-            ? key_.protocol != ip_protocol::kSctp && key_.protocol != ip_protocol::kIcmpOf<Address>
-            : value.state == RecordState::kEstablished &&
-                  (value.shared_flags & tcp_flags::kLastWasIgnoredSyn) == 0;
+    // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
+    const bool is_stable = value.state == RecordState::kReplied
+                               ? key_.protocol != ip_protocol::kSctp &&
+                                     key_.protocol != ip_protocol::kIcmpOf<Address> &&
+                                     key_.low_port != kDnsPort && key_.high_port != kDnsPort
+                               : value.state == RecordState::kEstablished &&
+                                     (value.shared_flags & tcp_flags::kLastWasIgnoredSyn) == 0;
     return is_stable && rules_.policy->get_established_rule_index() == decision_.rule_index &&
            find_rule(TrackingState::kEstablished, !event_.is_reversed).rule_index ==
                decision_.rule_index;

@@ -99,7 +99,7 @@ Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Addre
   }
   if (decision.change == RecordChange::kCreate && has_replica) {
     if (const std::optional<Verdict> refusal =
-            check_admission(*partition, request, decision.value.state, now)) {
+            check_admission(*partition, request, decision.value.state, origin.arrival_time, now)) {
       if (*refusal == kDeferredReply) {
         return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
       }
@@ -161,11 +161,13 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
 template <typename Address>
 std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition,
                                                         const Request<Address>& request,
-                                                        RecordState state, TimePoint now) {
+                                                        RecordState state, TimePoint arrival_time,
+                                                        TimePoint now) {
   if (store_.get_free_record_count() == 0) {
     return make_verdict(Action::kRefused, Reason::kTableFull);
   }
-  if (store_.get_resident_headroom() < kMinHeadroomForCreation) {
+  if (store_.get_resident_headroom() < kMinHeadroomForCreation &&
+      now - arrival_time < state_.get_settings().max_hold / 8) {
     return kDeferredReply;
   }
   Occupancy occupancy{store_.get_owned_partition_count(),

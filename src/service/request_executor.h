@@ -67,7 +67,7 @@ class RequestExecutor {
   template <typename Address>
   std::optional<Verdict> check_admission(const Partition& partition,
                                          const Request<Address>& request, RecordState state,
-                                         TimePoint now);
+                                         TimePoint arrival_time, TimePoint now);
   void retry_partitions(TimePoint now);
   void retry_fragments(TimePoint now);
   void execute_held_requests(const std::vector<HeldRequest>& requests, TimePoint now);
