@@ -1,8 +1,24 @@
 #include "traffic/replay/packet_scheduler.h"
 
+#include <immintrin.h>
+
+#include <bit>
 #include <utility>
 
 namespace flowring {
+namespace {
+
+template <typename Address>
+std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
+  std::uint32_t hash = _mm_crc32_u16(0, port);
+  for (const std::uint32_t word :
+       std::bit_cast<std::array<std::uint32_t, sizeof address / 4>>(address)) {
+    hash = _mm_crc32_u32(hash, word);
+  }
+  return hash;
+}
+
+}  // namespace
 
 template <typename Address>
 PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Address>& steps,
@@ -15,16 +31,21 @@ PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Addr
   free_slots_.pop_back();
 
   // The first descriptor of an ICMP error is the quoted tuple, so it joins that connection's queue.
-  const Request<Address> request = hasher_.make_request(steps.get_descriptor());
+  const Descriptor<Address>& descriptor = steps.get_descriptor();
+  const std::uint32_t source_hash =
+      hash_endpoint(descriptor.source_address, descriptor.source_port);
+  const std::uint32_t destination_hash =
+      hash_endpoint(descriptor.destination_address, descriptor.destination_port);
   Slot& slot = slots_[slot_index];
   slot.packet_index = packet_index;
   slot.packet.emplace<PacketSteps<Address>>(steps);
-  if (request.get_kind() == PacketKind::kLaterFragment) {
+  if (descriptor.kind == PacketKind::kLaterFragment) {
     slot.queue_index = kOrphanQueue;
     slot.packet_class = PacketClass::kLaterFragment;
   } else {
-    slot.queue_index = request.hash % kOrphanQueue;
-    slot.packet_class = request.is_reversed() ? PacketClass::kReverse : PacketClass::kForward;
+    slot.queue_index = (source_hash + destination_hash + descriptor.protocol) % kOrphanQueue;
+    slot.packet_class =
+        source_hash > destination_hash ? PacketClass::kReverse : PacketClass::kForward;
   }
   return slot_index;
 }

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "base/prefetch.h"
-#include "packet/flow_hasher.h"
+#include "packet/flow_key.h"
 #include "packet/packet_parser.h"
 
 namespace flowring {
@@ -89,7 +89,6 @@ class PacketScheduler {
   SlotIndex pop_slot(SlotList& list);
   void release_packets(Queue& queue);
 
-  FlowHasher hasher_{HashKey{}};
   std::vector<Queue> queues_ = std::vector<Queue>(kOrphanQueue + 1);
   std::vector<Slot> slots_;
   std::vector<SlotIndex> free_slots_;
