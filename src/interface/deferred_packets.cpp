@@ -12,15 +12,15 @@ void DeferredPackets::evict_entry(const Entry& entry) {
   FLOWRING_CHECK(evicted_packets_.try_emplace(entry.attempt_number, entry.packet).second);
 }
 
-std::optional<PendingPacket> DeferredPackets::take_evicted_packet(std::uint32_t attempt_number) {
+const PendingPacket* DeferredPackets::take_evicted_packet(std::uint32_t attempt_number) {
   const auto found = evicted_packets_.find(attempt_number);
   if (found == evicted_packets_.end()) {
-    return std::nullopt;
+    return nullptr;
   }
-  const PendingPacket packet = found->second;
+  taken_packet_ = found->second;
   evicted_packets_.erase(found);
   --count_;
-  return packet;
+  return &taken_packet_;
 }
 
 void DeferredPackets::resize_array() {
@@ -32,7 +32,7 @@ void DeferredPackets::resize_array() {
   index_mask_ = entry_count - 1;
   for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(entry_count))) {
     if (entry.is_used) {
-      store_entry(entry);
+      store_entry(entry.attempt_number, entry.packet);
     }
   }
 }

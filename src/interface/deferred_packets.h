@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -23,17 +22,19 @@ class DeferredPackets {
         [[unlikely]] {
       resize_array();
     }
-    store_entry({packet, attempt_number, true});
+    store_entry(attempt_number, packet);
   }
 
-  std::optional<PendingPacket> take_packet(std::uint32_t attempt_number) {
+  /// Returns nullptr if there is no such packet. The next call invalidates the result. GCC would
+  /// assemble a std::optional in memory, and stall on loading it.
+  const PendingPacket* take_packet(std::uint32_t attempt_number) {
     Entry& entry = entries_[attempt_number & index_mask_];
     if (!entry.is_used || entry.attempt_number != attempt_number) [[unlikely]] {
       return take_evicted_packet(attempt_number);
     }
     entry.is_used = false;
     --count_;
-    return entry.packet;
+    return &entry.packet;
   }
 
   /// Removes the packets for which `filter` returns true, and shrinks the array after a burst.
@@ -50,21 +51,25 @@ class DeferredPackets {
     bool is_used;
   };
 
-  void store_entry(const Entry& new_entry) {
-    Entry& entry = entries_[new_entry.attempt_number & index_mask_];
+  void store_entry(std::uint32_t attempt_number, PendingPacket packet) {
+    Entry& entry = entries_[attempt_number & index_mask_];
     if (entry.is_used) [[unlikely]] {
       evict_entry(entry);
     }
-    entry = new_entry;
+    entry.packet = packet;
+    entry.attempt_number = attempt_number;
+    entry.is_used = true;
   }
   void evict_entry(const Entry& entry);
-  std::optional<PendingPacket> take_evicted_packet(std::uint32_t attempt_number);
+  const PendingPacket* take_evicted_packet(std::uint32_t attempt_number);
   void resize_array();
 
   std::size_t count_ = 0;
   std::size_t index_mask_ = 0;
   std::vector<Entry> entries_{1};
   boost::unordered_flat_map<std::uint32_t, PendingPacket> evicted_packets_;
+  /// The result of take_evicted_packet().
+  PendingPacket taken_packet_{};
 };
 
 }  // namespace flowring

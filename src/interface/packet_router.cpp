@@ -206,7 +206,7 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
                                      handle_reply);
   } else {
     for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
-      if (const auto packet = link.take_deferred_packet(reply)) {
+      if (const PendingPacket* packet = link.take_deferred_packet(reply)) {
         sampled_arrival_time = context_.pool.get_arrival_time(*packet);
         handle_reply(*packet, reply.verdict);
       }

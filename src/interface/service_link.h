@@ -74,8 +74,8 @@ class alignas(64) ServiceLink {
   bool apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
                      RequestPool* pool, const Handler& handle_reply);
 
-  /// Removes and returns the packet of `reply`, unless its attempt was cancelled.
-  std::optional<PendingPacket> take_deferred_packet(const DeferredReply& reply) {
+  /// Removes and returns the packet of `reply`, or returns nullptr if its attempt was cancelled.
+  const PendingPacket* take_deferred_packet(const DeferredReply& reply) {
     return deferred_packets_.take_packet(reply.batch_id + reply.index);
   }
 

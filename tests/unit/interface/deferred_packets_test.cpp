@@ -22,9 +22,9 @@ TEST(DeferredPacketsTest, matches_a_set_through_eviction_resizing_and_wraparound
     expected_numbers.insert(number);
 
     const std::uint32_t answered_number = number - random() % (1U << random() % 16);
-    const auto packet = packets.take_packet(answered_number);
-    ASSERT_EQ(packet.has_value(), expected_numbers.erase(answered_number) == 1);
-    ASSERT_TRUE(!packet.has_value() || get_number(*packet) == answered_number);
+    const PendingPacket* packet = packets.take_packet(answered_number);
+    ASSERT_EQ(packet != nullptr, expected_numbers.erase(answered_number) == 1);
+    ASSERT_TRUE(packet == nullptr || get_number(*packet) == answered_number);
 
     if (random() % 20'000 == 0) {
       packets.take_packets([&](PendingPacket other) { return get_number(other) % 64 != 0; });
