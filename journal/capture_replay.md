@@ -31,5 +31,15 @@ row. The peak resident size was 55 MB, and 105 MB for a capture of consecutive c
 | Parse 64 packets before scheduling them: no clear gain, not kept | 13.7, 16.8 s | 13.2, 18.4 s | 135 to 180 |
 
 Prefetching the queues of completed packets follows the profile (8% of samples on that load); its gain
-is unmeasured. The target is not yet shown. The best wall-clock rate was 2.8 M packets/s, from the
+is unmeasured. The best wall-clock rate of those runs was 2.8 M packets/s, from the
 first version at a load average of 28. Every later version ran only on a busier machine.
+
+At a load average of 36 to 47, with the same capture and cards, one run each:
+
+| Change, cumulative | M packets/s | User CPU |
+|---|---|---|
+| After `verdict_groups.md` | 5.1 | 9.9 s |
+| CRC32 selects the queue; the keyed hash's 30 AES rounds stalled each IPv6 packet | 6.4 | 8.0 s |
+| Prefetch free, ready and successor slots: no gain, not kept (sampled at 300 Hz) | 6.1 | 8.3 s |
+
+At a load average of 65, beside a build, a version close to the first row's reached 1.7 M packets/s.

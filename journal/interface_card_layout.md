@@ -49,3 +49,5 @@ One profile of a real card (4 service and 3 interface cards, closed loop, busy m
 the samples to steering and queueing, 8% to assembling messages, 7% to hashing IPv6 and 5% to replies.
 The hottest instructions are the load from the 128 KiB steering table and the copies into and out of
 slots. Not tried: a table of one byte per partition, and prefetching the slots.
+
+`verdict_groups.md` describes the layout that replaced this one.
