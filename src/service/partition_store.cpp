@@ -12,7 +12,9 @@ std::size_t compute_arena_size(std::uint64_t record_limit) {
 }  // namespace
 
 PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena)
-    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
+    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit),
+                                                  [this] { return context_.estimate_peak_size(); })
+                        : nullptr),
       context_(arena_ ? *arena_ : *std::pmr::new_delete_resource(), hash_key, record_limit) {}
 
 void PartitionStore::set_partition_count(std::uint32_t partition_count) {

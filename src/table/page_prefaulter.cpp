@@ -38,6 +38,7 @@ void PagePrefaulter::fault_pages() {
       asm volatile("lock orb $0, %0" : "+m"(page[offset]));
     }
     ++resident_page_count_;
+    std::this_thread::yield();
   }
 }
 

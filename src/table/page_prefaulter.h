@@ -21,10 +21,7 @@ class PagePrefaulter {
   ~PagePrefaulter();
 
   void set_target_size(std::size_t size);
-  /// Returns how many bytes below the target are not yet resident.
-  std::size_t get_missing_size() const {
-    return (requested_page_count_ - resident_page_count_) * kHugePageSize;
-  }
+  std::size_t get_resident_size() const { return resident_page_count_ * kHugePageSize; }
 
  private:
   void fault_pages();

@@ -15,7 +15,7 @@ RecordTable<Address>::RecordTable(RecordTable&& other) noexcept
 
 template <typename Address>
 RecordTable<Address>::~RecordTable() {
-  context_->entry_count -= entry_count_;
+  add_entry_count(-std::int64_t{entry_count_});
   free_slots(get_slots());
 }
 
@@ -36,8 +36,7 @@ Slot<Address>& RecordTable<Address>::insert_entry(Slot<Address>& empty_slot,
   if constexpr (requires { slot->hash; }) {
     slot->hash = hash;
   }
-  ++entry_count_;
-  ++context_->entry_count;
+  add_entry_count(1);
   return *slot;
 }
 
@@ -50,8 +49,7 @@ void RecordTable<Address>::erase_entry(Slot<Address>& slot) {
     }
   }
   *gap = {};
-  --entry_count_;
-  --context_->entry_count;
+  add_entry_count(-1);
 }
 
 template <typename Address>

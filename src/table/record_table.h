@@ -50,6 +50,11 @@ class RecordTable {
   }
 
  private:
+  void add_entry_count(std::int64_t count) {
+    entry_count_ += count;
+    context_->entry_count += count;
+    context_->entry_bytes += count * sizeof(Slot<Address>);
+  }
   bool exceeds_max_load(std::uint32_t entry_count) const;
   std::uint32_t get_home_slot_count() const {
     return view_.bucket_count * kSlotsPerBucket<Address>;

@@ -31,10 +31,17 @@ struct TableContext {
     return std::min(1.0, static_cast<double>(entry_count) / static_cast<double>(entry_limit));
   }
 
+  /// Returns the memory needed at `entry_limit`, fragmentation included, for the present mix of
+  /// families.
+  std::size_t estimate_peak_size() const {
+    return entry_bytes * 29 / 20 / (entry_count + 1) * entry_limit;
+  }
+
   FlowHasher hasher;
   std::pmr::memory_resource& memory;
   std::uint64_t entry_limit;
   std::uint64_t entry_count = 0;
+  std::uint64_t entry_bytes = 0;
   std::uint64_t allocated_bytes = 0;
   /// How many slot arrays have been freed. While it is unchanged, no pointer to a slot dangles.
   std::uint64_t free_count = 0;

@@ -10,9 +10,9 @@ using namespace std::chrono_literals;
 constexpr Duration kMinPollingTime = 50us;
 /// Longer than the cycles of a few cards, and shorter than a scheduler time slice.
 constexpr Duration kSlowYieldTime = 2ms;
-/// A slow yield adds this to the score and a fast one subtracts 1, so host stalls have no effect.
-constexpr int kSlowYieldPenalty = 16;
-constexpr int kContentionScore = 40;
+/// How much more time slow yields must take than everything else. Host stalls and page faults of a
+/// background thread stay below it; sleeping for them would cost every sender a system call.
+constexpr Duration kContentionThreshold = 60ms;
 constexpr Duration kContentionTimeout = 200ms;
 constexpr Duration kContendedRunTime = 500us;
 
@@ -39,10 +39,15 @@ void IdleStrategy::record_data_input(TimePoint now) {
 }
 
 void IdleStrategy::record_yield(TimePoint start_time, TimePoint end_time) {
+  const Duration yield_time = end_time - start_time;
+  const Duration change =
+      (yield_time >= kSlowYieldTime ? std::min(yield_time, kContentionThreshold / 4)
+                                    : -yield_time) -
+      (start_time - run_start_time_);
   run_start_time_ = end_time;
-  const int change = end_time - start_time >= kSlowYieldTime ? kSlowYieldPenalty : -1;
-  slow_yield_score_ = std::clamp(slow_yield_score_ + change, 0, kContentionScore);
-  if (slow_yield_score_ == kContentionScore) {
+  excess_yield_time_ =
+      std::clamp(excess_yield_time_ + change, Duration::zero(), kContentionThreshold);
+  if (excess_yield_time_ == kContentionThreshold) {
     contention_deadline_ = end_time + kContentionTimeout;
   }
 }

@@ -39,7 +39,7 @@ class IdleStrategy {
   /// Until then, the core is assumed to be shared with a process that never yields. A yield gives
   /// such a process a whole time slice, whereas a thread that wakes from sleep preempts it.
   TimePoint contention_deadline_{};
-  int slow_yield_score_ = 0;
+  Duration excess_yield_time_{};
 };
 
 }  // namespace flowring

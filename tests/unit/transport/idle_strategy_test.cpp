@@ -33,8 +33,10 @@ TEST(IdleStrategyTest, repeated_slow_yields_switch_to_sleeping) {
   IdleStrategy strategy({});
   TimePoint now(1h);
   for (const Action expected : {Action::kYield, Action::kYield, Action::kSleep}) {
-    strategy.record_yield(now, now + 3ms);
-    now = record_inputs(strategy, now + 3ms, 10us);
+    for (int count = 0; count < 8; ++count) {
+      strategy.record_yield(now, now + 3ms);
+      now = record_inputs(strategy, now + 3ms, 10us);
+    }
     EXPECT_EQ(strategy.get_idle_action(now), expected);
     EXPECT_EQ(strategy.should_yield_after_work(now), expected == Action::kYield);
   }
