@@ -20,12 +20,37 @@ using HandlerResponse = httplib::Server::HandlerResponse;
 
 /// A request that waits for a rebalance occupies a thread, and many hosts may join at once.
 constexpr std::size_t kThreadCount = 128;
+/// Covers the TLS handshake, the request line and the headers.
+constexpr std::uint64_t kMaxUnauthenticatedBytes = std::uint64_t{64} << 10U;
+
+/// An OpenSSL message callback. The library buffers header lines of any length and number.
+void limit_unauthenticated_input(int /*is_write*/, int /*version*/, int /*content_type*/,
+                                 const void* /*bytes*/, std::size_t /*size*/, SSL* connection,
+                                 void* /*argument*/) {
+  if (BIO_number_read(SSL_get_rbio(connection)) > kMaxUnauthenticatedBytes) {
+    ::shutdown(SSL_get_fd(connection), SHUT_RDWR);
+  }
+}
+
+/// Runs after the headers are read. The library reads a body only if the token is then accepted.
+void prepare_request(Request& request) {
+  if (request.ssl != nullptr) SSL_set_msg_callback(const_cast<SSL*>(request.ssl), nullptr);
+  // The library would pass a range to a content provider without comparing it with the length.
+  request.ranges.clear();
+}
 
 std::unique_ptr<httplib::Server> create_server(const std::string& ip_address, const ClusterKey& key,
                                                const TlsFiles& files) {
   if (is_loopback_address(ip_address)) return std::make_unique<httplib::Server>();
   write_tls_files(key, ip_address, files);
-  return std::make_unique<httplib::SSLServer>(files.certificate.c_str(), files.private_key.c_str());
+  auto server =
+      std::make_unique<httplib::SSLServer>(files.certificate.c_str(), files.private_key.c_str());
+  if (!server->is_valid()) {
+    throw std::runtime_error(
+        fmt::format("cannot load the TLS certificate {}", files.certificate.string()));
+  }
+  SSL_CTX_set_msg_callback(server->ssl_context(), limit_unauthenticated_input);
+  return server;
 }
 
 void set_error(Response& response, int status, const std::string& message) {
@@ -102,6 +127,7 @@ AdminServer::AdminServer(const NodeAddress& address, const ClusterKey& key,
   server_->set_payload_max_length(kMaxPolicyBytes);
   server_->set_exception_handler(handle_exception);
   server_->set_pre_routing_handler([key](const Request& request, Response& response) {
+    prepare_request(const_cast<Request&>(request));  // The library's object is not const.
     return check_token(key, request, response);
   });
   add_admin_routes(*server_, backend);

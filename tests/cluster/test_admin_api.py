@@ -4,8 +4,22 @@ import http.client
 import json
 import ssl
 import subprocess
+import sys
 
 import pytest
+
+HEADER_CLIENT_SCRIPT = """
+import http.client, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1])
+connection = http.client.HTTPSConnection("192.0.2.1", 7400, context=context)
+connection.connect()
+headers = {f"X-{index}": "x" * 1000 for index in range(int(sys.argv[2]))}
+try:
+    connection.request("GET", "/", headers=headers)
+    print(connection.getresponse().status)
+except (ConnectionError, ssl.SSLError):
+    print("closed")
+"""
 
 
 def send_request(connection, method, path, body=None, token=None):
@@ -91,3 +105,32 @@ def test_key_authenticates_tls_off_loopback(namespace_prefix, create_cluster, tm
     assert "does not match the cluster key" in errors
     second_host.run(*arguments, first_host.directory / "cluster.key")
     assert len(second_host.get_status()["service_cards"]) == 5
+
+
+def test_range_header_is_ignored(cluster):
+    token = cluster.run("key", "token", "--monitoring").stdout.strip()
+    for byte_range in ["0-20000", "100000-", "-5", "0-1,20000-20001"]:
+        connection = http.client.HTTPConnection(cluster.get_controller_endpoint(), timeout=60)
+        connection.request("GET", "/dashboard/data", headers={
+            "Authorization": f"Bearer {token}", "Accept-Encoding": "br",
+            "Range": f"bytes={byte_range}"})
+        response = connection.getresponse()
+        assert response.status == 200
+        assert json.load(response)
+
+
+def test_tls_limits_headers_but_not_an_authenticated_body(
+        namespace_prefix, create_cluster, tmp_path):
+    cluster = create_cluster(namespace_prefix)
+    cluster.run_up("--address", "192.0.2.1")
+
+    def send_headers(header_count):
+        command = (*namespace_prefix, sys.executable, "-c", HEADER_CLIENT_SCRIPT,
+                   cluster.directory / "tls/ca.pem", header_count)
+        return subprocess.check_output(list(map(str, command)), text=True, timeout=60).strip()
+
+    assert send_headers(1000) == "closed"
+    assert send_headers(20) == "200"
+    policy_path = tmp_path / "large.nft"
+    policy_path.write_text("# comment\n" * 30_000 + cluster.run("policy", "show").stdout)
+    cluster.run("policy", "load", policy_path)

@@ -80,7 +80,7 @@ void send_large_content(const Request& request, Response& response, const std::s
   response.set_content_provider(
       content.size(), content_type,
       [content](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
-        return sink.write(content.data() + offset, length);
+        return offset + length <= content.size() && sink.write(content.data() + offset, length);
       });
 }
 
