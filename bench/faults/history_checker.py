@@ -22,6 +22,7 @@ INDETERMINATE_VERDICTS = ("timeout", "missing")
 class Anomaly(Enum):
     LOST_CONNECTION = "a saved connection was dropped or has no record"
     STATE_ROLLBACK = "a saved state change was undone"
+    LOST_CLOSE = "a record is established after an accepted FIN or RST"
     REVIVED_CONNECTION = "a connection was accepted after it had been reported unknown"
     DUPLICATE_RECORD = "a connection has several records"
     UNSAVED_ADMISSION = "a connection that was denied, refused or never opened was admitted"
@@ -163,10 +164,13 @@ class Connection:
             return Anomaly.UNSAVED_ADMISSION
         if self.get_absence_time() < time_ns:
             return Anomaly.REVIVED_CONNECTION
-        end_times = {"SYN_RECV": self.certain_handshake_ns, "ESTABLISHED": self.certain_close_ns}
-        state_end_ns = (end_times.get(record.get("state", ""), math.inf) if record["replied"]
-                        else self.certain_reply_ns)
-        return Anomaly.STATE_ROLLBACK if state_end_ns < time_ns else None
+        if not record["replied"]:
+            return Anomaly.STATE_ROLLBACK if self.certain_reply_ns < time_ns else None
+        if record.get("state") == "SYN_RECV" and self.certain_handshake_ns < time_ns:
+            return Anomaly.STATE_ROLLBACK
+        if record.get("state") == "ESTABLISHED" and self.certain_close_ns < time_ns:
+            return Anomaly.LOST_CLOSE
+        return None
 
 
 def get_record_key(record: Mapping[str, Any]) -> ConnectionKey:

@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+import replay_client
 from cluster import COMMAND_TIMEOUT_S, wait_until
 from synthetic_packets import ACK, FIN, RST, SYN, Direction, pack_capture
 
@@ -41,9 +42,10 @@ def open_flows(cluster, flow_count):
 
     def send_remaining_packets():
         """An overloaded card may refuse these flows, which come from only two addresses."""
-        verdicts = replay_packets(cluster, packets)
-        assert set(verdicts) <= {"accept", "refused"}
-        packets[:] = [packet for packet, verdict in zip(packets, verdicts) if verdict == "refused"]
+        refusal = "refused overload"
+        verdicts = replay_client.replay_packets(cluster, packets)
+        assert set(verdicts) <= {replay_client.NEW, refusal}
+        packets[:] = [packet for packet, verdict in zip(packets, verdicts) if verdict == refusal]
         return not packets
 
     wait_until(send_remaining_packets)

@@ -9,7 +9,7 @@ from cluster import wait_until
 from fault_scenario import SETTINGS, STORES, TRANSPORTS, run_scenario
 from faults.convergence import wait_for_convergence, wait_for_failover
 from faults.deployment import index_members
-from faults.history_checker import Anomaly
+from faults.history_checker import Anomaly, Connection
 from faults.injection import crash_processes, pause_processes, send_signal
 from faults.traffic import check_admission
 
@@ -61,17 +61,25 @@ def test_double_crash_loses_only_the_declared_partitions(tmp_path, transport, st
         check_admission(deployment)
 
 
+def is_past_handshake(audit, violation):
+    connection = Connection(violation.key, audit.history[violation.key], SETTINGS)
+    saved_ns = connection.certain_handshake_ns if connection.is_tcp else connection.certain_reply_ns
+    return violation.packet.send_ns >= saved_ns
+
+
 def check_no_loss(audit, start_ns, end_ns, has_single_card=False):
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
     def is_tolerated(violation):
+        if violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation):
+            return False
         if violation.packet:
             return violation.anomaly in UNDECIDED and is_during_outage(violation.packet)
         # The last reachable card accepts a FIN or RST, but changes no state.
         closes = [packet for packet in audit.history.get(violation.key, [])
                   if packet.kind in ("fin", "rst")]
-        return (has_single_card and violation.anomaly == Anomaly.STATE_ROLLBACK
+        return (has_single_card and violation.anomaly == Anomaly.LOST_CLOSE
                 and closes and all(map(is_during_outage, closes)))
 
     assert audit.status["lost_partition_count"] == 0
