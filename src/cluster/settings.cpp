@@ -159,23 +159,37 @@ void check_exceeds(std::string_view name, Duration value, std::string_view bound
   }
 }
 
+/// Rule 4: a re-sent packet must still find the record that its first attempt wrote.
+void check_idle_timeouts(const Settings& settings) {
+  std::string assignments;
+  const auto check_timeout = [&](std::string_view name, std::uint32_t timeout_ms) {
+    if (milliseconds(timeout_ms) <= settings.max_hold) {
+      assignments += fmt::format("{}{}={}", assignments.empty() ? "" : ", ", name, timeout_ms);
+    }
+  };
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (const auto* field = std::get_if<std::uint32_t Timeouts::*>(&definition.field)) {
+      check_timeout(definition.name, settings.timeouts.**field);
+    }
+  }
+  for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
+    check_timeout(format_port_setting_name(timeout), timeout.timeout_ms);
+  }
+  if (!assignments.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "{} must exceed max_hold_ms={}, so that a re-sent packet finds its record; one command "
+        "can set them together",
+        assignments, settings.max_hold / milliseconds(1)));
+  }
+}
+
 void check_consistency(const Settings& settings) {
   check_exceeds("max_hold_ms", settings.max_hold, "suspicion_timeout_ms plus lease_duration_ms",
                 settings.suspicion_timeout + settings.lease_duration);
   check_exceeds("max_hold_ms", settings.max_hold, "fragment_timeout_ms", settings.fragment_timeout);
   check_exceeds("heartbeat_timeout_ms", settings.heartbeat_timeout, "twice heartbeat_interval_ms",
                 2 * settings.heartbeat_interval);
-  // Rule 4: a re-sent packet must still find the record that its first attempt wrote.
-  for (const SettingDefinition& definition : kDefinitions) {
-    if (const auto* field = std::get_if<std::uint32_t Timeouts::*>(&definition.field)) {
-      check_exceeds(definition.name, milliseconds(settings.timeouts.**field), "max_hold_ms",
-                    settings.max_hold);
-    }
-  }
-  for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
-    check_exceeds(format_port_setting_name(timeout), milliseconds(timeout.timeout_ms),
-                  "max_hold_ms", settings.max_hold);
-  }
+  check_idle_timeouts(settings);
   if (settings.timeouts.port_overrides.size() > kMaxPortTimeoutCount) {
     throw std::invalid_argument(fmt::format("{} per-port timeouts exceed the limit of {}",
                                             settings.timeouts.port_overrides.size(),

@@ -32,6 +32,8 @@ TEST(SettingsTest, error_names_the_setting_and_its_value) {
       {{{"udp_port_70000_timeout_ms", "5000"}}, "port=70000"},
       {{{"udp_port_53_timeout_ms", "10"}}, "udp_port_53_timeout_ms=10 must exceed max_hold_ms"},
       {{{"tcp_closed_timeout_ms", "1000"}}, "tcp_closed_timeout_ms=1000 must exceed max_hold_ms"},
+      {{{"max_hold_ms", "4000"}, {"dns_timeout_ms", "3000"}},
+       "dns_timeout_ms=3000, fragment_record_timeout_ms=2000 must exceed max_hold_ms=4000"},
       {{{"suspicion_timeout_ms", "990"}}, "max_hold_ms=1000 must exceed suspicion_timeout_ms"},
   };
   for (const auto& test_case : cases) {
