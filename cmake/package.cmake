@@ -2,11 +2,12 @@
 include(GNUInstallDirs)
 
 add_custom_command(
-  OUTPUT flowring.1.gz flowring.bash
+  OUTPUT flowring.1.gz flowring.bash changelog.gz
   COMMAND flowring reference man-page > flowring.1
   COMMAND gzip --best --force --no-name flowring.1
   COMMAND flowring reference bash-completion > flowring.bash
-  DEPENDS flowring)
+  COMMAND gzip --best --no-name < ${PROJECT_SOURCE_DIR}/packaging/debian/changelog > changelog.gz
+  DEPENDS flowring packaging/debian/changelog)
 add_custom_target(installed_files ALL DEPENDS flowring flowring_shared flowring.1.gz flowring.bash)
 
 install(TARGETS flowring)
@@ -29,6 +30,7 @@ endforeach()
 install(DIRECTORY ${PROJECT_BINARY_DIR}/systemd/ DESTINATION /lib/systemd/system ${system_files})
 install(FILES packaging/debian/default RENAME flowring DESTINATION /etc/default ${system_files})
 install(DIRECTORY DESTINATION /etc/flowring ${system_files})
+install(FILES packaging/debian/copyright ${PROJECT_BINARY_DIR}/changelog.gz TYPE DOC ${system_files})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_INSTALL_CMAKE_PROJECTS "${PROJECT_BINARY_DIR};flowring;ALL;/"

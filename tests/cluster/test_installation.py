@@ -179,3 +179,11 @@ def test_bash_completion(package_prefix, line, expected_words):
     path = package_prefix / "share/bash-completion/completions/flowring"
     words = line.replace("=", " = ").split(" ")
     assert run_command("bash", "-c", script, "bash", path, line, *words).split() == expected_words
+
+
+def test_package_has_changelog_and_copyright(package_prefix):
+    directory = package_prefix / "share/doc/flowring"
+    [package_path] = package_prefix.parents[1].glob("*.deb")
+    version = run_command("dpkg-deb", "--field", package_path, "Version").strip()
+    assert run_command("zcat", directory / "changelog.gz").startswith(f"flowring ({version}) ")
+    assert (directory / "copyright").read_text()
