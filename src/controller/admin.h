@@ -15,6 +15,9 @@
 
 namespace flowring {
 
+/// Two copies of each record, and a card to replace one of them.
+inline constexpr std::uint32_t kMinServiceCardCount = 3;
+
 /// Polls every reachable member. Completes within `status_timeout`, with AdminResult::status.
 struct GetStatusCommand {};
 

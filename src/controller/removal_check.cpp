@@ -7,8 +7,6 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kMinServiceCardCount = 3;
-
 std::vector<Member> list_available_members(const ClusterState& state, MemberRole role) {
   std::vector<Member> members = state.get_members();
   std::erase_if(

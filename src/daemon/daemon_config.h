@@ -8,12 +8,12 @@
 
 #include "cluster/member.h"
 #include "cluster/settings.h"
+#include "controller/admin.h"
 
 namespace flowring {
 
 inline constexpr double kMinCardWeight = 0.01;
 inline constexpr double kMaxCardWeight = 100;
-inline constexpr std::uint32_t kMinServiceCardCount = 3;
 
 /// The keys that only a controller has.
 struct ControllerOptions {

@@ -1,11 +1,14 @@
 """card and restart."""
 
+import http.server
+import json
 import os
 import signal
+import threading
 
 import pytest
 
-from cluster import finish_traffic, is_process_running, wait_until
+from cluster import REPOSITORY_DIRECTORY, Cluster, finish_traffic, is_process_running, wait_until
 
 
 def test_add_and_remove_under_traffic(cluster):
@@ -93,3 +96,44 @@ def test_commands_find_the_new_leader(start_cluster, signal_number):
     assert drain.wait(timeout=120) == 0
     cluster.run("card", "add")
     assert cluster.get_leader()["id"] != leader["id"]
+
+
+class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
+    """A controller that loses the leadership each time that it has removed one card."""
+
+    def send_json(self, status, content):
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(content).encode())
+
+    def do_GET(self):
+        members = [{"id": card_id, "host": "edge1"} for card_id in self.server.card_ids]
+        self.send_json(200, members if self.path.startswith("/v1/members") else {"leader": True})
+
+    def do_POST(self):
+        card_ids = json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("ids")
+        if self.path.startswith("/v1/cards/wait"):
+            self.send_json(200, {"copied_record_count": 7})
+        elif set(card_ids) <= self.server.card_ids:
+            self.server.card_ids.remove(card_ids[0])
+            self.send_json(503, {"error": "controller 101 is the leader"})
+        else:
+            self.send_json(409, {"error": "a card is not a member of the cluster"})
+
+
+def test_removal_continues_after_a_leader_change(tmp_path):
+    with http.server.HTTPServer(("127.0.0.1", 0), FailingLeaderHandler) as server:
+        server.card_ids = {1, 2, 3, 4, 5}
+        for name in ("controller.toml", "client.toml"):
+            text = (REPOSITORY_DIRECTORY / "examples/daemons" / name).read_text()
+            (tmp_path / name).write_text(text.replace("7400", str(server.server_port)))
+        cluster = Cluster(tmp_path)
+        cluster.run("key", "generate", tmp_path / "cluster.key")
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = cluster.run_json("card", "remove", 1, 2)
+            assert (result["ids"], result["copied_record_count"]) == ([1, 2], 7)
+            assert "not a member" in cluster.run_failing("card", "remove", 2, 3)
+            assert server.card_ids == {3, 4, 5}
+        finally:
+            server.shutdown()

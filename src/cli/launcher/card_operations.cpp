@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/http_error.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/launch.h"
+#include "controller/admin.h"
 
 namespace flowring {
 namespace {
@@ -37,6 +39,31 @@ json find_member(const json& members, CardId id) {
   const auto member = std::find_if(members.rbegin(), members.rend(),
                                    [&](const json& other) { return other.at("id") == id; });
   return member != members.rend() ? *member : json::object();
+}
+
+json post_card_command(AdminClient& client, const std::string& operation,
+                       const CardSelection& selection) {
+  return client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
+}
+
+/// `ids` were members before this call. `client` repeats a request after a leader change, and the
+/// new leader refuses it if the old one had already removed the cards.
+json request_removal(AdminClient& client, const CardSelection& selection,
+                     const std::set<CardId>& ids, bool is_forced) {
+  try {
+    return post_card_command(client, is_forced ? "force-remove" : "remove", selection);
+  } catch (const HttpError& error) {
+    if (error.get_status() != kHttpConflict) throw;
+    const json members = client.get("/v1/members");
+    std::set<CardId> remaining_ids = ids;
+    if (std::erase_if(remaining_ids, [&](CardId id) { return find_member(members, id).empty(); }) ==
+        0) {
+      throw;
+    }
+    if (remaining_ids.empty()) return client.post("/v1/cards/wait", json::object());
+    return request_removal(client, {{remaining_ids.begin(), remaining_ids.end()}, {}},
+                           remaining_ids, is_forced);
+  }
 }
 
 /// Stopping a card without a drain is a crash, and the cluster survives one at a time.
@@ -133,8 +160,7 @@ json change_cards(const ClusterDirectory& directory, const std::string& operatio
   AdminClient client = directory.connect();
   const std::set<CardId> ids =
       list_selected_ids(client.call_any_controller("/v1/members"), selection);
-  json result =
-      client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
+  json result = post_card_command(client, operation, selection);
   result["ids"] = ids;
   return result;
 }
@@ -142,20 +168,23 @@ json change_cards(const ClusterDirectory& directory, const std::string& operatio
 json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
                   bool is_forced) {
   AdminClient client = directory.connect();
-  if (is_forced) {
-    const json members = client.call_any_controller("/v1/members");
-    for (const CardId id : selection.ids) {
-      if (find_member(members, id).empty()) {
-        throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
-      }
+  // A forced removal must work without a leader, but only the leader's list is current.
+  const json old_members =
+      is_forced ? client.call_any_controller("/v1/members") : client.get("/v1/members");
+  for (const CardId id : selection.ids) {
+    if (find_member(old_members, id).empty()) {
+      throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
     }
-    const std::set<CardId> ids =
-        list_running_local_ids(directory, list_selected_ids(members, selection));
-    check_forced_removal(members, ids);
-    remove_local_daemons(directory, ids);
   }
-  json result = change_cards(directory, is_forced ? "force-remove" : "remove", selection);
-  remove_local_daemons(directory, result.at("ids").get<std::set<CardId>>());
+  const std::set<CardId> ids = list_selected_ids(old_members, selection);
+  if (is_forced) {
+    const std::set<CardId> running_ids = list_running_local_ids(directory, ids);
+    check_forced_removal(old_members, running_ids);
+    remove_local_daemons(directory, running_ids);
+  }
+  json result = request_removal(client, selection, ids, is_forced);
+  result["ids"] = ids;
+  remove_local_daemons(directory, ids);
   if (!directory.has_host_state()) return result;  // The operator maintains client.toml.
   const json members = client.get("/v1/members");
   const FileDescriptor lock = directory.acquire_lock();

@@ -91,6 +91,14 @@ HostState ClusterDirectory::load_host_state() const {
 
 void ClusterDirectory::save_host_state(const HostState& state) const {
   write_text_file(path_ / kHostStateFileName, nlohmann::json(state).dump(2) + "\n");
+  // The next `up` finds the store through this file, also after a power loss. The directory also
+  // has the entry of the key file.
+  for (const fs::path& path : {path_ / kHostStateFileName, path_}) {
+    const std::string operation = "cannot sync " + path.string();
+    const FileDescriptor file(
+        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+    check_system_call(::fsync(file.get()), operation);
+  }
 }
 
 std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
