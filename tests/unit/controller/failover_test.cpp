@@ -46,6 +46,18 @@ TEST_F(FailoverTest, card_that_answers_the_probe_after_a_stall_is_not_suspected)
   EXPECT_EQ(get_state().get_version(), version);
 }
 
+// A service card compiles its first policy on the polling thread, before its next heartbeat.
+TEST_F(FailoverTest, card_that_stalls_on_its_first_snapshot_is_not_suspected) {
+  start_cluster(4);
+  FakeCard& card = start_card(5);
+  ASSERT_TRUE(network_.run_until([&] { return get_state().find_card(5) != nullptr; }, 1s));
+  card.set_paused(true);
+  network_.run_for(600ms);
+  card.set_paused(false);
+  wait_until_balanced({5});
+  EXPECT_THAT(get_leader().get_event_text(), Not(HasSubstr("suspected")));
+}
+
 TEST_F(FailoverTest, recurring_stalls_stop_causing_suspicions_until_the_cluster_has_settled) {
   start_cluster(6);
   const auto stall_card = [&](CardId card_id) {
