@@ -58,7 +58,7 @@ One worker drove 36 M packets a second through 4 interface and 6 service cards (
 window 64 k, one run on a busy machine). About 40% of its time was the generator, and about 45% the
 client library and the links. So 13 ns a packet is not reached, and 300 M needs about eight such
 workers. The largest two items, 17% and 12%, are the same job done twice: the generator and the client
-library each match a verdict with its batch. `verdict_groups.md` removes both.
+library each match a verdict with its batch. `verdict-groups.md` removes both.
 
 The first closed-loop run found wrong verdicts in the product. With three of four cards suspected, a
 handshake ACK was dropped as invalid after its SYN-ACK had been accepted, and a replied UDP connection

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/entry_builder.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 #include "controller/ring_manager.h"
 
 namespace flowring {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/membership.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 #include "controller/rebalancer.h"
 
 namespace flowring {

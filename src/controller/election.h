@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/member_config.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 namespace flowring {
 

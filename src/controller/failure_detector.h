@@ -7,7 +7,7 @@
 
 #include "cluster/control_channel.h"
 #include "cluster/entry_builder.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 namespace flowring {
 

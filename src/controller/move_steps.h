@@ -2,7 +2,7 @@
 
 #include "cluster/entry_builder.h"
 #include "controller/assignment_summary.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 #include "controller/target_map.h"
 
 // Planned moves. The next step of a partition follows from its assignment and its target alone, so

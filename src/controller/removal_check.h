@@ -3,7 +3,7 @@
 #include <set>
 
 #include "controller/admin.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 namespace flowring {
 

@@ -4,7 +4,7 @@
 
 #include "cluster/entry_builder.h"
 #include "controller/assignment_summary.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 namespace flowring {
 

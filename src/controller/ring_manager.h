@@ -7,7 +7,7 @@
 #include "controller/assignment_summary.h"
 #include "controller/controller.h"
 #include "controller/load_monitor.h"
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 namespace flowring {
 

@@ -40,7 +40,7 @@ class Aes128 {
 ///
 /// The hash is the first 32 bits of the AES-128 CBC-MAC of the zero-padded key: one block for IPv4,
 /// three for IPv6. CBC-MAC is a pseudorandom function only for messages of one length, so each
-/// family has its own derived AES key. See journal/keyed_hash.md.
+/// family has its own derived AES key. See journal/keyed-hash.md.
 ///
 /// Endpoints are ordered by their address as a little-endian integer, then by their port.
 class FlowHasher {

@@ -38,7 +38,7 @@ At a load average of 36 to 47, with the same capture and cards, one run each:
 
 | Change, cumulative | M packets/s | User CPU |
 |---|---|---|
-| After `verdict_groups.md` | 5.1 | 9.9 s |
+| After `verdict-groups.md` | 5.1 | 9.9 s |
 | CRC32 selects the queue; the keyed hash's 30 AES rounds stalled each IPv6 packet | 6.4 | 8.0 s |
 | Prefetch free, ready and successor slots: no gain, not kept (sampled at 300 Hz) | 6.1 | 8.3 s |
 

@@ -50,4 +50,4 @@ the samples to steering and queueing, 8% to assembling messages, 7% to hashing I
 The hottest instructions are the load from the 128 KiB steering table and the copies into and out of
 slots. Not tried: a table of one byte per partition, and prefetching the slots.
 
-`verdict_groups.md` describes the layout that replaced this one.
+`verdict-groups.md` describes the layout that replaced this one.

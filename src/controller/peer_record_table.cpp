@@ -1,4 +1,4 @@
-#include "controller/peer_table.h"
+#include "controller/peer_record_table.h"
 
 #include <algorithm>
 

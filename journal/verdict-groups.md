@@ -5,7 +5,7 @@
 300 M packets a second leave about 100 ns of CPU per packet. The goals were 14 ns for a generator
 worker and 20 ns for an interface card, links included. Profiles showed each verdict matched with its
 packet three times (card, client library, generator), and each request copied three times in the card.
-This entry replaces the layout of `interface_card_layout.md`.
+This entry replaces the layout of `interface-card-layout.md`.
 
 ## Design
 
