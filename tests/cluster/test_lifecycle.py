@@ -78,6 +78,14 @@ def test_down_then_up_keeps_policy_and_settings(start_cluster, tmp_path, store):
     assert len(cluster.get_status()["service_cards"]) == 3
 
 
+def test_directory_switches_between_metadata_stores(start_cluster, tmp_path):
+    cluster = start_cluster("--metadata-store", "etcd", "--policy", write_policy(tmp_path))
+    for store in ("sqlite", "etcd"):
+        cluster.run("down")
+        assert "other metadata store" in cluster.run_up("--metadata-store", store).stderr
+        assert (cluster.run("policy", "show").stdout == POLICY) == (store == "etcd")
+
+
 def test_up_options_replace_stored_values_only_once(cluster, tmp_path):
     cluster.run("down")
     cluster.run_up("--policy", write_policy(tmp_path), "--virtual-nodes", 8)

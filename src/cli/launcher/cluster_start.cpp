@@ -93,7 +93,7 @@ ControllerOptions make_store_options(const HostState& state) {
   ControllerOptions options;
   options.data_directory = "..";
   options.start_generation = state.start_generation;
-  options.metadata_store = state.etcd_members.empty() ? "sqlite" : "etcd";
+  options.metadata_store = state.uses_etcd ? "etcd" : "sqlite";
   for (const EtcdMember& member : state.etcd_members) {
     options.etcd_endpoints.push_back(format_etcd_client_url(member));
   }
