@@ -32,7 +32,6 @@ class ControlChannel {
 
   /// Returns whether output for `peer` waits for room in its link.
   bool is_blocked(NodeId peer) const { return output_queues_.contains(peer); }
-  bool has_blocked_output() const { return !output_queues_.empty(); }
   /// Discards the partial input and the queued output of `peer`.
   void forget_peer(NodeId peer);
 

@@ -16,7 +16,6 @@ inline constexpr std::uint8_t kIcmpv6 = 58;
 inline constexpr std::uint8_t kNoNextHeader = 59;
 inline constexpr std::uint8_t kDestinationOptions = 60;
 inline constexpr std::uint8_t kSctp = 132;
-inline constexpr std::uint8_t kUdpLite = 136;
 
 /// The ICMP protocol of an address family.
 template <typename Address>

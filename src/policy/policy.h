@@ -49,11 +49,9 @@ class PolicyError : public std::runtime_error {
   PolicyError(std::size_t line, std::string_view construct, std::string_view reason);
 
   std::size_t get_line() const { return line_; }
-  const std::string& get_construct() const { return construct_; }
 
  private:
   std::size_t line_;
-  std::string construct_;
 };
 
 namespace policy {

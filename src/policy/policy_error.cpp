@@ -28,7 +28,6 @@ std::string abbreviate_construct(std::string_view construct) {
 PolicyError::PolicyError(std::size_t line, std::string_view construct, std::string_view reason)
     : std::runtime_error(
           fmt::format("line {}: '{}': {}", line, abbreviate_construct(construct), reason)),
-      line_(line),
-      construct_(abbreviate_construct(construct)) {}
+      line_(line) {}
 
 }  // namespace flowring
