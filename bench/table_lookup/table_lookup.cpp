@@ -61,14 +61,13 @@ class FlowringTable {
         lookup = {request, &views_[get_partition(request->hash, kTableCount)], 0};
         ++request;
       }
-      run_lookups<Address>(lookups, context_,
-                           [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-                             if (slot.value.is_live()) {
-                               update_steady_record(slot.value, lookup.request->is_reversed(),
-                                                    lookup.request->sequence, now_ms);
-                               ++hit_count;
-                             }
-                           });
+      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
+        if (slot.value.is_live()) {
+          update_steady_record(slot.value, lookup.request->is_reversed(), lookup.request->sequence,
+                               now_ms);
+          ++hit_count;
+        }
+      });
     }
     return hit_count;
   }

@@ -13,7 +13,7 @@ namespace flowring {
 /// greatest. A moved-from queue may only be assigned to or destroyed.
 template <typename Value>
 class Fifo {
-  static_assert(std::is_trivial_v<Value>);
+  static_assert(std::is_trivially_copyable_v<Value>);
 
  public:
   bool is_empty() const { return head_ == tail_; }

@@ -3,6 +3,7 @@
 
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
+#include "daemon/process_resources.h"
 #include "interface/interface_card.h"
 #include "service/service_card.h"
 
@@ -12,6 +13,9 @@ namespace {
 template <typename Card, typename CardConfig>
 void run_card(const DaemonConfig& config, CardConfig card_config) {
   DaemonRuntime runtime(config);
+  // A yield forfeits the rest of the time slice, so a long one starves a card that shares its core.
+  constexpr std::uint64_t kTimeSliceNs = 400'000;
+  set_time_slice(kTimeSliceNs);
   card_config.member = runtime.make_member_config();
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());

@@ -47,9 +47,13 @@ void set_thread_cpus(const std::vector<int>& cpus) {
 void request_low_scheduling_latency() {
   // This fails without CAP_SYS_NICE or RLIMIT_NICE.
   ::setpriority(PRIO_PROCESS, 0, kControllerNiceValue);
-  // Since Linux 6.12, a waking thread with a shorter time slice can preempt the running one.
+  // A waking thread with a shorter time slice can preempt the running one.
+  set_time_slice(kControllerTimeSliceNs);
+}
+
+void set_time_slice(std::uint64_t duration_ns) {
   const SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, 0),
-                                        .runtime_ns = kControllerTimeSliceNs};
+                                        .runtime_ns = duration_ns};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

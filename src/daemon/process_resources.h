@@ -15,6 +15,9 @@ void set_thread_cpus(const std::vector<int>& cpus);
 /// Needs no privilege, and does as much as the kernel and the user's limits allow.
 void request_low_scheduling_latency();
 
+/// Applies to the calling thread and those that it starts. Linux ignores it before version 6.12.
+void set_time_slice(std::uint64_t duration_ns);
+
 double read_process_cpu_seconds();
 std::uint64_t read_resident_bytes();
 

@@ -36,7 +36,6 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     backlog_.record_cycle(request_count_, deadline, now);
   }
   verdicts_.assign(request_count_, kSteadyVerdict);
-  written_partitions_.resize(std::max<std::size_t>(written_partitions_.size(), request_count_));
   const auto get_verdicts = [&](const Batch& batch) {
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   };
@@ -68,15 +67,11 @@ void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
   const std::uint32_t partition_count = store_.get_partition_count();
   lookups.resize(lookups.size() + requests.size(), boost::container::default_init);
   Lookup<Address>* lookup = lookups.data() + lookups.size() - requests.size();
-  std::uint16_t* written_end = written_partitions_.data() + written_partition_count_;
   for (const Request<Address>& request : requests) {
     const PartitionId id = get_partition(request.hash, partition_count);
     prefetch_line(views + id);
     *lookup++ = {&request, views + id, first_tag++};
-    *written_end = static_cast<std::uint16_t>(id);
-    written_end += request.get_kind() != PacketKind::kData ? 1 : 0;
   }
-  written_partition_count_ = written_end - written_partitions_.data();
 }
 
 template <typename Address>
@@ -91,12 +86,7 @@ void BatchProcessor::process_lookups(TimePoint now) {
   const std::array min_timeouts_ms = {
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp),
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp)};
-  for (const std::uint16_t id :
-       std::span(written_partitions_).first(std::exchange(written_partition_count_, 0))) {
-    store_.prefetch_partition(id);
-  }
-  const Batch* batch = batches_.data();
-  std::size_t steady_count = lookups.size();
+  std::size_t exceptional_count = 0;
 
   const auto process_lookup = [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
@@ -111,34 +101,43 @@ void BatchProcessor::process_lookups(TimePoint now) {
         peers_.has_fresh_lease(lookup.table->tags[1], now)) [[likely]] {
       update_steady_record(value, request.is_reversed(), request.sequence, now_ms);
     } else {
-      --steady_count;
-      execute_lookup(lookup, slot, batch, now);
+      // Later packets of the record must not overtake this one.
+      if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
+        value.local_flags &= ~RecordValue::kSteadyFlag;
+      }
+      lookups[exceptional_count++] = lookup;
     }
   };
-  run_lookups<Address>({lookups.data(), lookups.size()}, store_.get_table_context(),
-                       process_lookup);
   sampler_.sample_lookups<Address>({lookups.data(), lookups.size()});
+  run_lookups<Address>({lookups.data(), lookups.size()}, process_lookup);
+  execute_lookups<Address>({lookups.data(), exceptional_count}, now);
 
+  const std::size_t steady_count = lookups.size() - exceptional_count;
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);
   lookups.clear();
 }
 
-/// Advances `batch` to the one that contains `lookup`.
 template <typename Address>
-[[gnu::noinline]] void BatchProcessor::execute_lookup(const Lookup<Address>& lookup,
-                                                      Slot<Address>& slot, const Batch*& batch,
-                                                      TimePoint now) {
-  const std::uint32_t index = lookup.tag & ~kOldVersionFlag;
-  while (index >= batch->first_index + batch->get_request_count()) {
-    ++batch;
+void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now) {
+  for (const Lookup<Address>& lookup : lookups) {
+    store_.prefetch_partition(store_.to_partition(lookup.request->hash));
   }
-  const ReplyTarget target{batch->interface_card, batch->header->batch_id,
-                           static_cast<std::uint16_t>(index - batch->first_index),
-                           is_counted_packet(lookup.request->get_kind())};
-  verdicts_[index] = executor_.execute_request(
-      *lookup.request, slot, {target, batch->header->header.ring_version, now}, now);
-  replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
+  const Batch* batch = batches_.data();
+  for (const Lookup<Address>& lookup : lookups) {
+    const Request<Address>& request = *lookup.request;
+    const std::uint32_t index = lookup.tag & ~kOldVersionFlag;
+    while (index >= batch->first_index + batch->get_request_count()) {
+      ++batch;
+    }
+    const ReplyTarget target{batch->interface_card, batch->header->batch_id,
+                             static_cast<std::uint16_t>(index - batch->first_index),
+                             is_counted_packet(request.get_kind())};
+    verdicts_[index] =
+        executor_.execute_request(request, lookup.table->find_slot(request.key, request.hash),
+                                  {target, batch->header->header.ring_version, now}, now);
+    replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
+  }
 }
 
 }  // namespace flowring

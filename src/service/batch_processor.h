@@ -54,8 +54,7 @@ class BatchProcessor {
   template <typename Address>
   void process_lookups(TimePoint now);
   template <typename Address>
-  void execute_lookup(const Lookup<Address>& lookup, Slot<Address>& slot, const Batch*& batch,
-                      TimePoint now);
+  void execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now);
 
   PartitionStore& store_;
   const PeerTable& peers_;
@@ -69,9 +68,6 @@ class BatchProcessor {
   std::uint32_t request_count_ = 0;
   PerFamily<Lookups> lookups_;
   std::vector<Verdict> verdicts_;
-  /// The partitions of the requests whose kind suggests a write, for prefetching.
-  std::vector<std::uint16_t> written_partitions_;
-  std::size_t written_partition_count_ = 0;
 };
 
 }  // namespace flowring

@@ -18,19 +18,19 @@ bool OutputCommit::defer_verdict(const Partition& partition, const WaitingVerdic
 
 void OutputCommit::release_verdicts(PeerIndex peer) {
   const OutboundStream& stream = peers_.get_peer(peer).stream;
-  while (peer < queues_.size() && !queues_[peer].empty() &&
-         stream.is_acknowledged(queues_[peer].front().write_number)) {
-    const WaitingVerdict waiting = queues_[peer].front();
-    queues_[peer].pop_front();
+  while (peer < queues_.size() && !queues_[peer].is_empty() &&
+         stream.is_acknowledged(queues_[peer].get_values().front().write_number)) {
+    const WaitingVerdict waiting = queues_[peer].get_values().front();
+    queues_[peer].pop_front(1);
     release_or_defer(waiting);
   }
 }
 
 void OutputCommit::handle_assignment_change(const ClusterState& state) {
   std::vector<WaitingVerdict> all_waiting;
-  for (std::deque<WaitingVerdict>& queue : queues_) {
-    all_waiting.insert(all_waiting.end(), queue.begin(), queue.end());
-    queue.clear();
+  for (Fifo<WaitingVerdict>& queue : queues_) {
+    all_waiting.insert(all_waiting.end(), queue.get_values().begin(), queue.get_values().end());
+    queue.pop_front(queue.get_size());
   }
   for (const WaitingVerdict& waiting : all_waiting) {
     if (waiting.ring_version < state.get_assignment(waiting.partition).repair_version) {
@@ -51,8 +51,8 @@ void OutputCommit::release_or_defer(const WaitingVerdict& waiting) {
 
 std::size_t OutputCommit::count_waiting_verdicts() const {
   std::size_t count = 0;
-  for (const std::deque<WaitingVerdict>& queue : queues_) {
-    count += queue.size();
+  for (const Fifo<WaitingVerdict>& queue : queues_) {
+    count += queue.get_size();
   }
   return count;
 }

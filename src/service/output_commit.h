@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <vector>
 
+#include "base/fifo.h"
 #include "service/replicator.h"
 #include "service/reply_writer.h"
 
@@ -45,7 +45,7 @@ class OutputCommit {
   const Replicator& replicator_;
   ReplyWriter& replies_;
   /// By the PeerIndex whose acknowledgement each verdict awaits next.
-  std::vector<std::deque<WaitingVerdict>> queues_;
+  std::vector<Fifo<WaitingVerdict>> queues_;
 };
 
 }  // namespace flowring

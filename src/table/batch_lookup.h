@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/prefetch.h"
-#include "table/table_context.h"
 #include "table/table_view.h"
 
 namespace flowring {
@@ -59,13 +58,12 @@ inline std::size_t advance_probe(Slot<Address>*& probe, const Request<Address>& 
 }  // namespace lookup_detail
 
 /// Calls `visit(const Lookup&, Slot&)` with the result of find_slot() for each lookup, in order.
-/// `visit` may mutate a table of `context` if it also updates the view.
+/// `visit` may change values, but must not insert or erase.
 ///
 /// The probes of a chunk advance in rounds, each of which prefetches for the next and keeps only
 /// the unfinished probes. A displaced key thus costs neither a stall nor a mispredicted branch.
 template <typename Address, typename Visitor>
-inline void run_lookups(std::span<const Lookup<Address>> lookups, const TableContext& context,
-                        Visitor&& visit) {
+inline void run_lookups(std::span<const Lookup<Address>> lookups, Visitor&& visit) {
   using lookup_detail::advance_probe;
   using lookup_detail::kChunkSize;
   std::array<Slot<Address>*, kChunkSize> probes;
@@ -99,12 +97,11 @@ inline void run_lookups(std::span<const Lookup<Address>> lookups, const TableCon
       run_round(
           [](auto*& probe, const auto& request) { return advance_probe<4, 4>(probe, request); });
 
-    const std::uint64_t free_count = context.free_count;
     for (std::size_t index = 0; index < chunk.size(); ++index) {
       const Request<Address>& request = *chunk[index].request;
       Slot<Address>* slot = probes[index];
-      if (context.free_count != free_count || !is_same_flow(slot->key, request.key) ||
-          slot->value.state == RecordState::kEmpty) [[unlikely]] {
+      if (!is_same_flow(slot->key, request.key) || slot->value.state == RecordState::kEmpty)
+          [[unlikely]] {
         slot = &chunk[index].table->find_slot(request.key, request.hash);
       }
       visit(chunk[index], *slot);

@@ -143,7 +143,6 @@ template <typename Address>
 void RecordTable<Address>::free_slots(std::span<Slot<Address>> slots) {
   if (!slots.empty()) {
     context_->memory.deallocate(slots.data(), slots.size_bytes(), kCacheLineSize);
-    ++context_->free_count;
     context_->allocated_bytes -= slots.size_bytes();
   }
 }

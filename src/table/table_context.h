@@ -43,8 +43,6 @@ struct TableContext {
   std::uint64_t entry_count = 0;
   std::uint64_t entry_bytes = 0;
   std::uint64_t allocated_bytes = 0;
-  /// How many slot arrays have been freed. While it is unchanged, no pointer to a slot dangles.
-  std::uint64_t free_count = 0;
   std::minstd_rand random;
 };
 

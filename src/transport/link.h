@@ -19,9 +19,10 @@ inline constexpr std::array kChannels{Channel::kControl, Channel::kData};
 constexpr std::size_t to_index(Channel channel) { return static_cast<std::size_t>(channel); }
 
 /// One cycle stops reading a channel after kChannelByteBudget bytes, and all data channels after
-/// kCycleByteBudget bytes. This bounds the time until the control channels are read again.
-inline constexpr std::size_t kChannelByteBudget = std::size_t{64} * 1024;
-inline constexpr std::size_t kCycleByteBudget = std::size_t{384} * 1024;
+/// kCycleByteBudget bytes. This bounds the time until the control channels are read again,
+/// and keeps the copies that a cycle makes of its input in the L2 cache.
+inline constexpr std::size_t kChannelByteBudget = std::size_t{24} * 1024;
+inline constexpr std::size_t kCycleByteBudget = std::size_t{96} * 1024;
 
 using MessageParts = std::initializer_list<ByteSpan>;
 

@@ -160,7 +160,7 @@ class QueueReader {
   }
 
  private:
-  static constexpr std::uint32_t kMaxPrefetchSize = 1024;
+  static constexpr std::uint32_t kMaxPrefetchSize = 4096;
 
   QueueMemory* memory_;
   QueueReleaseCount* shared_release_count_;

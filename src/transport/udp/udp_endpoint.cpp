@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kActivityTimeout = std::chrono::milliseconds(40);
 /// More than one cycle delivers, so that a backlog waits in the flow-controlled data streams and
 /// not in the socket, where it would delay control messages.
-constexpr std::size_t kReceiveByteBudget = 2 * kCycleByteBudget;
+constexpr std::size_t kReceiveByteBudget = std::size_t{768} * 1024;
 constexpr std::size_t kMaxReceiveBatchCount = 8;
 /// Counts against the byte budget, which thereby also limits the number of messages.
 constexpr std::size_t kMessageOverhead = 32;

@@ -53,20 +53,23 @@ class RecordTableTest : public testing::Test {
         const auto index = static_cast<std::uint32_t>(random() % requests.size());
         lookup = {&requests[index], &table.get_view(), index};
       }
-      run_lookups<Address>(
-          lookups, context_, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-            ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
-            if (slot.value.is_live()) {
-              ASSERT_EQ(slot.value.last_seen_ms, expected[lookup.tag]) << "seed " << seed;
-              if (!is_growing || random() % 4 == 0) {
-                table.erase_entry(slot);
-                table.shrink_if_sparse();
-                expected.erase(lookup.tag);
-              }
-            } else if (is_growing) {
-              insert_record(table, slot, *lookup.request, expected[lookup.tag] = random());
-            }
-          });
+      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
+        ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
+        if (slot.value.is_live()) {
+          ASSERT_EQ(slot.value.last_seen_ms, expected[lookup.tag]) << "seed " << seed;
+        }
+      });
+      for (const Lookup<Address>& lookup : lookups) {
+        Slot<Address>& slot = table.get_view().find_slot(lookup.request->key, lookup.request->hash);
+        ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
+        if (slot.value.is_live() && (!is_growing || random() % 4 == 0)) {
+          table.erase_entry(slot);
+          table.shrink_if_sparse();
+          expected.erase(lookup.tag);
+        } else if (!slot.value.is_live() && is_growing) {
+          insert_record(table, slot, *lookup.request, expected[lookup.tag] = random());
+        }
+      }
       ASSERT_EQ(table.get_entry_count(), expected.size());
     }
   }
