@@ -198,7 +198,8 @@ class Controller::Implementation {
     if (!is_leader()) {
       failure_detector_.reset();
     } else if (!failure_detector_) {
-      failure_detector_.emplace(config_.member.node_id, state_, peers_, channel_, now);
+      failure_detector_.emplace(config_.member.node_id, state_, peers_, channel_,
+                                config_.is_runnable, now);
     }
     request_immediate_decision();
   }

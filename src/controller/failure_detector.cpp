@@ -116,6 +116,7 @@ TimePoint FailureDetector::get_next_deadline(TimePoint now) const {
 void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times(now);
+  extend_runnable_probes(now);
   add_deaths(builder);
   for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
@@ -124,6 +125,17 @@ void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
     builder.update_member(std::move(member));
   }
   add_rejoins(builder, now);
+}
+
+void FailureDetector::extend_runnable_probes(TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  for (auto& [node, probe] : probes_) {
+    if (now >= probe.deadline && probe.runnable_extension < settings.max_hold / 4 &&
+        state_.is_reachable(node) && is_runnable_(*state_.find_member(node))) {
+      probe.deadline = now + settings.suspicion_timeout / 4;
+      probe.runnable_extension += settings.suspicion_timeout / 4;
+    }
+  }
 }
 
 void FailureDetector::add_deaths(EntryBuilder& builder) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,8 +18,14 @@ class FailureDetector {
  public:
   /// The references must outlive the detector. Silence before `now` does not count.
   FailureDetector(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
-                  ControlChannel& channel, TimePoint now)
-      : self_(self), state_(state), peers_(peers), channel_(channel), observation_time_(now) {}
+                  ControlChannel& channel, std::function<bool(const Member&)> is_runnable,
+                  TimePoint now)
+      : self_(self),
+        state_(state),
+        peers_(peers),
+        channel_(channel),
+        is_runnable_(std::move(is_runnable)),
+        observation_time_(now) {}
 
   /// Probes both cards.
   void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
@@ -38,6 +45,7 @@ class FailureDetector {
     std::uint64_t id = 0;
     TimePoint deadline;
     int extension_count = 0;
+    Duration runnable_extension{};
   };
   struct OverdueLink {
     TimePoint first_report_time;
@@ -72,6 +80,7 @@ class FailureDetector {
   bool has_recovered(const Member& member, TimePoint now);
   bool has_backoff_elapsed(const Member& member, TimePoint now);
   void raise_stall_allowance(const History& history);
+  void extend_runnable_probes(TimePoint now);
   void add_deaths(EntryBuilder& builder) const;
   void add_rejoins(EntryBuilder& builder, TimePoint now);
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
@@ -86,6 +95,7 @@ class FailureDetector {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   ControlChannel& channel_;
+  std::function<bool(const Member&)> is_runnable_;
   /// Since this time the controller has led without a long stall.
   TimePoint observation_time_;
   /// Since this time the controller has heard too few cards to act on reports.

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "admin/admin_server.h"
+#include "base/process_status.h"
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
@@ -120,6 +121,12 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.initial_settings = apply_setting_values({}, options.initial_settings);
     config.policy_override = bootstrap_files_.policy_text;
     config.setting_overrides = options.settings;
+    config.is_runnable = [host = config.member.address.host](const Member& member) {
+      const auto fields = member.address.host == host
+                              ? read_process_fields(static_cast<int>(member.pid))
+                              : std::vector<std::string>();
+      return !fields.empty() && fields[0] == "R";
+    };
     return config;
   }
 

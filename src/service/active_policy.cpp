@@ -31,7 +31,7 @@ void ActivePolicy::start_compilation(const VersionedPolicy& policy) {
   staged_policy_ = std::async(uses_background_threads_ ? std::launch::async : std::launch::deferred,
                               [text = policy.text, is_new_thread = uses_background_threads_] {
                                 if (is_new_thread) {
-                                  unpin_current_thread();
+                                  move_thread_to_background();
                                 }
                                 return compile_policy(*text);
                               });

@@ -95,7 +95,7 @@ void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& head
       replication_lag_.record_duration(now - peer.sampled_write_time);
       peer.sampled_write_number = 0;
     }
-    peer.silence = {};
+    peer.silence = peer.stream_silence = {};
   }
   update_credit(peer, header.credit);
   if (!new_items.empty()) {
@@ -188,13 +188,17 @@ TimePoint PeerTable::detect_overdue_peers(TimePoint now) {
   }
   // A longer gap means that this card was stalled, which is no evidence against a peer.
   const Duration elapsed = std::min(now - *last_check_time_, timeout / 4);
+  const Duration stream_timeout = std::max(timeout, agent_.get_state().get_settings().max_hold / 4);
   last_check_time_.reset();
   for (const std::unique_ptr<ServicePeer>& peer : peers_) {
     if (peer != nullptr && is_reply_awaited(*peer) && !is_dead(*peer)) {
       last_check_time_ = now;
       peer->silence += elapsed;
-      if (peer->silence >= timeout) {
+      peer->stream_silence += peer->stream.is_drained() ? Duration() : elapsed;
+      if (peer->silence >= timeout || peer->stream_silence >= stream_timeout) {
         agent_.report_overdue(peer->node_id, now);
+      } else if (peer->silence >= timeout / 4) {
+        renew_lease(*peer, now);  // A grant shows that the peer is only busy.
       }
     }
   }

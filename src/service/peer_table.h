@@ -35,6 +35,8 @@ struct ServicePeer {
 
   /// How long this card has waited for the peer without hearing from it.
   Duration silence{};
+  /// The same, counting only acknowledgements, which can queue behind the peer's backfills.
+  Duration stream_silence{};
 
   /// The one write whose replication lag is being measured; 0 for none.
   WriteNumber sampled_write_number = 0;

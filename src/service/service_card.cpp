@@ -209,13 +209,13 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         retry_held_requests(now),
         releaser_.release_partitions(now) ? now : TimePoint::max(),
         copy_requester_.send_requests(now),
+        peers_.detect_overdue_peers(now),
         flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
         copy_sender_.send_copies(now),
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
         flush_output(now),
         reporter_.send_reports(now),
-        peers_.detect_overdue_peers(now),
         policy_.is_compiling() ? now + kCompilationPollInterval : TimePoint::max(),
         loopback_.has_messages() ? now : TimePoint::max(),
     });

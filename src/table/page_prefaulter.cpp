@@ -30,7 +30,7 @@ void PagePrefaulter::set_target_size(std::size_t size) {
 // malloc() of the polling thread that needs a new mapping.
 void PagePrefaulter::fault_pages() {
   constexpr std::size_t kSmallPageSize = 4096;
-  unpin_current_thread();
+  move_thread_to_background();
   for (requests_.wait(); !is_stopped_; requests_.wait()) {
     const std::span page = bytes_.subspan(next_page_index_++ * kHugePageSize, kHugePageSize);
     for (std::size_t offset = 0; offset < page.size(); offset += kSmallPageSize) {

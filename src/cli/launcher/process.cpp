@@ -9,12 +9,11 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
-#include <iterator>
-#include <sstream>
 #include <system_error>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/process_status.h"
 #include "base/text_file.h"
 
 namespace flowring {
@@ -35,10 +34,7 @@ ProcessStatus read_process_status(pid_t pid) {
   // Indexes among the fields of proc_pid_stat(5) that follow the command name.
   constexpr std::size_t kThreadCountIndex = 17;
   constexpr std::size_t kStartTimeIndex = 19;
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
-  std::istringstream input(line.substr(line.rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(input), {});
+  const std::vector<std::string> fields = read_process_fields(pid);
   if (fields.size() <= kStartTimeIndex) return {};
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
