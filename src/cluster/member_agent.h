@@ -69,7 +69,7 @@ class MemberAgent {
   const std::string& get_removal_reason() const { return removal_reason_; }
 
   /// Reports that a grant, acknowledgement or reply of `peer` is `suspicion_timeout` late. Call it
-  /// at least once per `suspicion_timeout` while that holds; four calls resolve a cut link sooner.
+  /// at least four times per timeout while that holds; four calls resolve a cut link sooner.
   /// The agent limits the rate.
   void report_overdue(NodeId peer, TimePoint now);
 

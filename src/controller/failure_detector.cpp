@@ -224,8 +224,9 @@ void FailureDetector::update_answer_times(TimePoint now) {
 }
 
 bool FailureDetector::is_stale(const OverdueLink& link, TimePoint now) const {
-  // A card repeats a report at least once per timeout.
-  return now - link.last_report_time > state_.get_settings().suspicion_timeout * 5 / 4;
+  // A card repeats a report four times per timeout, and after any progress waits a whole timeout.
+  // Two stalls of a peer with one answer between them must not look like one failed link.
+  return now - link.last_report_time > state_.get_settings().suspicion_timeout * 3 / 4;
 }
 
 void FailureDetector::remove_stale_evidence(TimePoint now) {
