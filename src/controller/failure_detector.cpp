@@ -47,12 +47,14 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const bool is_credible =
       state_.is_reachable(reporter) && get_history(peer, now).probe_reply_time < now - timeout;
-  start_probe(peer, now + stall_allowance_ + (is_credible ? timeout / 4 : timeout));
-  start_probe(reporter, now + stall_allowance_ + timeout);
+  start_probe(peer, is_credible ? timeout / 4 : timeout, now);
+  start_probe(reporter, timeout, now);
 }
 
-void FailureDetector::start_probe(NodeId node, TimePoint deadline) {
-  const auto [position, is_new] = probes_.try_emplace(node, Probe{last_probe_id_ + 1, deadline});
+void FailureDetector::start_probe(NodeId node, Duration timeout, TimePoint now) {
+  const TimePoint deadline = now + stall_allowance_ + timeout;
+  const auto [position, is_new] =
+      probes_.try_emplace(node, Probe{last_probe_id_ + 1, now, deadline});
   position->second.deadline = std::min(position->second.deadline, deadline);
   if (is_new) {
     proto::ControlMessage message;
@@ -65,6 +67,9 @@ void FailureDetector::handle_probe_reply(NodeId sender, std::uint64_t probe_id, 
   const auto probe = probes_.find(sender);
   if (probe == probes_.end() || probe->second.id != probe_id) {
     return;
+  }
+  if (now - probe->second.send_time > state_.get_settings().suspicion_timeout / 4) {
+    get_history(sender, now).late_reply_time = now;
   }
   probes_.erase(probe);
   get_history(sender, now).probe_reply_time = now;
@@ -204,7 +209,7 @@ FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& 
   const Suspicions silent_members = suspicions;
   find_one_way_members(members, now, suspicions);
   if (has_reports) {
-    find_failed_links(members, suspicions);
+    find_failed_links(members, now, suspicions);
   }
   for (const auto& [node, reason] : suspicions) {
     get_history(node, now).was_silent = silent_members.contains(node);
@@ -355,7 +360,15 @@ void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint
   }
 }
 
-void FailureDetector::find_failed_links(const MemberTable& members, Suspicions& suspicions) const {
+bool FailureDetector::has_stalled(NodeId node, TimePoint now) {
+  const Duration timeout = state_.get_settings().suspicion_timeout;
+  const auto probe = probes_.find(node);
+  return get_history(node, now).late_reply_time > now - 2 * timeout ||
+         (probe != probes_.end() && now - probe->second.send_time > timeout / 4);
+}
+
+void FailureDetector::find_failed_links(const MemberTable& members, TimePoint now,
+                                        Suspicions& suspicions) {
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
   };
@@ -364,9 +377,12 @@ void FailureDetector::find_failed_links(const MemberTable& members, Suspicions& 
   std::vector<FailedLink> failed_links;
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
-      failed_links.push_back(
-          {nodes.first, nodes.second,
-           link.answer_time && link.last_report_time >= *link.answer_time + confirmation_delay});
+      // A card that is short of CPU time explains its overdue links, but only for a while.
+      const bool is_explained = now - link.first_report_time < state_.get_settings().max_hold / 4 &&
+                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
+      failed_links.push_back({nodes.first, nodes.second,
+                              !is_explained && link.answer_time &&
+                                  link.last_report_time >= *link.answer_time + confirmation_delay});
     }
   }
   for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {

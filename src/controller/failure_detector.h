@@ -43,6 +43,7 @@ class FailureDetector {
  private:
   struct Probe {
     std::uint64_t id = 0;
+    TimePoint send_time;
     TimePoint deadline;
     int extension_count = 0;
     Duration runnable_extension{};
@@ -56,6 +57,8 @@ class FailureDetector {
   struct History {
     TimePoint first_seen_time;
     TimePoint probe_reply_time = TimePoint::min();
+    /// The last probe reply that took so long that the member itself had stalled.
+    TimePoint late_reply_time = TimePoint::min();
     TimePoint overdue_report_time = TimePoint::min();
     /// Since this time it has not heard the leader, although most cards have.
     std::optional<TimePoint> leader_loss_time = std::nullopt;
@@ -70,7 +73,7 @@ class FailureDetector {
   using Suspicions = std::map<NodeId, std::string>;
 
   History& get_history(NodeId node, TimePoint now);
-  void start_probe(NodeId node, TimePoint deadline);
+  void start_probe(NodeId node, Duration timeout, TimePoint now);
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times(TimePoint now);
@@ -89,7 +92,8 @@ class FailureDetector {
                               Suspicions& suspicions) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
-  void find_failed_links(const MemberTable& members, Suspicions& suspicions) const;
+  bool has_stalled(NodeId node, TimePoint now);
+  void find_failed_links(const MemberTable& members, TimePoint now, Suspicions& suspicions);
 
   NodeId self_;
   const ClusterState& state_;
