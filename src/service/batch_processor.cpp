@@ -45,10 +45,10 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
       replies_.count_verdict(kRedirectReply, batch.get_request_count());
       continue;
     }
-    const std::uint32_t tag =
-        batch.first_index | (batch.header->header.ring_version < latest_term ? kOldVersionFlag : 0);
-    add_lookups(batch.ipv6_requests, tag);
-    add_lookups(batch.ipv4_requests, tag + batch.header->ipv6_count);
+    const RingVersion version = batch.header->header.ring_version;
+    const auto old_version = version < latest_term ? std::optional(version) : std::nullopt;
+    add_lookups(batch.ipv6_requests, batch.first_index, old_version);
+    add_lookups(batch.ipv4_requests, batch.first_index + batch.header->ipv6_count, old_version);
   }
   process_lookups<Ipv6Address>(now);
   process_lookups<Ipv4Address>(now);
@@ -61,7 +61,7 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
 
 template <typename Address>
 void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
-                                 std::uint32_t first_tag) {
+                                 std::uint32_t first_tag, std::optional<RingVersion> old_version) {
   Lookups<Address>& lookups = lookups_.get<Address>();
   const TableView<Address>* views = store_.get_views<Address>();
   const std::uint32_t partition_count = store_.get_partition_count();
@@ -71,6 +71,13 @@ void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
     const PartitionId id = get_partition(request.hash, partition_count);
     prefetch_line(views + id);
     *lookup++ = {&request, views + id, first_tag++};
+  }
+  if (old_version) [[unlikely]] {
+    for (Lookup<Address>& added : std::span(lookup - requests.size(), lookup)) {
+      const bool is_stale =
+          *old_version < store_.get_term(store_.to_partition(added.request->hash));
+      added.tag |= is_stale ? kOldVersionFlag : 0;
+    }
   }
 }
 

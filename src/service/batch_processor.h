@@ -50,7 +50,8 @@ class BatchProcessor {
   using Lookups = boost::container::vector<Lookup<Address>>;
 
   template <typename Address>
-  void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag);
+  void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
+                   std::optional<RingVersion> old_version);
   template <typename Address>
   void process_lookups(TimePoint now);
   template <typename Address>

@@ -52,6 +52,7 @@ class CopySender {
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.
   std::vector<CopyRequest> blocked_requests_;
+  TimePoint next_send_time_ = TimePoint::min();
   TimePoint next_retry_time_ = TimePoint::min();
   std::vector<CopyRequest> unacknowledged_backfills_;
   std::uint64_t copied_record_count_ = 0;

@@ -21,6 +21,7 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
   partitions_.resize(partition_count);
   views_.ipv4.resize(partition_count);
   views_.ipv6.resize(partition_count);
+  terms_.resize(partition_count);
   fence_counts_.resize(partition_count);
 }
 
@@ -53,6 +54,7 @@ void PartitionStore::set_role(Partition& partition, PartitionRole role) {
   get_role_counts(role).add_counts(partition.copy.counts);
   owned_partition_count_ += int{is_assigned_owner(role)} - int{is_assigned_owner(partition.role)};
   partition.role = role;
+  terms_[partition.id] = partition.term;
   refresh_views(partition);
 }
 

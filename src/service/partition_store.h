@@ -55,6 +55,8 @@ class PartitionStore {
     }
   }
 
+  /// Returns Partition::term as of the last set_role(), without loading the partition.
+  RingVersion get_term(PartitionId id) const { return terms_[id]; }
   void set_role(Partition& partition, PartitionRole role);
 
   /// Rule 3: while a partition has a fence, this card neither answers for it nor copies it out.
@@ -159,6 +161,7 @@ class PartitionStore {
   TableContext context_;
   std::vector<std::unique_ptr<Partition>> partitions_;
   PerFamily<Views> views_;
+  std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
   std::uint32_t owned_partition_count_ = 0;

@@ -223,7 +223,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   TimePoint flush_output(TimePoint now) {
     // Little credit makes the owners wait, whereas none would make them refuse.
-    constexpr std::uint64_t kThrottledRecordCount = 64;
+    constexpr std::uint64_t kThrottledRecordCount = 2048;
     const std::uint64_t record_count =
         std::min(store_.get_free_record_count(),
                  store_.get_resident_headroom() < kMinHeadroomForCreation ? kThrottledRecordCount

@@ -158,6 +158,12 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
+  // The busy time of cards that share a core follows their neighbours, and balancing it moved
+  // records without end (journal/chassis-stalls.md).
+  const std::size_t service_core_count = state.cpu_layout.service_cpus.size();
+  if (service_core_count != 0 && service_core_count < plan.counts.service) {
+    controller.initial_settings["max_load_shift_percent"] = "0";
+  }
   controller.settings = options.settings;
   if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);
   const std::size_t local_count = state.controllers.size() - options.controller_peers.size();

@@ -60,8 +60,10 @@ CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts) {
       counts.get_total() <= card_core_count ? counts.interface : std::min(counts.interface, card_core_count * 3 / 7);
   const std::uint32_t service_core_count =
       count_shared_cores(counts.service, card_core_count - interface_share);
-  const std::uint32_t interface_core_count =
-      count_shared_cores(counts.interface, card_core_count - service_core_count);
+  const std::uint32_t interface_core_count = count_shared_cores(
+      counts.interface, counts.get_total() <= card_core_count
+                            ? interface_share
+                            : std::max(1U, (card_core_count - service_core_count) / 2));
   const auto service_end = machine.cpus.begin() + service_core_count;
   return {.service_cpus = {machine.cpus.begin(), service_end},
           .interface_cpus = {service_end, service_end + interface_core_count},
@@ -87,6 +89,9 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                    return !contains_cpu(layout.service_cpus, cpu) &&
                           !contains_cpu(layout.interface_cpus, cpu);
                  });
+    // The other cores take the controller and the page faults, which would otherwise stall cards.
+    layout.client_cpus.resize(
+        std::min<std::size_t>(layout.client_cpus.size(), (machine.core_count * 3 + 15) / 16));
   }
   return layout;
 }

@@ -103,8 +103,8 @@ TEST(CpuLayoutTest, OtherCardsShareCoresEvenly) {
   const std::vector<DaemonConfig> cards =
       place_cards(plan_cpu_layout(make_machine(32), {48, 12}), {48, 12});
   for (int index = 0; index < 60; ++index) {
-    EXPECT_EQ(cards[index].cpus, std::vector{index < 48 ? index % 16 : index - 32});
-    EXPECT_EQ(cards[index].dedicated_cpu, index >= 48);
+    EXPECT_EQ(cards[index].cpus, std::vector{index < 48 ? index % 16 : 16 + index % 6});
+    EXPECT_FALSE(cards[index].dedicated_cpu);
   }
 }
 
