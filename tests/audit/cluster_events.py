@@ -1,0 +1,131 @@
+"""Faults and operator commands, applied through one host's cluster directory."""
+
+import json
+import os
+import random
+import select
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from recording import JsonObject
+
+COMMAND_TIMEOUT_S = 90
+REBALANCING_EVENTS = ("resize", "resize-interface", "reweight", "restart")
+FAULT_EVENTS = tuple(f"{action}-{role}" for action in ("kill", "pause")
+                     for role in ("service-card", "interface-card", "controller", "etcd"))
+EVENT_NAMES = (*REBALANCING_EVENTS, *FAULT_EVENTS, "reload-policy", "idle")
+
+
+class EventError(Exception):
+    """A command failed, or the cluster did not converge."""
+
+
+def is_converged(status: JsonObject) -> bool:
+    members = status["service_cards"] + status["interface_cards"] + status["controllers"]
+    return (not status["rebalancing"] and not status["degraded_partition_count"]
+            and all(member["state"] == "active" and member["fresh"] for member in members))
+
+
+class EventRunner:
+    def __init__(self, executable: Path, directory: Path, seed: int) -> None:
+        self.command_prefix = [str(executable), f"--directory={directory}"]
+        self._directory = directory
+        self._random = random.Random(seed)
+        self._enlarged_roles: set[str] = set()
+        self._reweighted_id: int | None = None
+
+    def run_command(self, *arguments: object) -> str:
+        try:
+            return subprocess.run([*self.command_prefix, *map(str, arguments)], text=True,
+                                  capture_output=True, check=True, timeout=COMMAND_TIMEOUT_S).stdout
+        except (subprocess.CalledProcessError, subprocess.TimeoutExpired) as error:
+            raise EventError(f"{error} {error.stderr}") from error
+
+    def get_status(self) -> JsonObject:
+        return dict(json.loads(self.run_command("status", "--json")))
+
+    def run_event(self, name: str) -> JsonObject:
+        """Runs `name` until the cluster has converged. In `A+B`, B starts while A runs."""
+        event = {"name": name, "is_rebalancing": name in REBALANCING_EVENTS,
+                 "start_ns": time.monotonic_ns()}
+        first_name, _, second_name = name.partition("+")
+        try:
+            with ThreadPoolExecutor(1) as pool:
+                delay_s = self._random.uniform(0.02, 0.2)
+                first_result = pool.submit(self._apply_event, first_name)
+                if second_name:
+                    time.sleep(delay_s)
+                    event["is_overlapping"] = not first_result.done()
+                    self._apply_event(second_name)
+                event |= first_result.result()
+            event["status"] = self._wait_for_convergence()
+        except EventError as error:
+            event["error"] = str(error)
+        if second_name:
+            event.pop("moved_record_fraction", None)
+        return event | {"end_ns": time.monotonic_ns()}
+
+    def _wait_for_convergence(self) -> JsonObject:
+        deadline = time.monotonic() + COMMAND_TIMEOUT_S
+        while not is_converged(status := self.get_status()):
+            if time.monotonic() > deadline:
+                raise EventError(f"no convergence within timeout_s={COMMAND_TIMEOUT_S}")
+            time.sleep(0.1)
+        return status
+
+    def _apply_event(self, name: str) -> JsonObject:
+        if name.startswith("resize"):
+            return self._resize_role("service" if name == "resize" else "interface")
+        if name == "reweight":
+            self._toggle_weight()
+        elif name == "restart":
+            self.run_command("card", "restart", self._choose_local_id("service-card"))
+        elif name == "reload-policy":
+            path = self._directory / "audit-policy.nft"
+            path.write_text(self.run_command("policy", "show") + "# Reloaded.\n")
+            self.run_command("policy", "load", path)
+        elif name == "idle":
+            time.sleep(1)
+        else:
+            self._inject_fault(*name.split("-", 1))
+        return {}
+
+    def _choose_local_id(self, role: str) -> int:
+        paths = sorted(self._directory.glob(f"processes/{role}-*.pid"))
+        if not paths:
+            raise EventError(f"directory={self._directory} has no process of role={role}")
+        return int(self._random.choice(paths).stem.rpartition("-")[2])
+
+    def _resize_role(self, role: str) -> JsonObject:
+        self._enlarged_roles ^= {role}
+        if role not in self._enlarged_roles:
+            self.run_command("card", "remove", self._choose_local_id(f"{role}-card"))
+            return {}
+        result = json.loads(self.run_command("card", "add", f"--role={role}", "--json"))
+        return dict(result) if role == "service" else {}
+
+    def _toggle_weight(self) -> None:
+        if self._reweighted_id is None:
+            self._reweighted_id = self._random.choice(self.get_status()["service_cards"])["id"]
+            self.run_command("card", "set-weight", self._reweighted_id, 0.1)
+        else:
+            self.run_command("card", "set-weight", self._reweighted_id, 1)
+            self._reweighted_id = None
+
+    def _inject_fault(self, action: str, role: str) -> None:
+        path = self._directory / f"processes/{role}-{self._choose_local_id(role)}.pid"
+        duration_s = self._random.choice((0.03, 0.1, 0.2, 0.3, 0.5, 1, 2))
+        pidfd = os.pidfd_open(int(path.read_text().split()[0]))
+        try:
+            signal.pidfd_send_signal(pidfd, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+            time.sleep(duration_s)
+            if action == "kill":
+                select.select([pidfd], [], [], COMMAND_TIMEOUT_S)
+                self.run_command("restart", "--crashed")
+        finally:
+            if action == "pause":
+                signal.pidfd_send_signal(pidfd, signal.SIGCONT)
+            os.close(pidfd)
