@@ -64,6 +64,7 @@ class Controller::Implementation {
 
   void handle_store_result(const StoreResult& result, TimePoint now) {
     if (result.kind == StoreRequest::Kind::kAppend) {
+      has_untransmitted_entry_ = true;
       rebalancer_.handle_append_result(result.outcome == StoreResult::Outcome::kSuccess);
     }
     store_.handle_result(result, now);
@@ -95,7 +96,9 @@ class Controller::Implementation {
     if (failure_detector_ && now > wake_time_) {
       failure_detector_->handle_own_stall(now - wake_time_, now);
     }
-    if (now >= decision_time_) {
+    // The transport sends a new entry at the end of the cycle. The decisions that follow it take
+    // tens of milliseconds with 1,000 cards, so they wait for the next cycle.
+    if (!std::exchange(has_untransmitted_entry_, false) && now >= decision_time_) {
       make_decisions(now);
     }
     // The channel is last, because the others may queue output.
@@ -314,6 +317,7 @@ class Controller::Implementation {
   StatusPoller status_poller_{context_, session_, store_, channel_, listener_};
   EventReporter event_reporter_{state_, listener_};
 
+  bool has_untransmitted_entry_ = false;
   TimePoint decision_time_ = TimePoint::min();
   /// The earliest time for an entry that is not a failover.
   TimePoint paced_entry_time_ = TimePoint::min();
