@@ -95,6 +95,7 @@ void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebala
     const Duration limit =
         is_rebalancing || has_returned_card_ ? state_.get_settings().max_hold / 4 : Duration{};
     stall_allowance_ = std::min(stall_allowance_, limit);
+    link_suspicion_round_count_ = 0;
   }
 }
 
@@ -210,6 +211,7 @@ FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& 
   find_one_way_members(members, now, suspicions);
   if (has_reports) {
     find_failed_links(members, now, suspicions);
+    link_suspicion_round_count_ += suspicions.size() > silent_members.size() ? 1 : 0;
   }
   for (const auto& [node, reason] : suspicions) {
     get_history(node, now).was_silent = silent_members.contains(node);
@@ -367,13 +369,22 @@ bool FailureDetector::has_stalled(NodeId node, TimePoint now) {
          (probe != probes_.end() && now - probe->second.send_time > timeout / 4);
 }
 
+// The copies of a repair congest links, which then look failed and cause further repairs.
+Duration FailureDetector::compute_congestion_allowance() const {
+  constexpr int kMaxExponent = 8;
+  const Settings& settings = state_.get_settings();
+  const int factor = (1 << 2 * std::clamp(link_suspicion_round_count_ - 1, 0, kMaxExponent)) - 1;
+  return std::min(factor * settings.suspicion_timeout,
+                  kMaxStallAllowanceFactor * settings.heartbeat_timeout);
+}
+
 void FailureDetector::find_failed_links(const MemberTable& members, TimePoint now,
                                         Suspicions& suspicions) {
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
   };
-  const Duration confirmation_delay =
-      state_.get_settings().suspicion_timeout / 2 + stall_allowance_;
+  const Duration confirmation_delay = state_.get_settings().suspicion_timeout / 2 +
+                                      std::max(stall_allowance_, compute_congestion_allowance());
   std::vector<FailedLink> failed_links;
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {

@@ -94,6 +94,7 @@ class FailureDetector {
   void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   bool has_stalled(NodeId node, TimePoint now);
   void find_failed_links(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  Duration compute_congestion_allowance() const;
 
   NodeId self_;
   const ClusterState& state_;
@@ -113,6 +114,8 @@ class FailureDetector {
   RingVersion allowance_version_ = 0;
   /// A service card that was silent waits for the end of its back-off.
   bool has_returned_card_ = false;
+  /// How often failed links caused suspicions since no partition was degraded.
+  int link_suspicion_round_count_ = 0;
   std::map<NodeId, History> histories_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;

@@ -19,10 +19,11 @@ void CopyRequester::add_partition(const Partition& partition) {
 }
 
 void CopyRequester::handle_complete_copy(const Partition& partition) {
-  // Writes queue behind the entries in flight, which take about a millisecond to insert.
-  constexpr std::size_t kMaxEntriesInFlight = 32768;
-  get_queue(partition).window = std::clamp(
-      kMaxEntriesInFlight / (partition.copy.get_entry_count() + 1), kMinWindow, kMaxWindow);
+  RequestQueue& queue = get_queue(partition);
+  queue.has_progress = true;
+  const std::size_t min_window = queue.entry_budget == kMaxEntryBudget ? kMinWindow : 1;
+  queue.window = std::clamp(queue.entry_budget / (partition.copy.get_entry_count() + 1), min_window,
+                            kMaxWindow);
 }
 
 TimePoint CopyRequester::send_requests(TimePoint now) {
@@ -34,9 +35,16 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, TimePoint now) {
     queue.window = kMinWindow;
     return TimePoint::max();
   }
+  if (std::exchange(queue.has_progress, false) && !queue.requested.empty()) {
+    queue.progress_time = now;
+    const bool is_slow = now - queue.requested.front().request_time > kSlowCopyDuration;
+    queue.entry_budget =
+        std::clamp(queue.entry_budget * (is_slow ? 7 : 9) / 8, kMinEntryBudget, kMaxEntryBudget);
+  }
   for (; !queue.requested.empty(); queue.requested.pop_front()) {
     if (find_incomplete_partition(queue.requested.front()) != nullptr) {
-      if (now - queue.requested.front().request_time < state_.get_settings().suspicion_timeout) {
+      if (now - std::max(queue.requested.front().request_time, queue.progress_time) <
+          state_.get_settings().suspicion_timeout) {
         break;
       }
       // The request stays valid. A wider window passes over the other requests to a silent card.

@@ -35,12 +35,21 @@ class CopyRequester {
 
   static constexpr std::size_t kMinWindow = 4;
   static constexpr std::size_t kMaxWindow = 1024;
+  /// Writes queue behind the entries in flight. The maximum takes about a millisecond to insert,
+  /// but much longer to cross a congested network.
+  static constexpr std::size_t kMinEntryBudget = 2048;
+  static constexpr std::size_t kMaxEntryBudget = 32768;
+  static constexpr Duration kSlowCopyDuration = std::chrono::milliseconds(30);
 
   struct RequestQueue {
     std::deque<PendingCopy> unrequested;
     std::deque<PendingCopy> requested;
     /// The limit on `requested`, from the size of the last partition received.
     std::size_t window = kMinWindow;
+    std::size_t entry_budget = kMaxEntryBudget;
+    /// A copy has completed since the last send_requests().
+    bool has_progress = false;
+    TimePoint progress_time{};
   };
 
   RequestQueue& get_queue(const Partition& partition) {

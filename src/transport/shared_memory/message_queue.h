@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -74,6 +76,19 @@ class QueueWriter {
     return true;
   }
 
+  /// Returns to the kernel the blocks that a backlog used and the reader has finished with.
+  void release_unused_memory() {
+    if (touched_blocks_ >> kBacklogBlockCount == 0) {
+      return;
+    }
+    reclaim_blocks();
+    for (std::uint32_t blocks = touched_blocks_ & free_blocks_; blocks != 0; blocks &= blocks - 1) {
+      const std::uint32_t offset = std::countr_zero(blocks) * kQueueBlockSize;
+      ::madvise(&memory_->bytes[offset], kQueueBlockSize, MADV_REMOVE);
+    }
+    touched_blocks_ &= ~free_blocks_;
+  }
+
  private:
   /// Without a backlog, a block is left at this size, so small messages stay in its first page.
   static constexpr std::uint32_t kPreferredUsedSize = 3584;
@@ -93,6 +108,7 @@ class QueueWriter {
   std::uint32_t acquire_block() {
     const auto block_index = static_cast<std::uint8_t>(std::countr_zero(free_blocks_));
     free_blocks_ &= free_blocks_ - 1;
+    touched_blocks_ |= 1U << block_index;
     acquired_blocks_[acquire_count_++ % kQueueBlockCount] = block_index;
     return block_index;
   }
@@ -102,6 +118,7 @@ class QueueWriter {
   std::uint32_t offset_ = 0;
   std::uint32_t sequence_ = 1;
   std::uint32_t free_blocks_ = ~1U;  ///< One bit per block. The queue starts in block 0.
+  std::uint32_t touched_blocks_ = 1;
   std::uint32_t acquire_count_ = 1;
   std::uint32_t release_count_ = 0;
   std::array<std::uint8_t, kQueueBlockCount> acquired_blocks_{};

@@ -21,6 +21,7 @@ constexpr std::size_t kPreferredPolledLinkCount = 96;
 constexpr Duration kShortPollingTimeout = 2ms;
 /// After sending data, a sleeping node wakes at these times to see whether a peer has exited.
 constexpr std::array<Duration, 2> kExitCheckDelays{2ms, 10ms};
+constexpr Duration kMemoryReleaseInterval = 1s;
 constexpr int kMaxEventCount = 64;
 constexpr int kMaxAcceptCount = 8;
 
@@ -84,6 +85,12 @@ void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
   if (context_.now >= next_review_time_) {
     next_review_time_ = context_.now + kReviewInterval;
     review_polled_links(messages);
+  }
+  if (context_.now >= next_memory_release_time_) {
+    next_memory_release_time_ = context_.now + kMemoryReleaseInterval;
+    for (const auto& [peer, link] : links_) {
+      link->release_control_memory();
+    }
   }
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0);

@@ -70,6 +70,7 @@ class SharedMemoryEndpoint {
   std::vector<std::unique_ptr<SharedMemoryLink>> closed_links_;
   std::size_t first_read_index_ = 0;
   TimePoint next_review_time_{};
+  TimePoint next_memory_release_time_{};
   TimePoint data_send_time_{};
   std::uint64_t last_sleep_id_ = 0;
 

@@ -60,6 +60,9 @@ class SharedMemoryLink final : public Link {
 
   void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 
+  /// A snapshot fills the control queue once, whereas data backlogs recur.
+  void release_control_memory() { writers_[to_index(Channel::kControl)].release_unused_memory(); }
+
   bool is_polled() const { return is_polled_; }
   bool was_ever_polled() const { return was_ever_polled_; }
   void start_polling();

@@ -263,5 +263,31 @@ TEST_F(AdminTest, new_start_generation_keeps_policy_and_settings_without_loss) {
   EXPECT_EQ(get_status().degraded_partition_count, 0);
 }
 
+TEST_F(AdminTest, mass_join_bounds_the_snapshots_and_backfills_in_flight) {
+  config_.partition_count = 4096;
+  host_count_ = 10;
+  has_traffic_ = false;
+  start_cluster(80);
+  std::vector<CardId> card_ids;
+  for (CardId card_id = 81; card_id <= 160; ++card_id) {
+    start_card(card_ids.emplace_back(card_id));
+  }
+  std::uint32_t max_backfill_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    network_.run_for(5ms);
+    std::uint32_t backfill_count = 0;
+    for (const auto& [range, assignment] : get_state().get_assignments().get_runs()) {
+      backfill_count += assignment.replicas.back().is_complete ? 0 : range.end - range.begin;
+    }
+    max_backfill_count = std::max(max_backfill_count, backfill_count);
+  }
+  EXPECT_EQ(max_backfill_count, Settings{}.max_open_backfills);
+  wait_until_balanced(card_ids);
+  std::map<RingVersion, int> join_counts;
+  for (const CardId card_id : card_ids) {
+    EXPECT_LE(++join_counts[get_state().find_card(card_id)->joined_version], 32);
+  }
+}
+
 }  // namespace
 }  // namespace flowring::test

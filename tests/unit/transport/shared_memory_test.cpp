@@ -207,5 +207,30 @@ TEST(SharedMemoryTest, hello_needs_the_cluster_key_and_the_same_version) {
   EXPECT_TRUE(node.events.empty());
 }
 
+TEST(QueueMemoryTest, release_clears_only_blocks_that_were_read) {
+  const auto memory = map_memory_file<QueueMemory>(create_memory_file<QueueMemory>("test"));
+  QueueReleaseCount release_count{};
+  QueueWriter writer(*memory, release_count);
+  QueueReader reader(*memory, release_count);
+  const std::string text(kMaxMessageSize, 'x');
+  for (int round = 0; round < 2; ++round) {
+    std::size_t unread_count = 0;
+    QueuePublisher publisher;
+    while (writer.write_message({to_byte_span(text)}, publisher)) {
+      ++unread_count;
+    }
+    publisher.publish_messages();
+    while (reader.read_messages(1, [&](ByteSpan bytes) {
+      writer.release_unused_memory();
+      unread_count -= to_text(bytes) == text ? 1 : 0;
+    }) != 0) {
+    }
+    writer.release_unused_memory();
+    EXPECT_EQ(unread_count, 0U);
+    EXPECT_LE(std::count(memory->bytes.begin(), memory->bytes.end(), std::byte{'x'}),
+              4 * kQueueBlockSize);
+  }
+}
+
 }  // namespace
 }  // namespace flowring
