@@ -101,6 +101,22 @@ void ClusterDirectory::save_host_state(const HostState& state) const {
   }
 }
 
+void ClusterDirectory::sync_files() const {
+  const auto sync_path = [](const fs::path& path) {
+    const std::string operation = "cannot sync " + path.string();
+    const FileDescriptor file(
+        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+    check_system_call(::fsync(file.get()), operation);
+  };
+  for (const fs::path& directory :
+       {path_ / kProcessDirectoryName, get_tls_files().authority.parent_path(), path_}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      if (entry.is_regular_file()) sync_path(entry.path());
+    }
+    sync_path(directory);
+  }
+}
+
 std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
   std::vector<DaemonConfig> configs;
   for (const std::string& name : list_process_names()) {

@@ -61,6 +61,7 @@ class Launch {
 };
 
 /// Writes client.toml with this host's interface cards, then those of `members` (/v1/members).
+/// Then syncs the directory, since this follows every change of its processes.
 void update_client_config(const ClusterDirectory& directory, const HostState& state,
                           const nlohmann::json& members);
 

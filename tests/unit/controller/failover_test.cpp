@@ -144,6 +144,19 @@ TEST_F(FailoverTest, single_cut_link_suspects_one_end) {
   EXPECT_THAT(list_suspected_cards(), ElementsAre(2));
 }
 
+TEST_F(FailoverTest, link_suspicions_back_off_during_a_repair) {
+  start_cluster(12);
+  for (const auto& [card_id, card] : cards_) {
+    card->stop_partition_reports();
+  }
+  for (const CardId card_id : {2, 4, 6, 8}) {
+    network_.set_cut(
+        [first = get_card(card_id - 1).get_node_id(), second = get_card(card_id).get_node_id()](
+            NodeId sender, NodeId receiver) { return sender == first && receiver == second; });
+    EXPECT_EQ(measure_failover({card_id}) > 100ms, card_id > 4) << card_id;
+  }
+}
+
 TEST_F(FailoverTest, faulty_interface_card_gets_no_service_card_repaired) {
   start_cluster(6, 1);
   network_.set_cut([node = get_card(kInterfaceCardId).get_node_id(),

@@ -109,7 +109,7 @@ void FakeCard::report_partitions() {
   for (const PartitionReport::CompleteCopy& copy : report.complete_copies) {
     completed_backfills_.emplace(copy.partition, copy.created_version);
   }
-  if (!report.is_empty()) {
+  if (reports_partitions_ && !report.is_empty()) {
     agent_.send_report(report);
   }
 }

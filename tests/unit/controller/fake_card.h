@@ -21,6 +21,8 @@ class FakeCard : public FakeNode, private StateMachine, private MemberAgent::Lis
   const ClusterState& get_state() const { return agent_.get_state(); }
   /// A policy became active before this card had compiled it.
   bool had_uncompiled_policy() const { return had_uncompiled_policy_; }
+  /// Without reports, a repair never ends.
+  void stop_partition_reports() { reports_partitions_ = false; }
 
  private:
   StateMachine& get_state_machine() override { return *this; }
@@ -41,6 +43,7 @@ class FakeCard : public FakeNode, private StateMachine, private MemberAgent::Lis
 
   MemberAgent agent_;
   bool has_traffic_;
+  bool reports_partitions_ = true;
   /// The runs in which this card holds a live copy.
   std::vector<AssignmentRun> held_runs_;
   /// When each peer was last connected.
