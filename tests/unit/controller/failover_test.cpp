@@ -145,6 +145,7 @@ TEST_F(FailoverTest, single_cut_link_suspects_one_end) {
 }
 
 TEST_F(FailoverTest, link_suspicions_back_off_during_a_repair) {
+  config_.partition_count = 4096;  // Enough for every two cards to share a partition.
   start_cluster(12);
   for (const auto& [card_id, card] : cards_) {
     card->stop_partition_reports();
@@ -153,7 +154,8 @@ TEST_F(FailoverTest, link_suspicions_back_off_during_a_repair) {
     network_.set_cut(
         [first = get_card(card_id - 1).get_node_id(), second = get_card(card_id).get_node_id()](
             NodeId sender, NodeId receiver) { return sender == first && receiver == second; });
-    EXPECT_EQ(measure_failover({card_id}) > 100ms, card_id > 4) << card_id;
+    const Duration duration = measure_failover({card_id});
+    EXPECT_EQ(duration > 100ms, card_id > 4) << card_id << ": " << duration / 1ms << " ms";
   }
 }
 
