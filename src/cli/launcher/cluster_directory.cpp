@@ -111,7 +111,9 @@ void ClusterDirectory::sync_files() const {
   for (const fs::path& directory :
        {path_ / kProcessDirectoryName, get_tls_files().authority.parent_path(), path_}) {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (entry.is_regular_file()) sync_path(entry.path());
+      // The store syncs its own files, and its journal can disappear at any time.
+      const bool is_store_file = entry.path().filename().string().starts_with("metadata.db");
+      if (entry.is_regular_file() && !is_store_file) sync_path(entry.path());
     }
     sync_path(directory);
   }
