@@ -54,5 +54,6 @@ What remains is GHASH at 4.2 GB/s: about 40 ns per packet over two hops, signing
 
 ## Not tried
 
-io_uring, and combining all frames between two hosts. Delay, duplication and reordering were tested
+io_uring. [scale-out.md](scale-out.md) adds relays, coalescing and a delay window.
+Delay, duplication and reordering were tested
 only in simulation, because the test kernel had no netem.
