@@ -18,4 +18,5 @@ configure_preset release
 build_targets release all
 run_ctest release
 # Debian's python3-pytest is installed for this interpreter, which may not be first in PATH.
+/usr/bin/python3 -m pytest --quiet tests/audit
 /usr/bin/python3 -m pytest tests/cluster "${pytest_options[@]}" "$@"
