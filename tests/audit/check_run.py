@@ -2,6 +2,7 @@
 """Checks a directory written by record_run.py. Exits with 1 if a promise was violated."""
 
 import argparse
+import gc
 import json
 import sys
 from collections import Counter, defaultdict
@@ -59,6 +60,8 @@ def main() -> int:
     parser.add_argument("--allow-load-refusals", action="store_true",
                         help="permit refusals of new connections, as at peak load or in a flood")
     options = parser.parse_args()
+    # Collections would scan millions of packets, which have no reference cycle.
+    gc.disable()
     counts: Counter[str] = Counter()
     for violation in find_violations(options.directory, options.allow_load_refusals):
         counts[violation.check] += 1

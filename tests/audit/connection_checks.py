@@ -72,6 +72,8 @@ class ConnectionChecker:
         # The upper bound: the time after which each stage is possible.
         self._possible_from_ns = dict.fromkeys(Stage, math.inf)
         self._opener: Packet | None = None
+        self._timeouts_ms: dict[Stage, int] = {}
+        self._min_timeout_ms = 0
         self._first_fin: Packet | None = None
         self._accepted: list[tuple[Packet, Stage]] = []
         for packet in self._packets:
@@ -117,7 +119,7 @@ class ConnectionChecker:
         if self._opener is None:
             if get_result_without_record(packet)[0] != "accept":
                 return Stage.ABSENT
-            self._opener = packet
+            self._set_opener(packet)
         is_reply = packet.source != self._opener.source
         if packet.protocol == "udp" or packet.kind in ("syn", "syn_ack"):
             return Stage.REPLIED if is_reply else Stage.OPENED
@@ -125,6 +127,13 @@ class ConnectionChecker:
             self._first_fin = self._first_fin or packet
             return Stage.HALF_CLOSED if packet.source == self._first_fin.source else Stage.CLOSED
         return Stage.CLOSED if packet.kind == "rst" else Stage.ESTABLISHED
+
+    def _set_opener(self, packet: Packet) -> None:
+        self._opener = packet
+        is_dns = (packet.protocol, packet.destination[1]) == ("udp", 53)
+        names = TIMEOUT_NAMES["dns" if is_dns else packet.protocol]
+        self._timeouts_ms = {stage: self._settings[f"{names[stage]}_timeout_ms"] for stage in names}
+        self._min_timeout_ms = min(self._timeouts_ms.values())
 
     def _apply_verdicts_until(self, time_ns: int) -> None:
         while self._accepted:
@@ -137,14 +146,12 @@ class ConnectionChecker:
 
     def _get_min_stage(self, time_ns: int) -> Stage:
         """Returns the proven stage, or ABSENT if the record may have expired by `time_ns`."""
-        if self._opener is None:
-            return Stage.ABSENT
-        protocol, port = self._opener.protocol, self._opener.destination[1]
         idle_ms = (time_ns - self._last_activity_ns) / MIN_NS_PER_CARD_MS
-        timeout_names = TIMEOUT_NAMES["dns" if (protocol, port) == ("udp", 53) else protocol]
-        for stage, name in timeout_names.items():
+        if idle_ms < self._min_timeout_ms:
+            return self._proven_stage
+        for stage, timeout_ms in self._timeouts_ms.items():
             if (stage >= self._proven_stage and self._possible_from_ns[stage] < time_ns
-                    and idle_ms >= self._settings[f"{name}_timeout_ms"]):
+                    and idle_ms >= timeout_ms):
                 return Stage.ABSENT
         return self._proven_stage
 
