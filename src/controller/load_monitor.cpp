@@ -16,6 +16,9 @@ constexpr Duration kSettlingDuration = 200ms;
 constexpr double kMinBusyFraction = 0.2;
 constexpr double kMinPacketRate = 50'000;
 
+/// While tables fill faster than this, page faults make random cards look slow.
+constexpr std::uint64_t kMinPacketsPerAddedRecord = 8;
+
 constexpr double kOverloadRatio = 1.08;
 constexpr std::uint32_t kOverloadIntervalCount = 4;
 /// Records return to a card whose load and record count are both below this fraction of the mean.
@@ -112,12 +115,21 @@ std::vector<CardTraffic> LoadMonitor::add_sample(std::span<const CardReport> rep
                                                  TimePoint now) {
   next_sample_time_ = now + kSampleInterval;
   std::vector<Interval> intervals;
+  bool is_filling = false;
   for (std::size_t index = 0; index < histories_.size(); ++index) {
     const CardStatistics& start = histories_[index].last_statistics;
     if (reports[index].statistics->clock_seconds <= start.clock_seconds) {
       return {};
     }
-    intervals.push_back(measure_interval(start, *reports[index].statistics));
+    const CardStatistics& end = *reports[index].statistics;
+    intervals.push_back(measure_interval(start, end));
+    is_filling |= end.owned_record_count >
+                  start.owned_record_count +
+                      (end.packet_count - start.packet_count) / kMinPacketsPerAddedRecord;
+  }
+  if (is_filling) {
+    histories_.clear();
+    intervals.clear();
   }
   histories_.resize(reports.size());
   for (std::size_t index = 0; index < reports.size(); ++index) {

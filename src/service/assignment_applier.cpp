@@ -115,6 +115,9 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
   partition.is_all_dirty = role == PartitionRole::kOwner &&
                            (assignment.replicas.empty() || !assignment.replicas[0].is_complete);
   partition.is_backfill_sent = false;
+  if (partition.is_all_dirty) {
+    partition.advance_repair_stamp();
+  }
   store_.set_role(partition, role);
 
   if (!partition.copy.is_complete()) {

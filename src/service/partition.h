@@ -101,6 +101,24 @@ struct alignas(kCacheLineSize) Partition {
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
       : copy(context, created_version), id(id) {}
 
+  static constexpr std::uint8_t kMaxRepairStamp = FlowKey<Ipv4Address>::kFragmentFlag - 1;
+
+  template <typename Address>
+  bool has_repair_stamp(const Entry<Address>& entry) const {
+    return (entry.key.flags & kMaxRepairStamp) == repair_stamp;
+  }
+  template <typename Address>
+  static void set_repair_stamp(Entry<Address>& entry, std::uint8_t stamp) {
+    entry.key.flags = (entry.key.flags & FlowKey<Address>::kFragmentFlag) | stamp;
+  }
+  /// Afterwards no entry has the stamp.
+  void advance_repair_stamp() {
+    if (repair_stamp++ == kMaxRepairStamp) {
+      repair_stamp = 1;
+      copy.visit_entries([](const auto& /*table*/, auto& slot) { set_repair_stamp(slot, 0); });
+    }
+  }
+
   /// Rule 12: returns false if a request built under `ring_version` must be redirected.
   bool accepts_requests(RingVersion ring_version) const {
     return is_assigned_owner(role) && ring_version >= term;
@@ -127,6 +145,9 @@ struct alignas(kCacheLineSize) Partition {
   HoldState hold_state = HoldState::kNone;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
   bool is_all_dirty = false;
+  /// Entries with this stamp have been sent to that replica ahead of the backfill. From 1 to
+  /// kMaxRepairStamp; it is stored in the bits of the key's `flags` that only a packet uses.
+  std::uint8_t repair_stamp = 1;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent = false;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.

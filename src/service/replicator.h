@@ -36,6 +36,9 @@ class Replicator {
     const bool is_creation = value.is_live() && !slot.value.is_live();
     value.local_flags |= RecordValue::kDirtyFlag;
     Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
+    if (partition.is_all_dirty) [[unlikely]] {
+      Partition::set_repair_stamp(stored, partition.repair_stamp);
+    }
 
     EntryItem<Address> item = make_entry_item<Address>(
         make_item_header(is_creation ? ItemType::kCreate : ItemType::kWrite, partition.id,

@@ -129,6 +129,7 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     slot.value = decision.value;
   }
 
+  const bool is_unsent = partition.is_all_dirty && !partition.has_repair_stamp(slot);
   bool is_written = true;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
     write_value(decision.value);
@@ -137,10 +138,9 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     }
   } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
     write_value(PartitionStore::make_tombstone());  // Rules 4 and 6.
-  } else if (has_entry && partition.is_all_dirty && !partition.is_backfill_sent) {
+  } else if (has_entry && is_unsent && !partition.is_backfill_sent) {
     write_value(slot.value);  // Rule 9.
-  } else if (has_entry &&
-             (partition.is_all_dirty || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
+  } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
     is_written = false;
   } else {
     return decision.verdict;

@@ -90,8 +90,8 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           !contains_cpu(layout.interface_cpus, cpu);
                  });
     // The other cores take the controller and the page faults, which would otherwise stall cards.
-    layout.client_cpus.resize(
-        std::min<std::size_t>(layout.client_cpus.size(), (machine.core_count * 3 + 15) / 16));
+    const std::size_t max_client_count = std::max(4U, machine.core_count * 3 / 16);
+    layout.client_cpus.resize(std::min(layout.client_cpus.size(), max_client_count));
   }
   return layout;
 }
