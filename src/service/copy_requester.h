@@ -38,7 +38,7 @@ class CopyRequester {
   /// Writes queue behind the entries in flight. The maximum takes about a millisecond to insert,
   /// but much longer to cross a congested network.
   static constexpr std::size_t kMinEntryBudget = 2048;
-  static constexpr std::size_t kMaxEntryBudget = 32768;
+  static constexpr std::size_t kMaxEntryBudget = 8192;
   static constexpr Duration kSlowCopyDuration = std::chrono::milliseconds(30);
 
   struct RequestQueue {
