@@ -46,7 +46,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--fault", choices=FAULTS, default="none", help="a card change during T9's flood")
     add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
     add_argument("--full", dest="is_full", action="store_true",
-                 help="use the published durations, and add the latency runs and the empty echo")
+                 help="use the published durations; add latency runs, the echo and, to T5, Redis")
     add_argument("--up-arguments", default="", help="more arguments of flowring up")
     add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
     add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")

@@ -15,7 +15,7 @@ REPORT_EXIT_CODES = (0, 3, 4)
 
 
 class BenchmarkError(Exception):
-    """A flowring command has failed. It has printed the cause on standard error."""
+    """A peer has failed, or a flowring command, which has printed the cause on standard error."""
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import layout, overload
+from . import layout, overload, redis_peer
 from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_failovers, measure_membership_changes
 from .measurement import Measurement
@@ -63,12 +63,13 @@ def measure_udp(options: Options) -> Result:
     """verdicts/s per core, the generator's included, with every link on UDP"""
     benchmark = Benchmark(options, layout.UDP, ["--transport=udp", f"--mtu={options.mtu}"])
     measurement = benchmark.measure_main_load(Load(duration_s=20))
+    core_count = count_cores(benchmark.layout.card_count + measurement.report["worker_count"])
+    figure = measurement.packet_rate / core_count
     if options.is_full:
         benchmark.measure_load(Load(rate=10e3, connection_count=10_000))
         benchmark.print_echo_latency()
-    core_count = count_cores(benchmark.layout.card_count + measurement.report["worker_count"])
-    return Result(measurement.packet_rate / core_count, "verdicts/s per core",
-                  benchmark.measurements)
+        print(f"{figure / redis_peer.measure_get_rate(options):.1f} times Redis GET per core")
+    return Result(figure, "verdicts/s per core", benchmark.measurements)
 
 
 TARGETS: dict[str, Callable[[Options], Result]] = {
@@ -84,4 +85,5 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
     "soak": run_soak,
+    "redis": redis_peer.measure_redis,
 }
