@@ -34,6 +34,23 @@ TEST_F(FailoverTest, paused_card_is_repaired_and_gets_its_partitions_back) {
   EXPECT_EQ(get_status().service_cards[1].statistics.owned_record_count, owned_count);
 }
 
+TEST_F(FailoverTest, runnable_card_is_suspected_only_after_a_quarter_of_max_hold) {
+  config_.is_runnable = [](const Member&) { return true; };
+  start_cluster(6);
+  const RingVersion version = get_state().get_version();
+  for (int stall_index = 0; stall_index < 10; ++stall_index) {
+    get_card(2).set_paused(true);
+    network_.run_for(100ms);
+    get_card(2).set_paused(false);
+    network_.run_for(6ms);  // Fake cards notice a peer's progress every 5 ms.
+  }
+  EXPECT_EQ(get_state().get_version(), version);
+
+  get_card(2).set_paused(true);
+  EXPECT_LE(measure_failover({2}), 350ms);
+  EXPECT_THAT(list_suspected_cards(), ElementsAre(2));
+}
+
 TEST_F(FailoverTest, card_that_answers_the_probe_after_a_stall_is_not_suspected) {
   start_cluster(6);
   const RingVersion version = get_state().get_version();
