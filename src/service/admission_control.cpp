@@ -15,6 +15,8 @@ constexpr double kCapacityReductionPerSecond = 0.005;
 constexpr std::int64_t kCountingRoomDivisor = 2;
 /// Below this room, heavy addresses are refused.
 constexpr std::int64_t kReservedRoomDivisor = 8;
+/// Below this room, that includes their re-sent packets.
+constexpr std::int64_t kResentRoomDivisor = 32;
 
 /// An address is heavy once its count reaches the room over this divisor. The threshold falls with
 /// the room, so any number of heavy addresses leave some of it to the others.
@@ -71,6 +73,31 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
                 settings_.unconfirmed_quota_percent * 0.01));
 }
 
+// A repair restarts the idle timers (rule 9), so in a flood the repaired partitions come to hold
+// more than their share. The card that they return to would refuse every connection until they
+// expire. So a change of ownership restores the reserved room, by at most one quota and for one
+// timeout.
+void AdmissionControl::update_inherited_count(const Occupancy& occupancy, std::int64_t quota,
+                                              TimePoint now) {
+  if (occupancy.owned_partition_count != owned_partition_count_) [[unlikely]] {
+    owned_partition_count_ = occupancy.owned_partition_count;
+    inherited_count_ = quota;
+    const Timeouts& timeouts = settings_.timeouts;
+    inheritance_end_time_ = now + std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms,
+                                                                     timeouts.udp_unreplied_ms));
+  }
+  if (inherited_count_ != 0) [[unlikely]] {
+    const std::int64_t excess = occupancy.unconfirmed_count - quota + quota / kReservedRoomDivisor;
+    inherited_count_ =
+        now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
+  }
+}
+
+bool AdmissionControl::has_room_for_resent_packet(const Occupancy& occupancy) const {
+  const std::int64_t quota = get_quota(occupancy.owned_partition_count);
+  return quota + inherited_count_ - occupancy.unconfirmed_count > quota / kResentRoomDivisor;
+}
+
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
   if (partition_capacity_ > target_partition_capacity_) [[unlikely]] {
     reduce_capacity(now);
@@ -78,7 +105,8 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   backlog_.record_replica_backlog(occupancy.replica_backlog);
   const OverloadLevel level = backlog_.get_level();
   const std::int64_t quota = get_quota(occupancy.owned_partition_count);
-  const std::int64_t quota_room = quota - occupancy.unconfirmed_count;
+  update_inherited_count(occupancy, quota, now);
+  const std::int64_t quota_room = quota + inherited_count_ - occupancy.unconfirmed_count;
   // Half of the free records are for the replicas of other cards' connections.
   const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
   const std::int64_t room = std::min(quota_room, table_room);

@@ -47,8 +47,7 @@ class AdmissionControl {
       return std::nullopt;
     }
     // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
-    if (request.is_resent() &&
-        occupancy.unconfirmed_count < get_quota(occupancy.owned_partition_count)) {
+    if (request.is_resent() && has_room_for_resent_packet(occupancy)) {
       limit = {};
     }
     return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), weight,
@@ -86,6 +85,8 @@ class AdmissionControl {
   std::optional<Reason> apply_limit(Limit limit, const AddressSketch::Endpoints& endpoints,
                                     int weight, TimePoint now);
   void reduce_capacity(TimePoint now);
+  void update_inherited_count(const Occupancy& occupancy, std::int64_t quota, TimePoint now);
+  bool has_room_for_resent_packet(const Occupancy& occupancy) const;
 
   const Settings& settings_;
   BacklogMonitor& backlog_;
@@ -101,6 +102,10 @@ class AdmissionControl {
   /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
   /// handshakes cannot exhaust it.
   std::uint32_t min_partition_count_ = 0;
+  /// Unconfirmed records that arrived with partitions, and do not count against the quota.
+  std::int64_t inherited_count_ = 0;
+  std::uint32_t owned_partition_count_ = 0;
+  TimePoint inheritance_end_time_ = TimePoint::min();
   AddressSketch sketch_;
 };
 

@@ -44,7 +44,7 @@ class AdmissionControlTest : public testing::Test {
     const std::int64_t count = std::ssize(flood_expiry_times_) + std::ssize(handshakes_);
     max_unconfirmed_count_ = std::max(max_unconfirmed_count_, count);
     return admission_.admit_connection(
-        request, {kOwnedPartitionCount, count, free_record_count_ - 2 * count, replica_backlog_},
+        request, {owned_partition_count_, count, free_record_count_ - 2 * count, replica_backlog_},
         now_);
   }
 
@@ -106,6 +106,7 @@ class AdmissionControlTest : public testing::Test {
   std::vector<Member> members_;
   std::mt19937_64 random_{1};
   TimePoint now_{1h};
+  std::uint32_t owned_partition_count_ = kOwnedPartitionCount;
   std::uint64_t free_record_count_ = kRecordLimit;
   std::uint32_t queue_length_ = 10;
   std::uint32_t replica_backlog_ = 0;
@@ -165,6 +166,40 @@ TEST_F(AdmissionControlTest, resent_packet_to_a_heavy_destination_is_admitted_wi
   EXPECT_EQ(admit_connection(request), std::nullopt);
   flood_expiry_times_.resize(get_quota());
   EXPECT_EQ(admit_connection(request), Reason::kUnconfirmedQuota);
+}
+
+TEST_F(AdmissionControlTest, resent_flood_leaves_room_for_other_connections) {
+  run_traffic(2s, 20, make_spoofed_flood(16));
+  run_traffic(1s, 20, [&] {
+    Ipv6Request request = make_spoofed_flood(16)();
+    request.key.flags |= FlowKey<Ipv6Address>::kResentFlag;
+    return request;
+  });
+  run_traffic(10s, 20, make_spoofed_flood(16));
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+  EXPECT_GT(max_unconfirmed_count_, get_quota() * 95 / 100);
+}
+
+TEST_F(AdmissionControlTest, inherited_flood_records_leave_room_for_other_connections) {
+  owned_partition_count_ = kOwnedPartitionCount / 2;
+  run_traffic(100ms, 20, make_spoofed_flood(16));
+  owned_partition_count_ = kOwnedPartitionCount;
+  flood_expiry_times_.resize(get_quota() * 5 / 4, now_ + 10s);
+  run_traffic(11s, 20, make_spoofed_flood(16));
+  EXPECT_LE(max_unconfirmed_count_, get_quota() * 11 / 8);
+  max_unconfirmed_count_ = 0;
+  run_traffic(10s, 20, make_spoofed_flood(16));
+  EXPECT_LE(max_unconfirmed_count_, get_quota());
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_and_for_one_timeout) {
+  flood_expiry_times_.resize(2 * get_quota());
+  EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
+  flood_expiry_times_.resize(get_quota());
+  EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
+  now_ += 30s;
+  EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
 }
 
 TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
