@@ -88,7 +88,10 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.ring_version = state.get_version();
     status.policy_version = state.get_active_policy().version;
     status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
-    status.degraded_partition_count = context_.rebalancer.get_summary().degraded_partition_count;
+    // The rebalancer's summary can lag one entry behind the members listed below.
+    status.degraded_partition_count = summarize_assignments(state).degraded_partition_count;
+    status.is_rebalancing |= status.degraded_partition_count >
+                             context_.rebalancer.get_summary().degraded_partition_count;
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
     status.same_host_partition_count = count_same_host_partitions(state);

@@ -87,6 +87,9 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
+  if (state_.address.port == 0 && !existing_daemons.empty()) {
+    ports_.continue_after(existing_daemons.front().address.port);
+  }
   std::vector<DaemonConfig> cards;
   for (std::uint32_t index = 0; index < counts.get_total(); ++index) {
     const MemberRole role =

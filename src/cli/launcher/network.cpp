@@ -55,6 +55,22 @@ bool can_bind(const std::string& ip_address, std::uint16_t port, int type) {
   return true;
 }
 
+/// Prefers a port far from those in use: a gap among the ports of another cluster belongs to a
+/// crashed process, which needs it to restart.
+std::uint32_t choose_first_port(const std::string& ip_address) {
+  constexpr std::uint32_t kPortDistance = 48;
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const std::uint32_t first_port = kMinRandomPort + std::random_device()() % kRandomPortCount;
+    std::uint32_t port = first_port - kPortDistance;
+    while (port < first_port + kPortDistance &&
+           can_bind(ip_address, static_cast<std::uint16_t>(port), SOCK_DGRAM)) {
+      ++port;
+    }
+    if (port == first_port + kPortDistance || attempt_count == kMaxAttemptCount) return first_port;
+  }
+}
+
 }  // namespace
 
 std::string resolve_ip_address(const std::string& name) {
@@ -94,8 +110,7 @@ std::string find_source_address(const NodeAddress& peer) {
 
 PortAllocator::PortAllocator(std::string ip_address, std::uint16_t first_port)
     : ip_address_(std::move(ip_address)),
-      next_port_(first_port != 0 ? first_port
-                                 : kMinRandomPort + std::random_device()() % kRandomPortCount) {}
+      next_port_(first_port != 0 ? first_port : choose_first_port(ip_address_)) {}
 
 std::uint16_t PortAllocator::allocate_port() {
   while (next_port_ <= std::numeric_limits<std::uint16_t>::max()) {
@@ -122,6 +137,8 @@ bool PortAllocator::lock_port(std::uint16_t port) {
   locks_.push_back(std::move(lock));
   return true;
 }
+
+void PortAllocator::continue_after(std::uint16_t port) { next_port_ = port + 1U; }
 
 bool PortAllocator::try_reserve_port(std::uint16_t port) {
   return lock_port(port) && can_bind(ip_address_, port, SOCK_DGRAM) &&

@@ -30,6 +30,8 @@ class PortAllocator {
 
   /// Returns the next port that is free for both TCP and UDP.
   std::uint16_t allocate_port();
+  /// Makes allocate_port() continue above `port`.
+  void continue_after(std::uint16_t port);
   /// Reserves `port`, which must be free.
   void reserve_port(std::uint16_t port);
   /// Keeps every launcher away from `port`, bound or not. Returns false if another one holds it.
