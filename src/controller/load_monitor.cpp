@@ -20,6 +20,8 @@ constexpr double kMinPacketRate = 50'000;
 constexpr std::uint64_t kMinPacketsPerAddedRecord = 8;
 
 constexpr double kOverloadRatio = 1.08;
+/// A shift can end just below kOverloadRatio, where noise must not start another.
+constexpr double kSettledOverloadRatio = 1.12;
 constexpr std::uint32_t kOverloadIntervalCount = 4;
 /// Records return to a card whose load and record count are both below this fraction of the mean.
 constexpr double kUnderloadRatio = 0.9;
@@ -152,6 +154,9 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     total_weight += report.weight;
     partition_count += report.owned_partition_count;
   }
+  const bool has_settled =
+      recent_shift_count_ != 0 && even_interval_count_ >= kOverloadIntervalCount;
+  const double overload_ratio = has_settled ? kSettledOverloadRatio : kOverloadRatio;
   bool needs_plan = false;
   for (std::size_t index = 0; index < reports.size(); ++index) {
     CardHistory& history = histories_[index];
@@ -163,7 +168,7 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     const bool is_underloaded = interval.max_load < kUnderloadRatio &&
                                 reports[index].owned_partition_count < kUnderloadRatio * fair_count;
     const bool is_overloaded =
-        interval.load > kOverloadRatio && interval.busy_fraction >= kMinBusyFraction;
+        interval.load > overload_ratio && interval.busy_fraction >= kMinBusyFraction;
     history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;
     history.underloaded_interval_count =
         is_underloaded ? history.underloaded_interval_count + 1 : 0;

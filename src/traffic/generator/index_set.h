@@ -13,7 +13,8 @@ class IndexSet {
   bool is_empty() const { return masks_.empty(); }
 
   bool contains_index(std::uint32_t index) const {
-    return (filter_[index / 64 & (filter_.size() - 1)] >> index % 64 & 1U) != 0 && is_in_masks(index);
+    return (filter_[index / 64 & (filter_.size() - 1)] >> index % 64 & 1U) != 0 &&
+           is_in_masks(index);
   }
 
   /// Both return whether the set changed.
