@@ -35,7 +35,6 @@ class EventRunner:
         self._directory = directory
         self._random = random.Random(seed)
         self._enlarged_roles: set[str] = set()
-        self._reweighted_id: int | None = None
 
     def run_command(self, *arguments: object) -> str:
         try:
@@ -108,12 +107,9 @@ class EventRunner:
         return dict(result) if role == "service" else {}
 
     def _toggle_weight(self) -> None:
-        if self._reweighted_id is None:
-            self._reweighted_id = self._random.choice(self.get_status()["service_cards"])["id"]
-            self.run_command("card", "set-weight", self._reweighted_id, 0.1)
-        else:
-            self.run_command("card", "set-weight", self._reweighted_id, 1)
-            self._reweighted_id = None
+        cards = self.get_status()["service_cards"]
+        card = self._random.choice([card for card in cards if card["weight"] != 1] or cards)
+        self.run_command("card", "set-weight", card["id"], 0.1 if card["weight"] == 1 else 1)
 
     def _inject_fault(self, action: str, role: str) -> None:
         path = self._directory / f"processes/{role}-{self._choose_local_id(role)}.pid"
