@@ -21,7 +21,7 @@ constexpr std::uint64_t kMinPacketsPerAddedRecord = 8;
 
 constexpr double kOverloadRatio = 1.08;
 /// A shift can end just below kOverloadRatio, where noise must not start another.
-constexpr double kSettledOverloadRatio = 1.12;
+constexpr double kSettledOverloadRatio = 1.10;
 constexpr std::uint32_t kOverloadIntervalCount = 4;
 /// Records return to a card whose load and record count are both below this fraction of the mean.
 constexpr double kUnderloadRatio = 0.9;
@@ -154,8 +154,7 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     total_weight += report.weight;
     partition_count += report.owned_partition_count;
   }
-  const bool has_settled =
-      recent_shift_count_ != 0 && even_interval_count_ >= kOverloadIntervalCount;
+  const bool has_settled = has_shifted_load_ && even_interval_count_ >= kOverloadIntervalCount;
   const double overload_ratio = has_settled ? kSettledOverloadRatio : kOverloadRatio;
   bool needs_plan = false;
   for (std::size_t index = 0; index < reports.size(); ++index) {
@@ -209,6 +208,7 @@ void LoadMonitor::discard_samples(TimePoint now) {
 
 void LoadMonitor::handle_plan_result(bool has_shifted_load, TimePoint now) {
   // A plan that moved nothing has cost only the planner's time.
+  has_shifted_load_ |= has_shifted_load;
   recent_shift_count_ += has_shifted_load ? 1 : 0;
   if (has_shifted_load && recent_shift_count_ > kUndelayedShiftCount) {
     next_sample_time_ = now + 1s * (1U << std::min(recent_shift_count_ - kUndelayedShiftCount,

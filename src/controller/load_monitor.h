@@ -64,6 +64,7 @@ class LoadMonitor {
   TimePoint next_sample_time_ = TimePoint::min();
   /// The shifts since the load was last even for a while. Each delays the next for longer.
   std::uint32_t recent_shift_count_ = 0;
+  bool has_shifted_load_ = false;
   std::uint32_t even_interval_count_ = 0;
 };
 
