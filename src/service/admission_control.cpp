@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "service/expiry_sweeper.h"
+
 namespace flowring {
 namespace {
 
@@ -75,16 +77,17 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
 
 // A repair restarts the idle timers (rule 9), so in a flood the repaired partitions come to hold
 // more than their share. The card that they return to would refuse every connection until they
-// expire. So a change of ownership restores the reserved room, by at most one quota and for one
-// timeout.
+// expire. So a change of ownership restores the reserved room, by at most one quota, until the
+// sweep has deleted the records of that time.
 void AdmissionControl::update_inherited_count(const Occupancy& occupancy, std::int64_t quota,
                                               TimePoint now) {
   if (occupancy.owned_partition_count != owned_partition_count_) [[unlikely]] {
     owned_partition_count_ = occupancy.owned_partition_count;
     inherited_count_ = quota;
     const Timeouts& timeouts = settings_.timeouts;
-    inheritance_end_time_ = now + std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms,
-                                                                     timeouts.udp_unreplied_ms));
+    inheritance_end_time_ =
+        now + ExpirySweeper::kMaxPassDuration +
+        std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
   }
   if (inherited_count_ != 0) [[unlikely]] {
     const std::int64_t excess = occupancy.unconfirmed_count - quota + quota / kReservedRoomDivisor;

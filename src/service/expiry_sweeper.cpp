@@ -60,7 +60,8 @@ double ExpirySweeper::compute_slots_per_second() const {
   // About half of the entries are owned, and a table has about two slots per entry.
   const auto pass_slot_count = static_cast<double>(store_.get_table_context().entry_count) +
                                2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
-  return std::clamp(kPreferredRate, pass_slot_count / 10, pass_slot_count);
+  return std::clamp(kPreferredRate, pass_slot_count / to_seconds(kMaxPassDuration),
+                    pass_slot_count);
 }
 
 /// Returns true if the cursor has reached the end of the table.

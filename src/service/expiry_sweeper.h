@@ -11,6 +11,9 @@ namespace flowring {
 /// now denies. It only reclaims memory: a packet that finds such a record treats it as absent.
 class ExpirySweeper {
  public:
+  /// A record is deleted up to this long after it has expired.
+  static constexpr std::chrono::seconds kMaxPassDuration{10};
+
   ExpirySweeper(const ClusterState& state, PartitionStore& store, const PeerTable& peers,
                 Replicator& replicator, RequestExecutor& executor, const ActivePolicy& policy)
       : state_(state),

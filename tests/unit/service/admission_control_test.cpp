@@ -193,12 +193,14 @@ TEST_F(AdmissionControlTest, inherited_flood_records_leave_room_for_other_connec
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
-TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_and_for_one_timeout) {
+TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_until_they_are_swept) {
   flood_expiry_times_.resize(2 * get_quota());
   EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
   flood_expiry_times_.resize(get_quota());
   EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
-  now_ += 30s;
+  now_ += 39s;
+  EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
+  now_ += 1s;
   EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
 }
 
