@@ -1,6 +1,7 @@
 #include "base/text_file.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -45,7 +46,7 @@ void write_text_file(const std::filesystem::path& path, std::string_view text) {
   if (descriptor < 0) throw_file_error("write", path);
   const File file(::fdopen(descriptor, "w"), std::fclose);
   if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
-      std::fflush(file.get()) != 0) {
+      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0) {
     throw_file_error("write", path);
   }
   std::filesystem::rename(temporary_path, path);

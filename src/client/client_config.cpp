@@ -1,15 +1,15 @@
 #include "client/client_config.h"
 
 #include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+#include <sstream>
 #include <stdexcept>
 
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include "base/text_file.h"
 #include "transport/transport_config.h"
 
 namespace flowring {
@@ -118,17 +118,9 @@ ClientConfig load_client_config(const std::filesystem::path& cluster_directory) 
 
 void save_client_config(const std::filesystem::path& cluster_directory,
                         const ClientConfig& config) {
-  const std::string path = cluster_directory / kClientConfigFileName;
-  const std::string temporary_path = fmt::format("{}.{}.tmp", path, ::getpid());
-  std::ofstream file(temporary_path);
-  file << make_table(config) << '\n';
-  file.close();
-  if (file.fail()) {
-    const int error_number = errno;
-    std::filesystem::remove(temporary_path);
-    throw std::system_error(error_number, std::generic_category(), "cannot write " + path);
-  }
-  std::filesystem::rename(temporary_path, path);
+  std::ostringstream text;
+  text << make_table(config) << '\n';
+  write_text_file(cluster_directory / kClientConfigFileName, text.str());
 }
 
 }  // namespace flowring

@@ -29,6 +29,13 @@ constexpr std::string_view kHostStateFileName = "host.json";
 constexpr std::string_view kControllerConfigFileName = "controller.toml";
 constexpr std::string_view kProcessDirectoryName = "processes";
 
+void sync_path(const std::filesystem::path& path) {
+  const std::string operation = "cannot sync " + path.string();
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::fsync(file.get()), operation);
+}
+
 }  // namespace
 
 std::string get_process_name(const DaemonConfig& config) {
@@ -93,21 +100,10 @@ void ClusterDirectory::save_host_state(const HostState& state) const {
   write_text_file(path_ / kHostStateFileName, nlohmann::json(state).dump(2) + "\n");
   // The next `up` finds the store through this file, also after a power loss. The directory also
   // has the entry of the key file.
-  for (const fs::path& path : {path_ / kHostStateFileName, path_}) {
-    const std::string operation = "cannot sync " + path.string();
-    const FileDescriptor file(
-        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-    check_system_call(::fsync(file.get()), operation);
-  }
+  sync_path(path_);
 }
 
 void ClusterDirectory::sync_files() const {
-  const auto sync_path = [](const fs::path& path) {
-    const std::string operation = "cannot sync " + path.string();
-    const FileDescriptor file(
-        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-    check_system_call(::fsync(file.get()), operation);
-  };
   for (const fs::path& directory :
        {path_ / kProcessDirectoryName, get_tls_files().authority.parent_path(), path_}) {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {

@@ -1,0 +1,43 @@
+#include "base/text_file.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <functional>
+
+namespace {
+
+std::function<void(int)> fsync_observer;
+
+}  // namespace
+
+/// Replaces the C library's function in this executable.
+extern "C" int fsync(int fd) {
+  if (fsync_observer) fsync_observer(fd);
+  return static_cast<int>(::syscall(SYS_fsync, fd));
+}
+
+namespace flowring {
+namespace {
+
+TEST(TextFileTest, new_content_is_synced_before_it_replaces_the_old) {
+  const std::string path = fmt::format("{}text_file_test_{}", testing::TempDir(), ::getpid());
+  write_text_file(path, "old");
+  std::string synced_text;
+  std::string visible_text;
+  fsync_observer = [&](int descriptor) {
+    synced_text = read_text_file(fmt::format("/proc/self/fd/{}", descriptor));
+    visible_text = read_text_file(path);
+  };
+  write_text_file(path, "new");
+  fsync_observer = nullptr;
+  EXPECT_EQ(synced_text, "new");
+  EXPECT_EQ(visible_text, "old");
+  EXPECT_EQ(read_text_file(path), "new");
+  std::filesystem::remove(path);
+}
+
+}  // namespace
+}  // namespace flowring
