@@ -87,7 +87,7 @@ check paid at once: seven tests filtered an address that the cluster did not use
 
 No run had a wrong verdict. The three that reached the final audit had no lost connection, duplicate
 record or leaked copy. Only the shortest had no timeout or refusal, so **the 30-minute soak has not
-passed yet**.
+passed yet**. [audit.md](audit.md) has the later runs on quiet machines.
 
 | Cluster and load | Suspicion timeout, hold | Has the fixes | Seconds, events | Timeouts, refusals |
 |---|---|---|---|---|
