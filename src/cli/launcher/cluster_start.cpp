@@ -144,7 +144,7 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
   plan.timeouts = choose_timeouts(machine, plan.counts, {});
-  if (!options.controller_peers.empty()) plan.timeouts = add_election_allowance(plan.timeouts);
+  if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
   apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
 }

@@ -44,7 +44,7 @@ struct RoundTripTimes {
 SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
                               RoundTripTimes round_trips);
 
-/// Returns `timeouts` for hosts that each run cards and an etcd member. When one fails, packets
+/// Returns `timeouts` for a cluster on etcd. When a card fails together with a member, packets
 /// also wait for the elections of etcd and of the controllers.
 SettingValues add_election_allowance(SettingValues timeouts);
 
