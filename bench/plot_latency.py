@@ -22,7 +22,7 @@ def measure_latency_us(rate_mpps: int) -> tuple[float, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_file", type=Path)
-    parser.add_argument("--rates", type=int, nargs="+", default=[1, 20, 50, 84, 110, 140],
+    parser.add_argument("--rates", type=int, nargs="+", default=[1, 20, 50, 84, 110],
                         help="in millions of packets a second")
     arguments = parser.parse_args()
     latencies_us = [measure_latency_us(rate) for rate in arguments.rates]

@@ -144,8 +144,6 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
   plan.timeouts = choose_timeouts(machine, plan.counts, {});
-  if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
-  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
 }
 
@@ -194,6 +192,8 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
       directory.has_host_state() ? directory.load_host_state() : HostState{};
   state.start_generation = choose_start_generation(previous_state);
   state.uses_etcd = should_use_etcd(options, previous_state);
+  if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
+  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;
   }
