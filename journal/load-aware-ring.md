@@ -56,3 +56,9 @@ The machine had 2 to 6 runnable processes per core, which makes cards differ in 
 
 Only the first meets the target of 10% within 10 s. A slow card also pays twice the fixed cost of each
 cycle, which no shift removes, so its busy time may stay above the mean even on an idle machine.
+
+## Hysteresis
+
+One seed of the model converged at 8.8% above the mean, just over the 8% trigger, and noise moved the
+ring again 34 s later. Only the sanitizer build showed it. After a shift has settled, the trigger is now
+10%. A first attempt tied that to the back-off counter, which resets after 30 s, and changed nothing.

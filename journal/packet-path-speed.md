@@ -51,3 +51,8 @@ first two things to change.
 1. Give each card about 8 replication partners, the same in both directions, so that writes share
    messages and acknowledgements ride on them. Estimated at 40 of the 220 ns, and it shortens polling.
 2. Let the interface card hash straight from the client's queue into the service card's.
+3. Answer misses in the batch loop: they run at 56 M packets/s, against 196 M for hits.
+4. Send a partition's idle ages before its transfer, not inside the pause. `max_open_transfers=8` lowered
+   a removal's worst delay from 217 to 96 ms and did nothing for an addition (two or three events each).
+5. Give the chassis's interface cards more than six cores. Two of them on one slow virtual CPU were the
+   bottleneck of the one slow closed-loop run that was profiled per CPU.
