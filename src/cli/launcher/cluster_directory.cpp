@@ -31,8 +31,10 @@ constexpr std::string_view kProcessDirectoryName = "processes";
 
 void sync_path(const std::filesystem::path& path) {
   const std::string operation = "cannot sync " + path.string();
-  const FileDescriptor file(
-      check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  // A daemon has renamed its temporary file since it was listed, and synced it before that.
+  if (descriptor < 0 && errno == ENOENT) return;
+  const FileDescriptor file(check_system_call(descriptor, operation));
   check_system_call(::fsync(file.get()), operation);
 }
 

@@ -119,7 +119,7 @@ struct ClusterPlan {
   HostState state;
 };
 
-ClusterPlan plan_cluster(const ClusterOptions& options) {
+ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
   const Machine machine = inspect_machine();
   ClusterPlan plan;
   plan.counts = get_card_counts(options.host, machine);
@@ -144,6 +144,9 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
   plan.timeouts = choose_timeouts(machine, plan.counts, {});
+  state.uses_etcd = should_use_etcd(options, previous_state);
+  if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
+  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
 }
 
@@ -185,15 +188,12 @@ void warn_about_short_timeouts(const ClusterDirectory& directory, const SettingV
 }  // namespace
 
 void start_cluster(const ClusterDirectory& directory, const ClusterOptions& options) {
-  ClusterPlan plan = plan_cluster(options);
-  HostState& state = plan.state;
-  FileDescriptor lock = claim_directory(directory);
   const HostState previous_state =
       directory.has_host_state() ? directory.load_host_state() : HostState{};
+  ClusterPlan plan = plan_cluster(options, previous_state);
+  HostState& state = plan.state;
+  FileDescriptor lock = claim_directory(directory);
   state.start_generation = choose_start_generation(previous_state);
-  state.uses_etcd = should_use_etcd(options, previous_state);
-  if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
-  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;
   }
