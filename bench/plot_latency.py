@@ -6,7 +6,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from matplotlib import pyplot  # type: ignore[import]
+from matplotlib import pyplot
 
 
 def measure_latency_us(rate_mpps: int) -> tuple[float, float]:
