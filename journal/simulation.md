@@ -67,3 +67,14 @@ Random seeds missed five of the sixteen at this count, so a bug of that depth th
 ## Left as it is
 
 If the last reachable card dies, its partitions are declared lost, even when a suspected card still has a complete retired copy. The last card changed no state, so that copy could be merged once the death is confirmed.
+
+## Open failures
+
+Seeds 1-100,000 passed at 2c1a873. Later changes moved the schedules, and the same range now has three
+failures, none a wrong verdict. They are not fixed, and CI's seeds do not include them.
+
+- 64351: the store loses its disk, the controller restarts, and two new service cards ask to join within
+  30 ms, before any old card's heartbeat. The controller starts a second history. It should wait for
+  heartbeats before it starts a cluster on an empty store, unless `up` has just asserted that nothing runs.
+- 42180 and 97045: a packet that the client re-sent takes 56-57 ms, over the checker's limit. The cause is
+  not established.
