@@ -1,6 +1,9 @@
 #include "controller/cluster_start.h"
 
 #include <algorithm>
+#include <utility>
+
+#include <fmt/core.h>
 
 #include "controller/target_map.h"
 
@@ -20,6 +23,25 @@ MemberTable collect_members(const ControllerConfig& config, const PeerRecordTabl
 }
 
 }  // namespace
+
+void StartGuard::handle_cluster_start() {
+  if (!std::exchange(has_cluster_started_, true)) {
+    listener_.record_cluster_start();
+  }
+}
+
+bool StartGuard::allows_start(TimePoint now) {
+  if (!first_attempt_time_ && has_cluster_started_) {
+    listener_.handle_event(
+        {ControllerEvent::Severity::kWarning,
+         fmt::format("the metadata store has lost the log of start_generation={}; waiting for a "
+                     "card that has it. If every card has stopped, run `flowring down` and "
+                     "`flowring up`, or raise start_generation",
+                     config_.start_generation)});
+  }
+  first_attempt_time_ = first_attempt_time_.value_or(now);
+  return !has_cluster_started_ && now >= *first_attempt_time_ + config_.start_delay;
+}
 
 void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
                        const PeerRecordTable& peers, RingManager& ring_manager,

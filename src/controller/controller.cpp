@@ -190,6 +190,9 @@ class Controller::Implementation {
   }
 
   void handle_state_change(const StateChange& change, TimePoint now) {
+    if (context_.is_started()) {
+      start_guard_.handle_cluster_start();
+    }
     if (change.has_member_change) {
       peers_.handle_member_change();
       membership_.handle_member_change(now);
@@ -246,7 +249,9 @@ class Controller::Implementation {
   void propose_entry(bool allows_paced_entry, TimePoint now) {
     EntryBuilder builder(state_, config_.member.node_id);
     if (!context_.is_started()) {
-      add_cluster_start(config_, state_, peers_, ring_manager_, builder, now);
+      if (start_guard_.allows_start(now)) {
+        add_cluster_start(config_, state_, peers_, ring_manager_, builder, now);
+      }
     } else if (!is_leader()) {
       add_takeover(builder, now);
     } else {
@@ -306,6 +311,7 @@ class Controller::Implementation {
   ControllerSession session_{config_.member, state_, sink_, channel_, [](CardStatistics&) {}};
   StoreSession store_{config_, state_, replicator_, listener_};
   PeerRecordTable peers_{state_};
+  StartGuard start_guard_{config_, listener_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
   RingManager ring_manager_{state_, listener_};

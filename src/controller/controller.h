@@ -21,6 +21,12 @@ struct ControllerConfig {
   /// the log's asserts that every earlier process has stopped: the cluster starts again with no
   /// members and no records, and keeps its policy and settings.
   std::uint64_t start_generation = 1;
+  /// An earlier incarnation called Listener::record_cluster_start() for `start_generation`. A store
+  /// without that start has lost it, so the controller waits for a process that has the log.
+  bool has_cluster_started = false;
+  /// How long to listen for a process that has a log before starting the cluster. It protects a
+  /// controller that has lost `has_cluster_started` together with its store.
+  Duration start_delay{};
   /// The cluster starts when this many service cards ask to join. At least 2.
   std::uint32_t initial_service_card_count = 3;
 
@@ -72,6 +78,8 @@ class Controller : public StateMachine {
     /// Run `task`, on another thread than the store's, and pass its result to
     /// handle_plan_result(). At most one is outstanding.
     virtual void start_plan_task(PlanTask task) = 0;
+    /// Durably record, outside the store, that `start_generation` has started. Called at most once.
+    virtual void record_cluster_start() = 0;
     virtual void handle_admin_result(AdminResult result) = 0;
     virtual void handle_event(const ControllerEvent& event) = 0;
   };

@@ -55,13 +55,15 @@ bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint
     }
   }
   CardTally tally;
+  bool hears_card_with_log = false;
   for (const Member& member : state_.get_members()) {
     if (is_live_card(member, peers_) && !stopped_cards.contains(member.node_id)) {
       const PeerRecord& record = peers_.get_record(member.node_id);
-      tally.add_card(member,
-                     joining_cards.contains(member.card_id) ||
-                         (peers_.is_heard(member.node_id, now) && record.is_seeking_leader &&
-                          record.heartbeat_version >= leader_version_));
+      const bool is_seeking_leader = peers_.is_heard(member.node_id, now) &&
+                                     record.is_seeking_leader &&
+                                     record.heartbeat_version >= leader_version_;
+      hears_card_with_log = hears_card_with_log || is_seeking_leader;
+      tally.add_card(member, is_seeking_leader || joining_cards.contains(member.card_id));
     }
   }
   if (!tally.has_quorum() || (!tally.has_agreement() && joining_cards.empty())) {
@@ -72,8 +74,9 @@ bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint
   quorum_time_ = quorum_time_.value_or(now);
   const Settings& settings = state_.get_settings();
   TimePoint takeover_time = *quorum_time_;
-  if (!tally.is_unanimous()) {
-    // A silent card may have entries that the store lost. That is likeliest after a restart.
+  if (!tally.is_unanimous() || !hears_card_with_log) {
+    // A silent card may have entries that the store lost, including the one that lists that card.
+    // That is likeliest after a restart.
     takeover_time = std::max(takeover_time + settings.heartbeat_interval,
                              first_state_time_.value() + settings.heartbeat_timeout);
   }

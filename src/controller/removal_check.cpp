@@ -14,6 +14,13 @@ std::vector<Member> list_available_members(const ClusterState& state, MemberRole
   return members;
 }
 
+std::ptrdiff_t count_reachable_interface_cards(const ClusterState& state) {
+  const std::vector<Member>& members = state.get_members();
+  return std::count_if(members.begin(), members.end(), [](const Member& member) {
+    return member.role == MemberRole::kInterfaceCard && member.is_reachable();
+  });
+}
+
 /// Checks that `cards` hold two copies of every record, shared by weight.
 void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
                     const PeerRecordTable& peers) {
@@ -53,7 +60,10 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
   };
   std::vector<Member> interface_cards = list_available_members(state, MemberRole::kInterfaceCard);
   std::erase_if(interface_cards, is_selected);
-  if (removes_role(MemberRole::kInterfaceCard) && interface_cards.empty() && !is_restart) {
+  // Only a sole interface card restarts with no other in service. If several stop together, none
+  // tells the clients, which then wait for one suspicion timeout per card.
+  const bool restarts_sole_card = is_restart && count_reachable_interface_cards(state) <= 1;
+  if (removes_role(MemberRole::kInterfaceCard) && interface_cards.empty() && !restarts_sole_card) {
     throw std::invalid_argument("no active interface card would remain");
   }
   if (!removes_role(MemberRole::kServiceCard)) {

@@ -44,6 +44,20 @@ std::optional<std::string> read_policy_override(const ControllerOptions& options
   return text;
 }
 
+/// The file has the last `start_generation` whose start this controller has seen in the log.
+std::filesystem::path get_start_record_path(const ControllerOptions& options) {
+  return std::filesystem::path(options.data_directory) / "started-generation";
+}
+
+std::string format_start_record(const ControllerOptions& options) {
+  return std::to_string(options.start_generation) + "\n";
+}
+
+bool has_cluster_started(const ControllerOptions& options) {
+  const std::filesystem::path path = get_start_record_path(options);
+  return std::filesystem::exists(path) && read_text_file(path) == format_start_record(options);
+}
+
 /// Joins a Controller, which only the polling thread touches, to the store's thread, the
 /// planner's thread and the HTTP threads.
 class ControllerDaemon final : public AdminBackend, private Controller::Listener {
@@ -116,6 +130,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     ControllerConfig config;
     config.member = runtime_.make_member_config();
     config.start_generation = options.start_generation;
+    config.has_cluster_started = has_cluster_started(options);
+    config.start_delay = std::chrono::milliseconds(options.start_delay_ms);
     config.initial_service_card_count = options.initial_service_card_count;
     config.initial_policy_text = get_example_policy_text();
     config.initial_settings = apply_setting_values({}, options.initial_settings);
@@ -190,6 +206,11 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     run_in_background(planner_thread_, std::move(task), [this](const PlanResult& result) {
       controller_.handle_plan_result(result, Clock::now());
     });
+  }
+
+  void record_cluster_start() override {
+    write_text_file(get_start_record_path(config_.controller),
+                    format_start_record(config_.controller));
   }
 
   void handle_admin_result(AdminResult result) override {

@@ -16,6 +16,7 @@ using Choices = std::vector<std::string>;
 
 constexpr double kMaxCardId = 1e9;
 constexpr double kMaxPort = 65535;
+constexpr double kMaxStartDelayMs = 3'600'000;
 /// Integers up to this limit are exact as doubles.
 constexpr double kMaxInteger = 1e15;
 
@@ -48,6 +49,7 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
     table.visit_value("etcd_allow_insecure_http", options.etcd_allow_insecure_http);
   }
   table.visit_value("start_generation", options.start_generation, 1, kMaxInteger);
+  table.visit_value("start_delay_ms", options.start_delay_ms, 0, kMaxStartDelayMs);
   table.visit_value("initial_service_card_count", options.initial_service_card_count,
                     kMinServiceCardCount, kMaxCardId);
   table.visit_value("first_allocated_id", options.first_allocated_id, 1, kMaxCardId);

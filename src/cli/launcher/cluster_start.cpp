@@ -156,6 +156,8 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   const HostState& state = plan.state;
   const CardId first_controller_id = plan.counts.get_total() + 1;
   ControllerOptions controller = make_store_options(state);
+  // Only a supplied key can be that of a running cluster of which this directory has no record.
+  if (options.host.key_file.empty()) controller.start_delay_ms = 0;
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;

@@ -41,7 +41,9 @@ void start_local_controller(std::size_t index, const DaemonConfig& source, HostS
   const std::size_t source_index =
       std::find(source.controllers.begin(), source.controllers.end(), source.address) -
       source.controllers.begin();
-  start_controller(launch, state, index, source.id - source_index + index, source.controller);
+  ControllerOptions options = source.controller;
+  options.start_delay_ms = ControllerOptions{}.start_delay_ms;  // The cluster may already run.
+  start_controller(launch, state, index, source.id - source_index + index, options);
 }
 
 /// Returns the configuration of the controller that `client` calls, with its policy stored here.

@@ -81,6 +81,10 @@ std::unique_ptr<MemberProcess> Cluster::make_process(const MemberConfig& member)
   }
   ControllerConfig controller;
   controller.member = member;
+  if (latest_members_.contains(member.card_id)) {
+    controller.has_cluster_started =
+        static_cast<ControllerProcess&>(get_member(member.card_id)).has_cluster_started();
+  }
   controller.initial_service_card_count = config.service_card_count;
   controller.partition_count = config.partition_count;
   controller.initial_policy_text = make_policy_text(0);

@@ -57,9 +57,12 @@ class ControllerProcess final : public MemberProcess, private Controller::Listen
   ControllerProcess(Network& network, ControllerConfig config, Store& store)
       : MemberProcess(network, config.member),
         store_(store),
+        has_cluster_started_(config.has_cluster_started),
         controller_(add_node_id(std::move(config)), *this, *this) {}
 
   const ClusterState& get_state() const override { return controller_.get_state(); }
+  /// Survives the crash of the process, and the loss of the store.
+  bool has_cluster_started() const { return has_cluster_started_; }
 
   AdminCommandId submit_command(const AdminCommand& command) {
     post_action([this, id = ++last_command_id_, command](TimePoint now) {
@@ -93,6 +96,8 @@ class ControllerProcess final : public MemberProcess, private Controller::Listen
     });
   }
 
+  void record_cluster_start() override { has_cluster_started_ = true; }
+
   void handle_admin_result(AdminResult result) override { results_[result.id] = result; }
 
   void handle_event(const ControllerEvent& event) override {
@@ -100,6 +105,7 @@ class ControllerProcess final : public MemberProcess, private Controller::Listen
   }
 
   Store& store_;
+  bool has_cluster_started_;
   Controller controller_;
   AdminCommandId last_command_id_ = 0;
   std::map<AdminCommandId, AdminResult> results_;

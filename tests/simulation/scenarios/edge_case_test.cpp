@@ -149,5 +149,18 @@ TEST_F(EdgeCaseTest, suspected_card_is_not_removed_below_the_minimum_count) {
   interface_.resume_process();
 }
 
+TEST_F(EdgeCaseTest, two_interface_cards_do_not_restart_together) {
+  resume_controller();
+  const auto make_restart = [](CardId card_id) {
+    return RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart};
+  };
+  cluster_.run_command(make_restart(kFirstInterfaceCardId));
+  EXPECT_THROW(cluster_.run_command(make_restart(kFirstInterfaceCardId + 1)), Violation);
+  interface_.crash_process(true);
+  cluster_.start_member(kFirstInterfaceCardId);
+  simulation_.expectations.max_delay = 5ms;
+  open_connection();
+}
+
 }  // namespace
 }  // namespace flowring::simulation

@@ -43,6 +43,7 @@ class FakeController : public FakeNode, private Controller::Listener {
   StateMachine& get_state_machine() override { return controller_; }
   void start_store_request(StoreRequest request) override;
   void start_plan_task(PlanTask task) override;
+  void record_cluster_start() override {}
   void handle_admin_result(AdminResult result) override { results_.emplace(result.id, result); }
   void handle_event(const ControllerEvent& event) override { event_text_ += event.message + "\n"; }
 

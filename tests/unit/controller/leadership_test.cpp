@@ -121,6 +121,40 @@ TEST_F(LeadershipTest, controller_with_an_empty_store_recovers_the_log_from_the_
   expect_one_history();
 }
 
+TEST_F(LeadershipTest, controller_without_any_disk_listens_before_it_starts_a_cluster) {
+  config_.start_delay = 1s;
+  start_cluster(3);
+  run_command(LoadPolicyCommand{"second"});
+  get_controller().crash_process(false);
+  store_ = {};
+  start_controller();
+  for (const CardId card_id : {4, 5, 6}) {
+    start_card(card_id);
+  }
+  wait_until_balanced({4, 5, 6});
+  EXPECT_EQ(*get_card(4).get_state().get_active_policy().text, "second");
+  expect_one_history();
+}
+
+TEST_F(LeadershipTest, store_of_an_earlier_generation_causes_no_second_start) {
+  start_cluster(3);
+  const FakeStore backup = store_;
+  crash_all_processes();
+  ++config_.start_generation;
+  start_cluster(3);
+  get_controller().crash_process(false);
+  store_ = backup;
+  config_.has_cluster_started = true;
+  start_controller();
+  for (const CardId card_id : {4, 5, 6}) {
+    start_card(card_id);
+  }
+  wait_until_balanced({4, 5, 6});
+  EXPECT_NE(get_controller().get_event_text().find("has lost the log of start_generation=2"),
+            std::string::npos);
+  expect_one_history();
+}
+
 TEST_F(LeadershipTest, old_store_gives_a_lagging_card_no_second_history) {
   start_cluster(5);
   const FakeStore backup = store_;
