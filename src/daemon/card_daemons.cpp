@@ -20,7 +20,11 @@ void run_card(const DaemonConfig& config, CardConfig card_config) {
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());
   const MemberAgent& agent = card.get_agent();
-  runtime.run_polling_loop(card, [&agent, was_joined = false]() mutable {
+  runtime.run_polling_loop(card, [&agent, was_joined = false, version = RingVersion{}]() mutable {
+    if (version != agent.get_state().get_version()) {
+      version = agent.get_state().get_version();
+      spdlog::debug("applied ring_version={}", version);
+    }
     if (!was_joined && agent.is_joined()) {
       was_joined = true;
       ::malloc_trim(0);  // Returns the memory that decoding the first snapshot used.

@@ -191,7 +191,12 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
       result.error_message = error.what();
       return result;
     }
-    return execute_store_request(*store_, request);
+    StoreResult result = execute_store_request(*store_, request);
+    if (request.kind == StoreRequest::Kind::kAppend &&
+        result.outcome == StoreResult::Outcome::kSuccess) {
+      spdlog::debug("committed ring_version={} size={}", request.version, request.bytes.size());
+    }
+    return result;
   }
 
   void start_store_request(StoreRequest request) override {

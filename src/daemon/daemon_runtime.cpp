@@ -1,6 +1,7 @@
 #include "daemon/daemon_runtime.h"
 
 #include <spdlog/async.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -28,6 +29,7 @@ void start_logging(const DaemonConfig& config) {
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("daemon"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(config.log_level));
+  spdlog::cfg::load_env_levels();
 }
 
 }  // namespace
