@@ -11,8 +11,8 @@ from pathlib import Path
 
 from driver.benchmark import Options
 from driver.disturbances import LAYOUTS
+from driver.flood import FAULTS, FLOOD_KINDS
 from driver.local_cluster import BenchmarkError
-from driver.overload import FAULTS, FLOOD_ARGUMENTS
 from driver.targets import TARGETS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -41,9 +41,8 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--service-cards", dest="service_card_count", type=int)
     add_argument("--interface-cards", dest="interface_card_count", type=int)
     add_argument("--mtu", type=int, default=1500, help="of T5's links (default: 1500)")
-    add_argument("--flood-rate", type=parse_count, help="of T9, in packets a second (default: 10M)")
-    add_argument("--flood-kind", choices=FLOOD_ARGUMENTS, default="spoofed", help="of T9")
-    add_argument("--fault", choices=FAULTS, default="none", help="a card change during T9's flood")
+    add_argument("--peak-rate", type=parse_count,
+                 help="of T9 and the overload targets, which otherwise measure it first")
     add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
     add_argument("--full", dest="is_full", action="store_true",
                  help="use the published durations; add latency runs, the echo and, to T5, Redis")
@@ -51,6 +50,15 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
     add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")
     add_argument("--output", type=argparse.FileType("w"), help="write every report as JSON")
+    add_argument = parser.add_argument_group("T9").add_argument
+    add_argument("--flood-rate", dest="flood_rates", nargs="+", type=parse_count,
+                 help="packets a second (default: 5M 10M)")
+    add_argument("--flood-kind", dest="flood_kinds", nargs="+", choices=FLOOD_KINDS,
+                 default=["spoofed"], help="the first runs at each rate, the others at the last")
+    add_argument("--fault", dest="faults", nargs="+", choices=FAULTS, default=[],
+                 help="card changes, each during one more flood; restart follows kill")
+    add_argument("--variant-duration", dest="variant_duration_s", type=float,
+                 help="seconds without a flood, and of each other kind and each fault")
     add_argument = parser.add_argument_group("T6, T7 and soak").add_argument
     add_argument("--store", choices=("sqlite", "etcd"), default="sqlite")
     add_argument("--transport", choices=("auto", "udp"), default="auto")

@@ -26,9 +26,11 @@ class Options:
     service_card_count: int | None
     interface_card_count: int | None
     mtu: int
-    flood_rate: float | None
-    flood_kind: str
-    fault: str
+    peak_rate: float | None
+    flood_rates: Sequence[float] | None
+    flood_kinds: Sequence[str]
+    faults: Sequence[str]
+    variant_duration_s: float | None
     seed: int
     is_full: bool
     up_arguments: str

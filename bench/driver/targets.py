@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import layout, overload, redis_peer
+from . import flood, layout, overload, redis_peer
 from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_failovers, measure_membership_changes
 from .measurement import Measurement
@@ -80,7 +80,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T5": measure_udp,
     "T6": measure_membership_changes,
     "T7": measure_failovers,
-    "T9": overload.measure_flood,
+    "T9": flood.measure_floods,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,

@@ -97,6 +97,32 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
       ->default_str(names.front());
 }
 
+std::vector<std::string> list_flood_kinds() { return {"spoofed", "few-sources", "udp"}; }
+
+void add_flood_stage_option(CLI::App& command, GeneratorOptions& options) {
+  using Fields = std::tuple<double, std::string, std::string, double>;
+  const auto set_stages = [&options](const std::vector<Fields>& stages) {
+    const std::vector<std::string> kind_names = list_flood_kinds();
+    options.duration_s = 0;
+    for (const auto& [duration_s, rate, kind_name, ipv6_fraction] : stages) {
+      const auto kind = std::ranges::find(kind_names, kind_name) - kind_names.begin();
+      if (kind == std::ssize(kind_names)) {
+        throw CLI::ValidationError("--flood-stage", fmt::format("KIND={} is unknown", kind_name));
+      }
+      options.flood_stages.push_back({duration_s, std::stod(expand_count(rate)),
+                                      static_cast<generator::FloodKind>(kind), ipv6_fraction});
+      options.duration_s += duration_s;
+    }
+  };
+  command
+      .add_option_function<std::vector<Fields>>(
+          "--flood-stage", set_stages,
+          "A part of the measurement with its own flood and statistics; repeatable")
+      ->delimiter(',')
+      ->type_name("SECONDS,RATE,KIND,IPV6_FRACTION")
+      ->excludes("--history");
+}
+
 void add_workload_options(CLI::App& command, GeneratorOptions& options) {
   add_enum_option(command, "--profile", options.profile,
                   {"mobile", "uniform", "misses", "first-packets", "short-tcp"}, "The workload");
@@ -115,7 +141,7 @@ void add_workload_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--hot-fraction", options.hot_packet_fraction,
                      "Share of the data packets that --hot-connections carry");
   add_count_option(command, "--syn-flood-rate", options.flood_rate, "Flood packets a second");
-  add_enum_option(command, "--flood-kind", options.flood_kind, {"spoofed", "few-sources", "udp"},
+  add_enum_option(command, "--flood-kind", options.flood_kind, list_flood_kinds(),
                   "The flood's packets");
   command.add_option("--flood-ipv6-fraction", options.flood_ipv6_fraction,
                      "IPv6 share of the flood");
@@ -157,6 +183,7 @@ void register_generate_command(CLI::App& app, GlobalOptions& options) {
   command->option_defaults()->always_capture_default();
   add_workload_options(*command, *generator_options);
   add_worker_options(*command, *generator_options);
+  add_flood_stage_option(*command, *generator_options);
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([generator_options, json_flag, &options] {
     options.exit_code =

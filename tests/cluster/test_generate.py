@@ -57,6 +57,7 @@ def test_workers_exit_with_their_parent(cluster):
 @pytest.mark.parametrize("option, value", [
     ("--connections", "many"), ("--connections", "3G"), ("--packet-rate", "-1"),
     ("--duration", "nan"), ("--profile", "fixed"), ("--ipv6-fraction", "2"), ("--burst", "0"),
+    ("--flood-stage", "1,5M"), ("--flood-stage", "1,5M,icmp,0"), ("--flood-stage", "1,5M,udp,2"),
 ])
 def test_invalid_option_is_named(create_cluster, option, value):
     assert option in create_cluster().run_failing("generate", option, value)

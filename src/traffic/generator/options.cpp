@@ -35,6 +35,13 @@ void validate_options(const GeneratorOptions& options) {
               static_cast<double>(options.connection_count));
   check_range("--hot-fraction", options.hot_packet_fraction, 0, 1);
   check_range("--flood-ipv6-fraction", options.flood_ipv6_fraction, 0, 1);
+  check_range("--flood-stage count", static_cast<double>(options.flood_stages.size()), 0,
+              kMaxFloodStageCount);
+  for (const FloodStage& stage : options.flood_stages) {
+    check_range("--flood-stage SECONDS", stage.duration_s, 0.001, kMaxSeconds);
+    check_range("--flood-stage RATE", stage.flood_rate, 0, 1e11);
+    check_range("--flood-stage IPV6_FRACTION", stage.flood_ipv6_fraction, 0, 1);
+  }
   check_range("--warm-up", options.warm_up_s, 0, kMaxSeconds);
   check_range("--duration", options.duration_s, 0, kMaxSeconds);
   check_range("--udp-timeout", options.udp_timeout_s, 1, kMaxSeconds);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace flowring::generator {
 
@@ -21,6 +22,15 @@ enum class FloodKind : std::uint8_t {
   kFewSources,  ///< SYNs from 16 addresses.
   kUdp,         ///< Datagrams, each from a new spoofed subscriber endpoint.
 };
+
+/// A part of the measured interval with its own flood and statistics.
+struct FloodStage {
+  double duration_s = 0;
+  double flood_rate = 0;
+  FloodKind flood_kind = FloodKind::kSpoofed;
+  double flood_ipv6_fraction = 0;
+};
+inline constexpr std::size_t kMaxFloodStageCount = 32;
 
 /// The packet rate of a closed loop.
 inline constexpr double kMaxRate = std::numeric_limits<double>::infinity();
@@ -41,6 +51,8 @@ struct GeneratorOptions {
   double flood_rate = 0;
   FloodKind flood_kind = FloodKind::kSpoofed;
   double flood_ipv6_fraction = 0;
+  /// If not empty, their durations add up to `duration_s`, and the flood above is the warm-up's.
+  std::vector<FloodStage> flood_stages;
 
   double warm_up_s = 0;
   double duration_s = 10;

@@ -16,10 +16,23 @@ constexpr std::array kActionCountNames = {"accepted_packet_count", "dropped_pack
 
 double to_microseconds(std::uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e3; }
 
+double compute_rate(std::uint64_t count, Duration duration) {
+  return duration > Duration() ? static_cast<double>(count) / to_seconds(duration) : 0;
+}
+
 double get_measured_rate(const Statistics& statistics, Counters::Index index) {
-  const double seconds = to_seconds(statistics.measured_duration);
-  const auto count = static_cast<double>(statistics.get_counters(Phase::kMeasuring)[index]);
-  return seconds > 0 ? count / seconds : 0;
+  return compute_rate(statistics.get_counters(Phase::kMeasuring)[index],
+                      statistics.measured_duration);
+}
+
+Json convert_rates(const Counters& counters, Duration duration) {
+  const std::uint64_t flood_count =
+      counters[Counters::kAcceptedFlood] + counters[Counters::kRefusedFlood];
+  return {{"packets_per_second", compute_rate(counters[Counters::kCorrect], duration)},
+          {"saved_connections_per_second",
+           compute_rate(counters[Counters::kSavedConnection], duration)},
+          {"flood_packets_per_second", compute_rate(flood_count, duration)},
+          {"duration_s", to_seconds(duration)}};
 }
 
 Json convert_latency(const Histogram& histogram) {
@@ -72,6 +85,18 @@ Json convert_timeline(const Report& report) {
   return json;
 }
 
+Json convert_flood_stages(const Report& report) {
+  Json json = Json::array();
+  for (const FloodStage& stage : report.options.flood_stages) {
+    const StageStatistics& result = report.statistics->stages[json.size()];
+    Json& item = json.emplace_back(convert_rates(result.counters, result.duration));
+    item["requested_flood_rate"] = stage.flood_rate;
+    item["saved_latency_us"] = convert_latency(result.saved_latency_ns);
+    item.update(convert_counters(result.counters));
+  }
+  return json;
+}
+
 Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 std::optional<double> get_requested_packet_rate(const GeneratorOptions& options) {
@@ -119,33 +144,31 @@ int get_exit_code(const Statistics& statistics) {
 std::string format_json_report(const Report& report) {
   const Statistics& statistics = *report.statistics;
   const GeneratorOptions& options = report.options;
-  Json json = {
-      {"packets_per_second", get_measured_rate(statistics, Counters::kCorrect)},
-      {"saved_connections_per_second", get_measured_rate(statistics, Counters::kSavedConnection)},
-      {"flood_packets_per_second", get_measured_rate(statistics, Counters::kAcceptedFlood) +
-                                       get_measured_rate(statistics, Counters::kRefusedFlood)},
-      {"requested_packet_rate", convert_optional(get_requested_packet_rate(options))},
-      {"requested_connection_rate", convert_optional(get_requested_connection_rate(options))},
-      {"requested_flood_rate", options.flood_rate},
-      {"unsent_packet_count", statistics.unsent_packet_count},
-      {"saved_latency_us", convert_latency(statistics.saved_latency_ns)},
-      {"first_packet_latency_us", convert_latency(statistics.first_packet_latency_ns)},
-      {"card_cpu_seconds", convert_optional(report.card_cpu_seconds)},
-      {"generator_cpu_seconds", statistics.measured_cpu_seconds},
-      {"duration_s", to_seconds(statistics.measured_duration)},
-      {"opening_duration_s", to_seconds(report.opening_duration)},
-      {"measurement_start_ns", report.measurement_start.time_since_epoch().count()},
-      {"seed", options.seed},
-      {"run_id", options.run_id},
-      {"worker_count", options.worker_count},
-      {"idle_limit_exceeded", statistics.has_exceeded_idle_limit},
-      {"aborted", statistics.is_aborted}};
+  Json json =
+      convert_rates(statistics.get_counters(Phase::kMeasuring), statistics.measured_duration);
+  json.update(
+      {{"requested_packet_rate", convert_optional(get_requested_packet_rate(options))},
+       {"requested_connection_rate", convert_optional(get_requested_connection_rate(options))},
+       {"requested_flood_rate", options.flood_rate},
+       {"unsent_packet_count", statistics.unsent_packet_count},
+       {"saved_latency_us", convert_latency(statistics.saved_latency_ns)},
+       {"first_packet_latency_us", convert_latency(statistics.first_packet_latency_ns)},
+       {"card_cpu_seconds", convert_optional(report.card_cpu_seconds)},
+       {"generator_cpu_seconds", statistics.measured_cpu_seconds},
+       {"opening_duration_s", to_seconds(report.opening_duration)},
+       {"measurement_start_ns", report.measurement_start.time_since_epoch().count()},
+       {"seed", options.seed},
+       {"run_id", options.run_id},
+       {"worker_count", options.worker_count},
+       {"idle_limit_exceeded", statistics.has_exceeded_idle_limit},
+       {"aborted", statistics.is_aborted}});
   const Counters totals = statistics.compute_totals();
   json.update(convert_counters(totals));
   json["verdict_counts"] = convert_verdict_counts(totals);
   for (std::size_t index = 0; index < kPhaseNames.size(); ++index) {
     json["phases"][kPhaseNames[index]] = convert_counters(statistics.phases[index]);
   }
+  json["flood_stages"] = convert_flood_stages(report);
   json["timeline"] = convert_timeline(report);
   return json.dump(2) + '\n';
 }

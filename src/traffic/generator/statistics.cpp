@@ -23,6 +23,12 @@ void Counters::merge_from(const Counters& other) {
                  verdict_counts.begin(), std::plus());
 }
 
+void Counters::subtract_counters(const Counters& other) {
+  std::ranges::transform(values, other.values, values.begin(), std::minus());
+  std::ranges::transform(verdict_counts, other.verdict_counts, verdict_counts.begin(),
+                         std::minus());
+}
+
 void TimelineInterval::merge_from(const TimelineInterval& other) {
   verdict_count += other.verdict_count;
   refused_count += other.refused_count;
@@ -47,6 +53,11 @@ void Statistics::merge_from(const Statistics& other) {
   first_packet_latency_ns.merge_from(other.first_packet_latency_ns);
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     timeline[index].merge_from(other.timeline[index]);
+  }
+  for (std::size_t index = 0; index < stages.size(); ++index) {
+    stages[index].counters.merge_from(other.stages[index].counters);
+    stages[index].saved_latency_ns.merge_from(other.stages[index].saved_latency_ns);
+    stages[index].duration = std::max(stages[index].duration, other.stages[index].duration);
   }
   measured_duration = std::max(measured_duration, other.measured_duration);
   measured_cpu_seconds += other.measured_cpu_seconds;

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/histogram.h"
 #include "flowring/verdict.h"
+#include "traffic/generator/options.h"
 
 namespace flowring::generator {
 
@@ -50,6 +51,7 @@ struct Counters {
   std::uint64_t get_action_count(Action action) const;
   std::uint64_t get_unanswered_count() const;
   void merge_from(const Counters& other);
+  void subtract_counters(const Counters& other);
 
   std::array<std::uint64_t, kIndexCount> values{};
   /// Indexed by Verdict.
@@ -64,6 +66,13 @@ struct TimelineInterval {
   std::uint64_t refused_count = 0;
   std::uint64_t max_saved_latency_ns = 0;
   std::uint64_t max_first_packet_latency_ns = 0;
+};
+
+/// The verdicts that arrived in one FloodStage.
+struct StageStatistics {
+  Counters counters;
+  Histogram saved_latency_ns;
+  Duration duration{};
 };
 
 /// The results of one worker, or of all. Trivially copyable.
@@ -82,6 +91,7 @@ struct Statistics {
   Histogram saved_latency_ns;
   Histogram first_packet_latency_ns;
   std::array<TimelineInterval, kMaxIntervalCount> timeline{};
+  std::array<StageStatistics, kMaxFloodStageCount> stages{};
   Duration measured_duration{};
   double measured_cpu_seconds = 0;
   /// Packets that were due at a fixed rate but had not been sent when the load ended.

@@ -22,11 +22,22 @@ Stream::Stream(const StreamConfig& config, const GeneratorOptions& options,
 void Stream::start_phase(Phase phase, TimePoint now) {
   workload_.start_phase(phase, now);
   if (phase == Phase::kWarmUp) {
-    const double offset = static_cast<double>(config_.seed % 1024 + 1) / 1024;
-    schedule_ = PacketSchedule(config_.packet_rate, now, offset);
+    start_schedule(config_.packet_rate, now);
   } else if (phase != Phase::kMeasuring) {
     schedule_ = PacketSchedule();
   }
+}
+
+void Stream::start_flood_stage(const FloodStage& stage, std::uint32_t worker_count,
+                               TimePoint start) {
+  if (config_.exclusive_class == ConnectionClass::kFlood) {
+    start_schedule(plan_flood_stream(stage, worker_count, config_.is_ipv6).packet_rate, start);
+  }
+}
+
+void Stream::start_schedule(double packet_rate, TimePoint start) {
+  const double offset = static_cast<double>(config_.seed % 1024 + 1) / 1024;
+  schedule_ = PacketSchedule(packet_rate, start, offset);
 }
 
 std::uint32_t Stream::send_burst(std::uint32_t burst_size, TimePoint now) {

@@ -15,6 +15,8 @@ class Stream {
          PendingBatches& batches, VerdictChecker& checker, Environment& environment);
 
   void start_phase(Phase phase, TimePoint now);
+  /// Changes the rate of a flood stream from `start` on. Other streams ignore it.
+  void start_flood_stage(const FloodStage& stage, std::uint32_t worker_count, TimePoint start);
 
   /// Sends the due packets, up to this stream's fraction of `burst_size`, to the next interface
   /// card. Returns the number of packets generated.
@@ -24,6 +26,7 @@ class Stream {
   const PacketSchedule& get_schedule() const { return schedule_; }
 
  private:
+  void start_schedule(double packet_rate, TimePoint start);
   void advance_ingress();
   std::uint32_t send_batch(std::uint32_t due_count, TimePoint now);
   /// Submits the rest of `unsubmitted_batch_`, and resets it unless there is back-pressure.

@@ -80,29 +80,32 @@ StreamConfig plan_stream_with_hot_connections(const GeneratorOptions& options,
   return config;
 }
 
-StreamConfig plan_flood_stream(const GeneratorOptions& options, bool is_ipv6) {
+}  // namespace
+
+StreamConfig plan_flood_stream(const FloodStage& stage, std::uint32_t worker_count, bool is_ipv6) {
   StreamConfig config;
   config.is_ipv6 = is_ipv6;
   config.exclusive_class = ConnectionClass::kFlood;
-  config.packet_rate = options.flood_rate *
-                       get_family_fraction(options.flood_ipv6_fraction, is_ipv6) /
-                       options.worker_count;
+  config.packet_rate =
+      stage.flood_rate * get_family_fraction(stage.flood_ipv6_fraction, is_ipv6) / worker_count;
   return config;
 }
 
-}  // namespace
-
 std::vector<StreamConfig> plan_streams(const GeneratorOptions& options,
                                        std::uint32_t worker_index) {
+  const FloodStage flood{0, options.flood_rate, options.flood_kind, options.flood_ipv6_fraction};
   std::vector configs = {plan_stream_with_hot_connections(options, worker_index, false),
                          plan_stream_with_hot_connections(options, worker_index, true),
-                         plan_flood_stream(options, false), plan_flood_stream(options, true)};
+                         plan_flood_stream(flood, options.worker_count, false),
+                         plan_flood_stream(flood, options.worker_count, true)};
   Random random(derive_seed(options.seed, worker_index));
   for (StreamConfig& config : configs) {
     config.seed = random.draw_bits();
   }
-  std::erase_if(configs, [](const StreamConfig& config) {
-    return config.session_count == 0 && config.packet_rate == 0;
+  std::erase_if(configs, [&](const StreamConfig& config) {
+    const bool has_stages =
+        config.exclusive_class == ConnectionClass::kFlood && !options.flood_stages.empty();
+    return config.session_count == 0 && config.packet_rate == 0 && !has_stages;
   });
   return configs;
 }

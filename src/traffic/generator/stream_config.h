@@ -32,4 +32,6 @@ struct StreamConfig {
 /// counts and rates add up to those of `options`.
 std::vector<StreamConfig> plan_streams(const GeneratorOptions& options, std::uint32_t worker_index);
 
+StreamConfig plan_flood_stream(const FloodStage& stage, std::uint32_t worker_count, bool is_ipv6);
+
 }  // namespace flowring::generator

@@ -27,6 +27,8 @@ class TupleSpace {
   [[gnu::flatten]] void make_descriptors(const PacketBatch& batch,
                                          Descriptor<Address>* output) const;
 
+  void set_flood_kind(FloodKind flood_kind) { flood_kind_ = flood_kind; }
+
  private:
   std::uint32_t tag_;
   FloodKind flood_kind_;

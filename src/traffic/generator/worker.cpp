@@ -113,6 +113,7 @@ class Worker {
 
     start_phase(Phase::kMeasuring, measurement_start);
     const double start_cpu_seconds = environment_.get_cpu_seconds();
+    run_flood_stages(measurement_start);
     run_load_until(measurement_start + to_duration(options_.duration_s));
     statistics_.measured_duration = now_ - measurement_start;
     statistics_.measured_cpu_seconds = environment_.get_cpu_seconds() - start_cpu_seconds;
@@ -120,6 +121,26 @@ class Worker {
       const PacketSchedule& schedule = stream->get_schedule();
       statistics_.unsent_packet_count +=
           schedule.is_closed_loop() ? 0 : schedule.get_due_count(now_);
+    }
+  }
+
+  void run_flood_stages(TimePoint start) {
+    const std::span results(statistics_.stages.data(), options_.flood_stages.size());
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      const FloodStage& stage = options_.flood_stages[index];
+      tuples_.set_flood_kind(stage.flood_kind);
+      for (const auto& stream : streams_) {
+        stream->start_flood_stage(stage, options_.worker_count, start);
+      }
+      const Counters initial_counters = statistics_.get_counters(Phase::kMeasuring);
+      const TimePoint end = run_load_until(start + to_duration(stage.duration_s));
+      results[index] = {statistics_.get_counters(Phase::kMeasuring),
+                        std::exchange(statistics_.saved_latency_ns, {}),
+                        end - std::exchange(start, end)};
+      results[index].counters.subtract_counters(initial_counters);
+    }
+    for (const StageStatistics& result : results) {
+      statistics_.saved_latency_ns.merge_from(result.saved_latency_ns);
     }
   }
 

@@ -286,6 +286,21 @@ TEST_F(GeneratorTest, FloodCreatesRecordsButIsNotThroughput) {
   }
 }
 
+TEST_F(GeneratorTest, EachFloodStageHasItsOwnFloodAndStatistics) {
+  options.flood_stages = {{1, 0}, {1, 4000, FloodKind::kUdp, 1}, {1, 2000}};
+  options.duration_s = 3;
+  ASSERT_EQ(run_workers(), 0) << cluster.messages;
+  for (std::size_t index = 0; index < options.flood_stages.size(); ++index) {
+    const StageStatistics& stage = report.statistics->stages[index];
+    EXPECT_NEAR(stage.counters[Counters::kAcceptedFlood], options.flood_stages[index].flood_rate,
+                5);
+    EXPECT_NEAR(stage.saved_latency_ns.get_count(), 29'800, 100);
+  }
+  EXPECT_NEAR(report.statistics->saved_latency_ns.get_count(), 3 * 29'800, 300);
+  EXPECT_NEAR(count_records(RecordState::kUnreplied), 4000, 5);
+  EXPECT_NEAR(count_records(RecordState::kSynSent), 2000, 5);
+}
+
 TEST_F(GeneratorTest, SinglePurposeProfilesSendOnlyTheirPackets) {
   options.connection_count = 0;
   options.profile = Profile::kMisses;

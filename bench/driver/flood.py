@@ -1,0 +1,102 @@
+"""T9: floods of several kinds and rates, one after another, on top of one legitimate load."""
+
+import itertools
+import os
+import signal
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from . import layout
+from .benchmark import Benchmark, Load, Options, Result
+from .local_cluster import LocalCluster
+from .measurement import Measurement
+from .overload import choose_rate
+from .status_recorder import StatusRecorder, fetch_status
+
+# The fields KIND and IPV6_FRACTION of `flowring generate --flood-stage`.
+FLOOD_KINDS = {
+    "spoofed": "spoofed,0", "few-sources": "few-sources,0", "udp": "udp,0", "ipv6": "spoofed,1",
+}
+
+
+def kill_card(cluster: LocalCluster) -> None:
+    cards = fetch_status(cluster)["service_cards"]
+    os.kill(next(card["pid"] for card in cards if card["state"] == "active"), signal.SIGKILL)
+
+
+FAULTS: dict[str, Callable[[LocalCluster], object]] = {
+    "none": lambda cluster: None,
+    "add": lambda cluster: cluster.run_command("card", "add"),
+    "kill": kill_card,
+    "restart": lambda cluster: cluster.run_command("restart", "--crashed"),
+}
+
+
+@dataclass(frozen=True)
+class Stage:
+    duration_s: float
+    flood_rate: float = 0
+    flood_kind: str = "spoofed"
+    # Starts after a quarter of the duration.
+    fault: str = "none"
+
+    def format_argument(self) -> str:
+        return (f"--flood-stage={self.duration_s},{round(self.flood_rate)},"
+                f"{FLOOD_KINDS[self.flood_kind]}")
+
+    def format_name(self) -> str:
+        name = f"{self.flood_kind} {self.flood_rate / 1e6:g} M/s" if self.flood_rate else "no flood"
+        return name if self.fault == "none" else f"{name}, {self.fault}"
+
+
+def plan_stages(options: Options, scale_factor: float) -> list[Stage]:
+    """No flood; the first kind at each rate; the other kinds, then the faults, at the last rate."""
+    duration_s = options.duration_s or (120 if options.is_full else 20)
+    variant_s = options.variant_duration_s or duration_s
+    rates = options.flood_rates or [5e6 * scale_factor, 10e6 * scale_factor]
+    first_kind, *other_kinds = options.flood_kinds
+    return [Stage(variant_s),
+            *(Stage(duration_s, rate, first_kind) for rate in rates),
+            *(Stage(variant_s, rates[-1], kind) for kind in other_kinds),
+            *(Stage(variant_s, rates[-1], first_kind, fault)
+              for fault in options.faults if fault != "none")]
+
+
+def list_start_times(stages: Sequence[Stage]) -> list[float]:
+    return list(itertools.accumulate((stage.duration_s for stage in stages), initial=0.0))
+
+
+def inject_faults(cluster: LocalCluster, stages: Sequence[Stage]) -> None:
+    start_time = time.monotonic()
+    for stage, start_s in zip(stages, list_start_times(stages)):
+        time.sleep(max(start_time + start_s + stage.duration_s / 4 - time.monotonic(), 0))
+        FAULTS[stage.fault](cluster)
+
+
+def measure_floods(options: Options) -> Result:
+    """highest p99 of saved packets under a flood, in percent of that without, at 70% of the peak"""
+    benchmark = Benchmark(options, layout.CHASSIS)
+    stages = plan_stages(options, benchmark.scale_factor)
+    recorder = StatusRecorder(lambda cluster, _: inject_faults(cluster, stages))
+    default_warm_up_s = 130 if options.is_full else 15
+    report = benchmark.measure_load(Load(
+        rate=choose_rate(benchmark, 0.7), duration_s=list_start_times(stages)[-1],
+        warm_up_s=default_warm_up_s if options.warm_up_s is None else options.warm_up_s,
+        profile_arguments=[stage.format_argument() for stage in stages],
+        observe_cluster=recorder.record_samples)).report
+    report["status_samples"] = recorder.samples
+    results = report["flood_stages"]
+    for stage, start_s, result in zip(stages, list_start_times(stages), results):
+        benchmark.measurements.append(Measurement({**report, **result, "status_samples": None}))
+        latency = ", ".join(f"{key} {value:.0f}"
+                            for key, value in result["saved_latency_us"].items())
+        flood_count = result["accepted_flood_count"] + result["refused_flood_count"]
+        print(f"{stage.format_name()}: {latency} us; refused "
+              f"{result['refused_flood_count'] / max(flood_count, 1):.1%} of the flood and "
+              f"{result['refused_connection_count']} other connections")
+        recorder.print_balance(start_s, start_s + stage.duration_s)
+    print(f"{recorder.suspicion_count} suspicions")
+    baseline_us, *flood_us = (result["saved_latency_us"]["p99"] for result in results)
+    return Result(100 * max(flood_us) / baseline_us, "percent of the p99 without a flood",
+                  benchmark.measurements)
