@@ -29,13 +29,14 @@ class FlowringTable {
  public:
   /// `occupancy` is the number of records over the card's record limit.
   FlowringTable(std::span<const Request<Address>> keys, double occupancy)
-      : context_(arena_, HashKey{7},
+      : context_(&arena_, HashKey{7},
                  static_cast<std::uint64_t>(static_cast<double>(keys.size()) / occupancy)) {
     tables_.reserve(kTableCount);
     while (tables_.size() < kTableCount) {
       tables_.emplace_back(context_);
     }
     for (const Request<Address>& request : keys) {
+      context_.update_plan(kTableCount);
       const FlowHash hash = compute_hash(request.key);
       RecordTable<Address>& table = tables_[get_partition(hash, kTableCount)];
       table.insert_entry(table.get_view().find_slot(request.key, hash),
@@ -47,10 +48,11 @@ class FlowringTable {
   }
 
   FlowHash compute_hash(const FlowKey<Address>& key) const {
-    return context_.hasher.compute_hash(key);
+    return context_.get_hasher().compute_hash(key);
   }
   double get_bytes_per_record() const {
-    return static_cast<double>(arena_.get_used_size()) / static_cast<double>(context_.entry_count);
+    return static_cast<double>(arena_.get_used_size()) /
+           static_cast<double>(context_.get_entry_count());
   }
 
   std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {

@@ -15,7 +15,7 @@ constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) {
-  if (store_.get_table_context().allocated_bytes == 0) {
+  if (store_.get_table_context().get_slot_count() == 0) {
     return TimePoint::max();
   }
   // A step that awaits a lease must resume before that lease expires.
@@ -57,9 +57,10 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
 /// A pass takes 1 s on a small card, and up to 10 s on a large one, where memory bandwidth counts.
 double ExpirySweeper::compute_slots_per_second() const {
   constexpr double kPreferredRate = 500'000;
-  // About half of the entries are owned, and a table has about two slots per entry.
-  const auto pass_slot_count = static_cast<double>(store_.get_table_context().entry_count) +
-                               2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
+  // About half of the tables are owned.
+  const auto pass_slot_count =
+      static_cast<double>(store_.get_table_context().get_slot_count()) / 2 +
+      2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
   return std::clamp(kPreferredRate, pass_slot_count / to_seconds(kMaxPassDuration),
                     pass_slot_count);
 }

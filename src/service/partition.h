@@ -52,11 +52,7 @@ struct PartitionCopy {
   template <typename Visitor>
   void visit_entries(Visitor&& visit) const {
     const auto visit_table = [&](const auto& table) {
-      for (auto& slot : table.get_slots()) {
-        if (slot.value.state != RecordState::kEmpty) {
-          visit(table, slot);
-        }
-      }
+      table.visit_entries([&](auto& slot) { visit(table, slot); });
     };
     visit_table(tables.ipv4);
     visit_table(tables.ipv6);

@@ -12,10 +12,8 @@ std::size_t compute_arena_size(std::uint64_t record_limit) {
 }  // namespace
 
 PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena)
-    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit),
-                                                  [this] { return context_.estimate_peak_size(); })
-                        : nullptr),
-      context_(arena_ ? *arena_ : *std::pmr::new_delete_resource(), hash_key, record_limit) {}
+    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
+      context_(arena_.get(), hash_key, record_limit) {}
 
 void PartitionStore::set_partition_count(std::uint32_t partition_count) {
   partitions_.resize(partition_count);
@@ -27,6 +25,7 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
 
 Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_version) {
   partitions_[id] = std::make_unique<Partition>(id, context_, created_version);
+  ++live_copy_count_;
   return *partitions_[id];
 }
 
@@ -41,6 +40,7 @@ void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
     retired_copies_.emplace(name, std::move(partition.copy));
   }
   partitions_[id].reset();
+  --live_copy_count_;
 }
 
 const PartitionCopy* PartitionStore::find_retired_copy(PartitionId id,

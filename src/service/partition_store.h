@@ -142,12 +142,15 @@ class PartitionStore {
   std::uint64_t get_free_record_count() const {
     const auto count =
         static_cast<std::uint64_t>(owned_counts_.live_count + replica_counts_.live_count);
-    return context_.entry_limit - std::min(context_.entry_limit, count);
+    return context_.get_entry_limit() - std::min(context_.get_entry_limit(), count);
   }
+  std::uint32_t get_live_copy_count() const { return live_copy_count_; }
   std::size_t get_retired_copy_count() const { return retired_copies_.size(); }
   const TableContext& get_table_context() const { return context_; }
+  /// See TableContext::update_plan().
+  void update_table_plan(std::uint32_t table_count) { context_.update_plan(table_count); }
   /// See Arena::get_resident_headroom().
-  double get_resident_headroom() const { return arena_ ? arena_->get_resident_headroom() : 1; }
+  double get_resident_headroom() const { return context_.get_resident_headroom(); }
 
  private:
   template <typename Address>
@@ -164,6 +167,7 @@ class PartitionStore {
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
+  std::uint32_t live_copy_count_ = 0;
   std::uint32_t owned_partition_count_ = 0;
   RecordCounts owned_counts_;
   RecordCounts replica_counts_;

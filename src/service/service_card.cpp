@@ -8,6 +8,7 @@
 #include "service/inspection/inspection_server.h"
 #include "service/loopback_sink.h"
 #include "service/stream_receiver.h"
+#include "service/table_resizer.h"
 
 namespace flowring {
 namespace {
@@ -79,6 +80,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (change.has_member_change) {
       peers_.remove_former_members();
       replies_.remove_dead_members();
+      resizer_.handle_member_change(state_.get_members());
       admission_.update_capacity(state_.get_members(), state_.get_partition_count(), now);
     }
   }
@@ -118,8 +120,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"unconfirmed_record_count", store_.get_owned_counts().unconfirmed_count},
         {"unconfirmed_record_quota", admission_.get_quota(store_.get_owned_partition_count())},
         {"retired_copy_count", store_.get_retired_copy_count()},
-        {"table_entry_count", store_.get_table_context().entry_count},
-        {"table_bytes", store_.get_table_context().allocated_bytes},
+        {"table_entry_count", store_.get_table_context().get_entry_count()},
+        {"table_bytes", store_.get_table_context().get_allocated_bytes()},
         {"waiting_verdict_count", output_commit_.count_waiting_verdicts()},
         {"held_request_count", executor_.get_held_request_count()},
     });
@@ -222,6 +224,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
         flush_output(now),
+        resizer_.resize_tables(now),
         reporter_.send_reports(now),
         policy_.is_compiling() ? now + kCompilationPollInterval : TimePoint::max(),
         loopback_.has_messages() ? now : TimePoint::max(),
@@ -257,6 +260,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                             output_commit_, replies_, policy_, admission_};
   BatchProcessor batch_processor_{store_, peers_, executor_, replies_, policy_, backlog_, sampler_};
   ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
+  TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_{state_, store_, peers_};
   CopySender copy_sender_{state_, store_, peers_, reporter_};

@@ -71,9 +71,7 @@ struct Arena::Implementation {
   std::size_t used_size = 0;
 };
 
-Arena::Arena(std::size_t size, std::function<std::size_t()> estimate_peak_size)
-    : implementation_(std::make_unique<Implementation>(size)),
-      estimate_peak_size_(std::move(estimate_peak_size)) {}
+Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {}
 
 Arena::~Arena() = default;
 
@@ -95,13 +93,7 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   const auto end_offset = static_cast<std::size_t>(start - arena.bytes.data()) + size;
   if (end_offset > arena.used_size) {
     arena.used_size = end_offset;
-    // Grows from a fifth of the peak size to all of it while `end_offset` goes from a fifth to
-    // half.
-    const std::size_t peak_size = estimate_peak_size_ ? estimate_peak_size_() : 0;
-    const std::size_t early_size = peak_size / 5 + (end_offset - peak_size / 5) * 8 / 3;
-    arena.prefaulter.set_target_size(
-        std::max(end_offset + compute_headroom(end_offset),
-                 end_offset > peak_size / 5 ? std::min(early_size, peak_size) : 0));
+    arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset));
   }
   return start;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <memory>
 #include <memory_resource>
 
@@ -13,9 +12,7 @@ namespace flowring {
 class Arena final : public std::pmr::memory_resource {
  public:
   /// Reserves `size` bytes of address space, which becomes resident as allocations approach it.
-  /// `estimate_peak_size`, if set, returns the size that the allocations are expected to reach. All
-  /// of that is resident once half of it is in use, so a busy card has no page faults ahead of it.
-  explicit Arena(std::size_t size, std::function<std::size_t()> estimate_peak_size = {});
+  explicit Arena(std::size_t size);
   ~Arena() override;
 
   /// Returns the resident fraction of the headroom beyond the highest allocation. It falls below 1
@@ -32,7 +29,6 @@ class Arena final : public std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<Implementation> implementation_;
-  std::function<std::size_t()> estimate_peak_size_;
 };
 
 }  // namespace flowring

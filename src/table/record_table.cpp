@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace flowring {
+namespace {
+
+constexpr double kMinHeadroomForPlannedSize = 0.125;
+
+}  // namespace
 
 template <typename Address>
 RecordTable<Address>::RecordTable(RecordTable&& other) noexcept
@@ -24,11 +29,11 @@ Slot<Address>& RecordTable<Address>::insert_entry(Slot<Address>& empty_slot,
                                                   const Entry<Address>& entry, FlowHash hash) {
   Slot<Address>* slot = &empty_slot;
   if (exceeds_max_load(entry_count_ + 1)) [[unlikely]] {
-    resize_table(entry_count_ + 1);
+    grow_table();
     slot = &view_.find_slot(entry.key, hash);
   }
   while (slot == &get_slots().back()) [[unlikely]] {
-      resize_table(entry_count_ + 1, 2 * (slot_count_ - get_home_slot_count()));
+      resize_table(view_.get_home_slot_count(), 2 * (slot_count_ - view_.get_home_slot_count()));
       slot = &view_.find_slot(entry.key, hash);
     }
   static_cast<Entry<Address>&>(*slot) = entry;
@@ -55,47 +60,69 @@ void RecordTable<Address>::erase_entry(Slot<Address>& slot) {
 template <typename Address>
 void RecordTable<Address>::reserve_entries(std::uint32_t added_count) {
   if (exceeds_max_load(entry_count_ + added_count)) {
-    resize_table(entry_count_ + added_count);
+    resize_for_entries(entry_count_ + added_count, context_->get_copy_load_factor());
   }
 }
 
 template <typename Address>
 void RecordTable<Address>::shrink_if_sparse() {
   constexpr std::uint32_t kMaxSlotsPerEntry = 8;
+  if (context_->get_planned_slot_count<Address>() != 0) {
+    return;
+  }
   if (entry_count_ == 0) {
     free_slots(get_slots());
     view_ = {};
     slot_count_ = 0;
-  } else if (entry_count_ < get_home_slot_count() / kMaxSlotsPerEntry) {
-    resize_table(entry_count_);
+  } else if (entry_count_ < view_.get_home_slot_count() / kMaxSlotsPerEntry) {
+    resize_for_entries(entry_count_, context_->choose_growth_load_factor());
   }
+}
+
+template <typename Address>
+bool RecordTable<Address>::resize_to_plan() {
+  const std::uint32_t planned_count = context_->get_planned_slot_count<Address>();
+  const bool has_room = entry_count_ + 1 < 0.85 * planned_count * context_->get_max_load_factor();
+  if (has_room) {
+    resize_table(planned_count);
+  }
+  return has_room;
 }
 
 template <typename Address>
 bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
-  return entry_count > get_home_slot_count() * context_->get_max_load_factor();
+  return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
+}
+
+/// Takes a small step instead of the planned size if the polling thread would wait for page faults.
+template <typename Address>
+void RecordTable<Address>::grow_table() {
+  if (context_->get_resident_headroom() < kMinHeadroomForPlannedSize || !resize_to_plan()) {
+    resize_for_entries(entry_count_ + 1, context_->choose_growth_load_factor());
+  }
 }
 
 template <typename Address>
-void RecordTable<Address>::resize_table(std::uint32_t entry_count,
-                                        std::uint32_t min_overflow_count) {
+void RecordTable<Address>::resize_for_entries(std::uint32_t entry_count, double load_factor) {
   // Spare room in a small table saves several allocations.
   constexpr std::uint32_t kMaxSpareCount = 8;
   entry_count += std::min(entry_count, kMaxSpareCount);
+  resize_table(1 + static_cast<std::uint32_t>(entry_count / load_factor));
+}
+
+template <typename Address>
+void RecordTable<Address>::resize_table(std::uint32_t home_slot_count,
+                                        std::uint32_t min_overflow_count) {
   TableView<Address> target;
-  target.bucket_count =
-      1 + static_cast<std::uint32_t>(entry_count / context_->choose_load_factor() /
-                                     kSlotsPerBucket<Address>);
-  if (min_overflow_count != 0) {  // Keeps the room that reserve_entries() made.
-    target.bucket_count = std::max(target.bucket_count, view_.bucket_count);
-  }
-  std::uint32_t overflow_count = std::max(min_overflow_count, std::min(2 + entry_count / 4, 32U));
+  target.bucket_count = (home_slot_count + kSlotsPerBucket<Address> - 1) / kSlotsPerBucket<Address>;
+  std::uint32_t overflow_count =
+      std::max(min_overflow_count, std::min(2 + home_slot_count / 10, 24U));
   for (;; overflow_count *= 2) {
     const std::uint32_t slot_count =
         target.bucket_count * kSlotsPerBucket<Address> + overflow_count;
     const std::size_t size = slot_count * sizeof(Slot<Address>);
-    void* memory = context_->memory.allocate(size, kCacheLineSize);
-    context_->allocated_bytes += size;
+    void* memory = context_->get_memory().allocate(size, kCacheLineSize);
+    context_->add_counts<Address>(0, slot_count);
     target.slots = static_cast<Slot<Address>*>(std::memset(memory, 0, size));
     if (copy_entries(target, slot_count)) {
       free_slots(get_slots());
@@ -111,39 +138,27 @@ void RecordTable<Address>::resize_table(std::uint32_t entry_count,
 template <typename Address>
 bool RecordTable<Address>::copy_entries(const TableView<Address>& target,
                                         std::uint32_t target_slot_count) const {
-  // Whether a slot is used is unpredictable, so each chunk is first compacted without branches.
-  constexpr std::uint32_t kChunkSize = 128;
-  std::array<const Slot<Address>*, kChunkSize> used_slots;
-  std::array<FlowHash, kChunkSize> hashes;
-  for (std::uint32_t start = 0; start < slot_count_; start += kChunkSize) {
-    std::uint32_t used_count = 0;
-    for (const auto& slot : get_slots().subspan(start, std::min(kChunkSize, slot_count_ - start))) {
-      used_slots[used_count] = &slot;
-      used_count += slot.value.state != RecordState::kEmpty ? 1 : 0;
+  bool has_room = true;
+  visit_entries([&](const Slot<Address>& slot) {
+    Slot<Address>* destination = target.get_home_slot(get_hash(slot));
+    destination += destination->value.state != RecordState::kEmpty ? 1 : 0;
+    while (destination->value.state != RecordState::kEmpty) {
+      ++destination;
     }
-    for (std::uint32_t index = 0; index < used_count; ++index) {
-      hashes[index] = get_hash(*used_slots[index]);
+    if (destination == target.slots + target_slot_count - 1) {
+      has_room = false;
+    } else {
+      *destination = slot;
     }
-    for (std::uint32_t index = 0; index < used_count; ++index) {
-      Slot<Address>* destination = target.get_home_slot(hashes[index]);
-      destination += destination->value.state != RecordState::kEmpty ? 1 : 0;
-      while (destination->value.state != RecordState::kEmpty) {
-        ++destination;
-      }
-      if (destination == target.slots + target_slot_count - 1) {
-        return false;
-      }
-      *destination = *used_slots[index];
-    }
-  }
-  return true;
+  });
+  return has_room;
 }
 
 template <typename Address>
 void RecordTable<Address>::free_slots(std::span<Slot<Address>> slots) {
   if (!slots.empty()) {
-    context_->memory.deallocate(slots.data(), slots.size_bytes(), kCacheLineSize);
-    context_->allocated_bytes -= slots.size_bytes();
+    context_->get_memory().deallocate(slots.data(), slots.size_bytes(), kCacheLineSize);
+    context_->add_counts<Address>(0, -std::ssize(slots));
   }
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 
+#include "base/prefetch.h"
 #include "table/table_context.h"
 #include "table/table_view.h"
 
@@ -38,28 +40,47 @@ class RecordTable {
   /// slot order takes quadratic time.
   void reserve_entries(std::uint32_t added_count);
 
-  /// Releases memory if the table is mostly empty.
+  /// Releases memory if the table is mostly empty and has no planned size.
   void shrink_if_sparse();
+
+  /// Gives the table its planned size. Returns false if that is too small for its entries.
+  bool resize_to_plan();
+
+  /// Calls `visit(Slot<Address>&)` for each entry, in slot order. It must not insert or erase.
+  template <typename Visitor>
+  void visit_entries(Visitor&& visit) const {
+    // Whether a slot is used is unpredictable, so a mask of each chunk is built without branches.
+    constexpr std::uint32_t kChunkSize = 64;
+    for (std::uint32_t start = 0; start < slot_count_; start += kChunkSize) {
+      Slot<Address>* chunk = view_.slots + start;
+      std::uint64_t mask = 0;
+      for (std::uint32_t index = 0; index < std::min(kChunkSize, slot_count_ - start); ++index) {
+        prefetch_line(view_.slots + std::min(start + index + kChunkSize, slot_count_));
+        mask |= std::uint64_t{chunk[index].value.state != RecordState::kEmpty} << index;
+      }
+      for (; mask != 0; mask &= mask - 1) {
+        visit(chunk[std::countr_zero(mask)]);
+      }
+    }
+  }
 
   FlowHash get_hash(const Slot<Address>& slot) const {
     if constexpr (requires { slot.hash; }) {
       return slot.hash;
     } else {
-      return context_->hasher.compute_hash(slot.key);
+      return context_->get_hasher().compute_hash(slot.key);
     }
   }
 
  private:
   void add_entry_count(std::int64_t count) {
     entry_count_ += count;
-    context_->entry_count += count;
-    context_->entry_bytes += count * sizeof(Slot<Address>);
+    context_->add_counts<Address>(count, 0);
   }
   bool exceeds_max_load(std::uint32_t entry_count) const;
-  std::uint32_t get_home_slot_count() const {
-    return view_.bucket_count * kSlotsPerBucket<Address>;
-  }
-  void resize_table(std::uint32_t entry_count, std::uint32_t min_overflow_count = 0);
+  void grow_table();
+  void resize_for_entries(std::uint32_t entry_count, double load_factor);
+  void resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count = 0);
   bool copy_entries(const TableView<Address>& target, std::uint32_t target_slot_count) const;
   void free_slots(std::span<Slot<Address>> slots);
 

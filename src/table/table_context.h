@@ -6,44 +6,99 @@
 #include <random>
 
 #include "packet/flow_hasher.h"
+#include "table/arena.h"
+#include "table/table_view.h"
 
 namespace flowring {
 
-/// What all tables of one card share: memory, the hash function and the load factor policy.
+/// What all tables of one card share: memory, the hash function and the choice of their sizes.
 ///
-/// Tables stay sparse, and so fast, while the card is far from `entry_limit`. Closer to it they
-/// stop growing, and reach a load factor of at least 0.8 at the limit.
-struct TableContext {
-  TableContext(std::pmr::memory_resource& memory, const HashKey& hash_key,
-               std::uint64_t entry_limit)
-      : hasher(hash_key), memory(memory), entry_limit(std::max<std::uint64_t>(entry_limit, 1)) {}
+/// The tables of a nearly empty card grow with their entries. From kPlanStartOccupancy on, each has
+/// a planned size, which suffices up to `entry_limit`. See journal/table-growth.md.
+class TableContext {
+ public:
+  /// Fractions of `entry_limit`.
+  static constexpr double kPlanStartOccupancy = 0.05;
+  static constexpr double kPlanEndOccupancy = 0.01;
+  /// The load factor of a table of the planned size at `entry_limit`.
+  static constexpr double kFinalLoadFactor = 0.72;
+
+  /// Tables come from `arena`, which must outlive the context, or from the heap if it is nullptr.
+  TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit);
+
+  /// Plans for `table_count` tables per family, and for the present mix of the families.
+  void update_plan(std::uint32_t table_count);
+  bool has_plan() const { return has_plan_; }
+  /// Returns true if `table` would have to grow before `entry_limit`, or if it is one of the tables
+  /// that make the card exceed 1.5 slots per entry at `entry_limit`.
+  template <typename Address>
+  bool deviates_from_plan(const TableView<Address>& table) const {
+    constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
+    const double planned_count = get_planned_slot_count<Address>();
+    const double slot_count = table.get_home_slot_count();
+    return slot_count < 0.82 * planned_count ||
+           (has_plan_ && slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount &&
+            static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_);
+  }
+  /// Returns the planned number of home slots, or 0 if the table is to grow with its entries.
+  template <typename Address>
+  std::uint32_t get_planned_slot_count() const {
+    return (std::is_same_v<Address, Ipv4Address> ? ipv4_ : ipv6_).planned_slot_count;
+  }
 
   /// Returns the load factor above which a table grows.
   double get_max_load_factor() const { return std::max(0.62, 0.9 * get_occupancy()); }
+  /// Returns the load factor for a table that grows by one step.
+  double choose_growth_load_factor();
+  /// Returns the load factor for a table that receives a copy of another one.
+  double get_copy_load_factor() const { return std::max(0.52, kFinalLoadFactor * get_occupancy()); }
 
-  /// Returns the load factor for a resized table. It is random, because tables of equal size would
-  /// all grow at the same moment.
-  double choose_load_factor() {
-    return std::max(std::uniform_real_distribution(0.34, 0.48)(random), 0.8 * get_occupancy());
+  template <typename Address>
+  void add_counts(std::int64_t entry_count, std::int64_t slot_count) {
+    Family& family = std::is_same_v<Address, Ipv4Address> ? ipv4_ : ipv6_;
+    family.entry_count += entry_count;
+    family.slot_count += slot_count;
   }
+  const FlowHasher& get_hasher() const { return hasher_; }
+  std::pmr::memory_resource& get_memory() const {
+    return arena_ != nullptr ? *arena_ : *std::pmr::new_delete_resource();
+  }
+  /// See Arena::get_resident_headroom().
+  double get_resident_headroom() const {
+    return arena_ != nullptr ? arena_->get_resident_headroom() : 1;
+  }
+  std::uint64_t get_entry_limit() const { return entry_limit_; }
+  std::uint64_t get_entry_count() const { return ipv4_.entry_count + ipv6_.entry_count; }
+  std::uint64_t get_slot_count() const { return ipv4_.slot_count + ipv6_.slot_count; }
+  std::uint64_t get_allocated_bytes() const {
+    return ipv4_.slot_count * sizeof(Slot<Ipv4Address>) +
+           ipv6_.slot_count * sizeof(Slot<Ipv6Address>);
+  }
+
+ private:
+  /// Smaller tables differ too much in their entry counts, and are cheap to rehash.
+  static constexpr double kMinPlannedSlotCount = 32;
+
+  /// The totals of one address family's tables, and the planned size of each table.
+  struct Family {
+    std::uint64_t entry_count = 0;
+    std::uint64_t slot_count = 0;
+    std::uint32_t planned_slot_count = 0;
+  };
 
   double get_occupancy() const {
-    return std::min(1.0, static_cast<double>(entry_count) / static_cast<double>(entry_limit));
+    return std::min(1.0, static_cast<double>(get_entry_count()) * occupancy_per_entry_);
   }
 
-  /// Returns the memory needed at `entry_limit`, fragmentation included, for the present mix of
-  /// families.
-  std::size_t estimate_peak_size() const {
-    return entry_bytes * 29 / 20 / (entry_count + 1) * entry_limit;
-  }
-
-  FlowHasher hasher;
-  std::pmr::memory_resource& memory;
-  std::uint64_t entry_limit;
-  std::uint64_t entry_count = 0;
-  std::uint64_t entry_bytes = 0;
-  std::uint64_t allocated_bytes = 0;
-  std::minstd_rand random;
+  Family ipv4_;
+  Family ipv6_;
+  std::uint64_t entry_limit_;
+  double occupancy_per_entry_;
+  Arena* arena_;
+  bool has_plan_ = false;
+  double planned_bytes_ = 0;
+  std::minstd_rand random_;
+  FlowHasher hasher_;
 };
 
 }  // namespace flowring

@@ -33,6 +33,7 @@ struct TableView {
   /// For the caller: read with the same cache line as the fields above.
   std::array<std::uint16_t, 2> tags{};
 
+  std::uint32_t get_home_slot_count() const { return bucket_count * kSlotsPerBucket<Address>; }
   Slot<Address>* get_home_slot(FlowHash hash) const {
     return slots + (std::uint64_t{hash & 0xFFFFU} * bucket_count >> 16U) * kSlotsPerBucket<Address>;
   }

@@ -165,7 +165,8 @@ std::string find_copy_mismatch(const Cluster& cluster) {
 std::string find_leak(const Cluster& cluster) {
   const auto cards = cluster.list_live_members(MemberRole::kServiceCard);
   for (const MemberProcess* card : cards) {
-    if (const std::uint64_t count = get_store(*card).get_table_context().entry_count; count != 0) {
+    if (const std::uint64_t count = get_store(*card).get_table_context().get_entry_count();
+        count != 0) {
       return fmt::format("{} has entry_count={}, such as {}", card->name, count,
                          format_any_entry(get_store(*card)));
     }

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include <gtest/gtest.h>
 
-#include "table/arena.h"
 #include "table/batch_lookup.h"
 
 namespace flowring {
@@ -19,7 +19,7 @@ class RecordTableTest : public testing::Test {
     Request<Address> request{};
     request.key.low_port = static_cast<std::uint16_t>(index);
     request.key.high_port = static_cast<std::uint16_t>(index >> 16U);
-    request.hash = context_.hasher.compute_hash(request.key);
+    request.hash = context_.get_hasher().compute_hash(request.key);
     return request;
   }
 
@@ -47,6 +47,7 @@ class RecordTableTest : public testing::Test {
     RecordTable<Address> table(context_);
     std::map<std::uint32_t, std::uint32_t> expected;
     for (int round = 0; round < 200; ++round) {
+      context_.update_plan(seed % 2 == 0 ? 1 : 1000);
       const bool is_growing = round % 100 < 50;
       std::vector<Lookup<Address>> lookups(random() % 300);
       for (Lookup<Address>& lookup : lookups) {
@@ -74,7 +75,7 @@ class RecordTableTest : public testing::Test {
     }
   }
 
-  TableContext context_{*std::pmr::new_delete_resource(), HashKey{1, 2, 3}, 1000};
+  TableContext context_{nullptr, HashKey{1, 2, 3}, 1000};
 };
 
 using Addresses = testing::Types<Ipv4Address, Ipv6Address>;
@@ -84,8 +85,8 @@ TYPED_TEST(RecordTableTest, matches_map) {
   for (std::uint32_t seed = 0; seed < 20; ++seed) {
     this->compare_with_map(this->make_requests(std::size_t{1} << (seed % 12), 0), seed);
   }
-  EXPECT_EQ(this->context_.allocated_bytes, 0);
-  EXPECT_EQ(this->context_.entry_count, 0);
+  EXPECT_EQ(this->context_.get_allocated_bytes(), 0);
+  EXPECT_EQ(this->context_.get_entry_count(), 0);
 }
 
 TYPED_TEST(RecordTableTest, matches_map_when_all_keys_collide_in_the_last_bucket) {
@@ -96,19 +97,23 @@ TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_reco
   constexpr std::uint32_t kRecordCount = 1'000'000;
   constexpr std::uint32_t kTableCount = 256;
   Arena arena(std::size_t{1} << 30U);
-  TableContext context(arena, HashKey{1, 2, 3}, kRecordCount);
+  TableContext context(&arena, HashKey{1, 2, 3}, kRecordCount);
   std::vector<RecordTable<TypeParam>> tables;
   tables.reserve(kTableCount);
   while (tables.size() < kTableCount) {
     tables.emplace_back(context);
   }
   for (std::uint32_t index = 0; index < kRecordCount; ++index) {
+    context.update_plan(kTableCount);
+    while (arena.get_resident_headroom() < 0.25) {  // A card holds new connections likewise.
+      std::this_thread::yield();
+    }
     const auto request = this->make_request(index);
     auto& table = tables[get_partition(request.hash, kTableCount)];
     this->insert_record(table, table.get_view().find_slot(request.key, request.hash), request,
                         index);
   }
-  EXPECT_LE(context.allocated_bytes, kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
+  EXPECT_LE(context.get_allocated_bytes(), kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
   EXPECT_LE(arena.get_used_size(), kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
 }
 

@@ -1,0 +1,67 @@
+#include "service/table_resizer.h"
+
+#include <algorithm>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kPartitionsPerStep = 2048;
+constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
+/// Resizing then takes about 5% of the card's time.
+constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
+constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
+constexpr Duration kPauseAfterMove = std::chrono::milliseconds(500);
+/// Backfills and new connections have priority for resident memory.
+constexpr double kMinHeadroom = 0.75;
+
+}  // namespace
+
+void TableResizer::handle_member_change(std::span<const Member> members) {
+  double total_weight = 0;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead) {
+      total_weight += member.weight;
+    }
+  }
+  expected_copy_count_ = static_cast<std::uint32_t>(store_.get_partition_count() * weight_ /
+                                                    std::max(total_weight / 2, weight_));
+}
+
+/// Returns the time until the next step.
+Duration TableResizer::run_step() {
+  const std::uint32_t copy_count = store_.get_live_copy_count();
+  store_.update_table_plan(std::max(copy_count, expected_copy_count_));
+  const bool has_moved = std::exchange(previous_copy_count_, copy_count) != copy_count;
+  if (!store_.get_table_context().has_plan() || store_.get_resident_headroom() < kMinHeadroom) {
+    return kIdleInterval;
+  }
+  if (has_moved) {
+    return kPauseAfterMove;
+  }
+  std::size_t byte_count = 0;
+  for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());
+       count != 0 && byte_count < kBytesPerStep; --count) {
+    if (Partition* partition = store_.find_partition(next_partition_)) {
+      byte_count += resize_table<Ipv4Address>(*partition, next_partition_);
+      byte_count += resize_table<Ipv6Address>(*partition, next_partition_);
+    }
+    next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
+  }
+  return byte_count == 0 ? kIdleInterval : static_cast<int>(byte_count) * kIntervalPerByte;
+}
+
+/// Returns the new size of the table in bytes, or 0 if it is unchanged.
+template <typename Address>
+std::size_t TableResizer::resize_table(Partition& partition, PartitionId id) {
+  std::size_t byte_count = 0;
+  // The views are read in sequence, whereas each partition is a cache miss.
+  if (store_.get_table_context().deviates_from_plan(store_.get_views<Address>()[id]) &&
+      partition.copy.is_complete()) {
+    store_.update_table<Address>(partition, [&](RecordTable<Address>& table) {
+      byte_count = table.resize_to_plan() ? table.get_slots().size_bytes() : 0;
+    });
+  }
+  return byte_count;
+}
+
+}  // namespace flowring

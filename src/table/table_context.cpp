@@ -1,0 +1,31 @@
+#include "table/table_context.h"
+
+namespace flowring {
+
+TableContext::TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit)
+    : entry_limit_(std::max<std::uint64_t>(entry_limit, 1)),
+      occupancy_per_entry_(1 / static_cast<double>(entry_limit_)),
+      arena_(arena),
+      hasher_(hash_key) {}
+
+void TableContext::update_plan(std::uint32_t table_count) {
+  has_plan_ = get_occupancy() >= (has_plan_ ? kPlanEndOccupancy : kPlanStartOccupancy);
+  const double slots_per_entry = has_plan_ ? 1 / (kFinalLoadFactor * get_occupancy()) : 0;
+  const auto plan_family = [&](Family& family, double slot_size) {
+    const double slot_count = static_cast<double>(family.entry_count) * slots_per_entry;
+    const double table_slot_count = slot_count / std::max(table_count, 1U);
+    family.planned_slot_count =
+        table_slot_count < kMinPlannedSlotCount ? 0 : static_cast<std::uint32_t>(table_slot_count);
+    return slot_count * slot_size;
+  };
+  planned_bytes_ =
+      plan_family(ipv4_, sizeof(Slot<Ipv4Address>)) + plan_family(ipv6_, sizeof(Slot<Ipv6Address>));
+}
+
+double TableContext::choose_growth_load_factor() {
+  // Tables of equal size would all grow at the same moment.
+  return std::max(std::uniform_real_distribution(0.34, 0.48)(random_),
+                  kFinalLoadFactor * get_occupancy());
+}
+
+}  // namespace flowring

@@ -1,0 +1,115 @@
+#include "service/table_resizer.h"
+
+#include <gtest/gtest.h>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kRecordLimit = 1'000'000;
+/// The card is one of four, so it holds half of the partitions.
+constexpr std::uint32_t kCopyCount = 256;
+
+class TableResizerTest : public testing::Test {
+ protected:
+  TableResizerTest() {
+    store_.set_partition_count(2 * kCopyCount);
+    resizer_.handle_member_change(std::vector<Member>(4));
+  }
+
+  void create_partitions(std::uint32_t total_count) {
+    for (PartitionId id = store_.get_live_copy_count(); id < total_count; ++id) {
+      store_.create_partition(id, 1).copy.covers_from = 0;
+    }
+  }
+
+  /// Adds 100,000 records per second of simulated time.
+  template <typename Address>
+  void add_records(std::uint64_t count) {
+    const std::uint64_t final_count = context_.get_entry_count() + count;
+    while (context_.get_entry_count() < final_count) {
+      FlowKey<Address> key{};
+      key.low_port = static_cast<std::uint16_t>(++key_index_);
+      key.high_port = static_cast<std::uint16_t>(key_index_ >> 16U);
+      const FlowHash hash = context_.get_hasher().compute_hash(key);
+      if (Partition* partition = store_.find_partition(store_.to_partition(hash))) {
+        store_.store_entry(*partition, store_.find_slot(key, hash), key, hash,
+                           {{}, 0, RecordState::kReplied, 0, 0, 0});
+        advance_time(std::chrono::microseconds(10));
+      }
+    }
+  }
+
+  void advance_time(Duration duration) { resizer_.resize_tables(now_ += duration); }
+
+  void finish_resizing() {
+    for (int step = 0; step < 2000; ++step) {
+      advance_time(std::chrono::milliseconds(5));
+    }
+  }
+
+  std::vector<const void*> list_table_addresses() {
+    std::vector<const void*> addresses;
+    for (PartitionId id = 0; id < store_.get_partition_count(); ++id) {
+      addresses.push_back(store_.get_views<Ipv4Address>()[id].slots);
+      addresses.push_back(store_.get_views<Ipv6Address>()[id].slots);
+    }
+    return addresses;
+  }
+
+  PartitionStore store_{HashKey{1, 2, 3}, kRecordLimit, false};
+  const TableContext& context_ = store_.get_table_context();
+  TableResizer resizer_{store_, 1};
+  std::uint32_t key_index_ = 0;
+  TimePoint now_;
+};
+
+TEST_F(TableResizerTest, nearly_empty_card_stays_small) {
+  create_partitions(kCopyCount);
+  add_records<Ipv6Address>(kRecordLimit / 25);
+  finish_resizing();
+  EXPECT_LE(context_.get_slot_count(), 3 * context_.get_entry_count());
+  EXPECT_EQ(resizer_.resize_tables(now_), TimePoint::max());
+}
+
+TEST_F(TableResizerTest, loaded_card_does_not_rehash) {
+  create_partitions(kCopyCount);
+  const auto fill_card = [&](std::uint32_t record_count) {
+    while (context_.get_entry_count() < record_count) {
+      add_records<Ipv4Address>(3);
+      add_records<Ipv6Address>(7);
+    }
+  };
+  fill_card(kRecordLimit / 16);
+  finish_resizing();
+  const std::vector addresses = list_table_addresses();
+  fill_card(kRecordLimit);
+  EXPECT_EQ(list_table_addresses(), addresses);
+  EXPECT_LE(context_.get_slot_count(), kRecordLimit * 3 / 2);
+}
+
+TEST_F(TableResizerTest, joining_card_plans_for_its_whole_share) {
+  create_partitions(kCopyCount / 4);
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  finish_resizing();
+  EXPECT_LE(context_.get_slot_count(), kRecordLimit / 4 * 3 / 2);
+}
+
+TEST_F(TableResizerTest, tables_shrink_when_the_card_takes_over_partitions) {
+  create_partitions(kCopyCount);
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  create_partitions(kCopyCount * 4 / 3);
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  finish_resizing();
+  EXPECT_LE(context_.get_slot_count(), kRecordLimit * 3 / 2);
+}
+
+TEST_F(TableResizerTest, memory_follows_the_mix_of_families) {
+  create_partitions(kCopyCount);
+  add_records<Ipv6Address>(kRecordLimit / 5);
+  add_records<Ipv4Address>(kRecordLimit * 4 / 5);
+  finish_resizing();
+  EXPECT_LE(context_.get_allocated_bytes(), kRecordLimit / 5 * 96 + kRecordLimit * 4 / 5 * 48);
+}
+
+}  // namespace
+}  // namespace flowring
