@@ -16,7 +16,10 @@ namespace {
 using namespace std::chrono_literals;
 
 /// How often a node that does not sleep looks for new links and for input on idle ones.
-constexpr Duration kSocketPollInterval = 100us;
+/// The system calls take over a microsecond, so long cycles get the longer interval.
+constexpr Duration kMinSocketPollInterval = 100us;
+constexpr Duration kMaxSocketPollInterval = 600us;
+constexpr int kCyclesPerSocketPoll = 8;
 /// A shared memory reader does not signal that it has made room, so a blocked sender polls.
 constexpr Duration kBlockedSendRetryInterval = 500us;
 
@@ -43,7 +46,8 @@ struct Transport::State {
   std::map<NodeId, NodeAddress> addresses;
   std::vector<InboundMessage> messages;
   std::vector<PeerEvent> events;
-  TimePoint next_socket_poll_time{};
+  TimePoint socket_poll_time{};
+  int cycles_since_socket_poll = 0;
   bool has_blocked_send = false;
   std::atomic<bool> is_interrupted = false;
   std::unique_ptr<RelayClient> relay;
@@ -79,9 +83,13 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
 }
 
 void Transport::State::poll_sockets() {
-  const bool is_due = context.now >= next_socket_poll_time;
+  const Duration interval = ++cycles_since_socket_poll < kCyclesPerSocketPoll
+                                ? kMaxSocketPollInterval
+                                : kMinSocketPollInterval;
+  const bool is_due = context.now >= socket_poll_time + interval;
   if (is_due) {
-    next_socket_poll_time = context.now + kSocketPollInterval;
+    socket_poll_time = context.now;
+    cycles_since_socket_poll = 0;
     shared_memory.poll_sockets(messages);
     if (relay) {
       relay->consume_events();
@@ -134,7 +142,7 @@ void Transport::State::sleep_until(TimePoint deadline) {
     wait_until_readable({shared_memory.get_descriptor(), udp.get_descriptor()},
                         std::min<Duration>(deadline - now, 1h));
     ++context.counters.sleeps;
-    next_socket_poll_time = {};
+    socket_poll_time = {};
   }
   shared_memory.end_sleep();
 }

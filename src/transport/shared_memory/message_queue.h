@@ -98,7 +98,7 @@ class QueueWriter {
   static constexpr std::uint32_t kBacklogBlockCount = 4;
 
   void reclaim_blocks() {
-    // Pairs with the release store in QueueReader::read_messages().
+    // Pairs with the release store in QueueReader::release_messages().
     const std::uint32_t count = shared_release_count_->value.load(std::memory_order_acquire);
     for (; release_count_ != count; ++release_count_) {
       free_blocks_ |= 1U << acquired_blocks_[release_count_ % kQueueBlockCount];
@@ -131,53 +131,56 @@ class QueueReader {
 
   void prefetch_header() const { prefetch_line(&memory_->bytes[offset_]); }
 
-  /// If a message is waiting, prefetches its second line and the header after it. Branch-free.
-  void prefetch_message() const {
-    const QueueEntryHeader header = memory_->get_header(offset_).load(std::memory_order_relaxed);
-    const std::uint32_t mask = -static_cast<std::uint32_t>(header.sequence == sequence_);
-    prefetch_line(memory_->bytes.data() + offset_ + (kQueueLineSize & mask));
-    prefetch_line(memory_->bytes.data() +
-                  ((header.next_line_index * kQueueLineSize & mask) | (offset_ & ~mask)));
-  }
-
   bool has_message() const {
-    return memory_->get_header(offset_).load(std::memory_order_relaxed).sequence == sequence_;
+    // Pairs with the release store in QueuePublisher.
+    return memory_->get_header(offset_).load(std::memory_order_acquire).sequence == sequence_;
   }
 
-  /// Passes messages to `handle_message` until they occupy `byte_budget` bytes of the queue, and
-  /// returns that byte count. The messages stay valid until the next call.
-  template <typename Handler>
-  std::size_t read_messages(std::size_t byte_budget, Handler handle_message) {
+  /// Returns the bytes of the queue that the next message occupies. Requires has_message().
+  std::uint32_t get_entry_size() const { return get_queue_entry_size(get_header().message_size); }
+
+  /// Requires has_message(). The result stays valid until release_messages().
+  ByteSpan read_message() {
+    const QueueEntryHeader header = get_header();
+    const std::byte* entry = &memory_->bytes[offset_];
+    const std::uint32_t prefetch_size = std::min(get_entry_size(), kMaxPrefetchSize);
+    offset_ = header.next_line_index * kQueueLineSize;
+    release_count_ += offset_ % kQueueBlockSize == 0 ? 1 : 0;
+    ++sequence_;
+    prefetch_header();
+    for (std::uint32_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
+      prefetch_line(entry + line);
+    }
+    return {entry + sizeof(QueueEntryHeader), header.message_size};
+  }
+
+  /// Lets the writer reuse the memory of the messages read so far.
+  void release_messages() {
     if (published_release_count_ != release_count_) {
       published_release_count_ = release_count_;
       shared_release_count_->value.store(release_count_, std::memory_order_release);
     }
+  }
+
+  /// Releases the earlier messages, then passes messages to `handle_message` until they occupy
+  /// `byte_budget` bytes of the queue. Returns that byte count.
+  template <typename Handler>
+  std::size_t read_messages(std::size_t byte_budget, Handler handle_message) {
+    release_messages();
     std::size_t byte_count = 0;
-    while (byte_count < byte_budget) {
-      // Pairs with the release store in QueuePublisher.
-      const QueueEntryHeader header = memory_->get_header(offset_).load(std::memory_order_acquire);
-      if (header.sequence != sequence_) {
-        break;
-      }
-      const std::byte* entry = &memory_->bytes[offset_];
-      const std::uint32_t entry_size = get_queue_entry_size(header.message_size);
-      const std::uint32_t next_offset = header.next_line_index * kQueueLineSize;
-      release_count_ += next_offset % kQueueBlockSize == 0 ? 1 : 0;
-      offset_ = next_offset;
-      ++sequence_;
-      prefetch_header();
-      const std::uint32_t prefetch_size = std::min(entry_size, kMaxPrefetchSize);
-      for (std::uint32_t line = kQueueLineSize; line < prefetch_size; line += kQueueLineSize) {
-        prefetch_line(entry + line);
-      }
-      handle_message(ByteSpan(entry + sizeof(QueueEntryHeader), header.message_size));
-      byte_count += entry_size;
+    while (byte_count < byte_budget && has_message()) {
+      byte_count += get_entry_size();
+      handle_message(read_message());
     }
     return byte_count;
   }
 
  private:
   static constexpr std::uint32_t kMaxPrefetchSize = 4096;
+
+  QueueEntryHeader get_header() const {
+    return memory_->get_header(offset_).load(std::memory_order_relaxed);
+  }
 
   QueueMemory* memory_;
   QueueReleaseCount* shared_release_count_;

@@ -78,6 +78,7 @@ void SharedMemoryEndpoint::remove_peer(NodeId peer) {
     links_by_socket_.erase(descriptor);
     std::erase(polled_links_, link);
     std::erase(written_links_, link);
+    poller_.remove_link(link);
   }
 }
 
@@ -106,18 +107,15 @@ void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
 }
 
 void SharedMemoryEndpoint::read_messages(std::vector<InboundMessage>& messages) {
-  for (const SharedMemoryLink* link : polled_links_) {
-    link->prefetch_headers();  // Overlaps the cache misses of all links.
-  }
-  for (const SharedMemoryLink* link : polled_links_) {
-    link->prefetch_data_message();
-  }
-  first_read_index_ = read_links(polled_links_, first_read_index_, messages);
+  poller_.read_messages(polled_links_, context_.now, messages);
 }
 
 void SharedMemoryEndpoint::notify_peers() {
   if (written_links_.empty()) {
     return;
+  }
+  for (const SharedMemoryLink* link : written_links_) {
+    link->prefetch_peer_flags();
   }
   publisher_.publish_messages();
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -141,6 +139,7 @@ TimePoint SharedMemoryEndpoint::get_deadline() const {
 }
 
 bool SharedMemoryEndpoint::begin_sleep() {
+  poller_.schedule_control_poll();
   status_->sleep_id.store(++last_sleep_id_, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Pairs with the one in notify_peers().
   return std::none_of(polled_links_.begin(), polled_links_.end(),
@@ -274,6 +273,7 @@ void SharedMemoryEndpoint::start_polling(SharedMemoryLink& link) {
   if (!link.is_polled()) {
     link.start_polling();
     polled_links_.push_back(&link);
+    poller_.schedule_control_poll();
   }
 }
 

@@ -7,7 +7,7 @@
 
 #include "transport/link.h"
 #include "transport/shared_memory/handshake.h"
-#include "transport/shared_memory/shared_memory_link.h"
+#include "transport/shared_memory/link_poller.h"
 
 namespace flowring {
 
@@ -68,7 +68,7 @@ class SharedMemoryEndpoint {
   std::vector<SharedMemoryLink*> polled_links_;
   std::vector<SharedMemoryLink*> written_links_;
   std::vector<std::unique_ptr<SharedMemoryLink>> closed_links_;
-  std::size_t first_read_index_ = 0;
+  LinkPoller poller_;
   TimePoint next_review_time_{};
   TimePoint next_memory_release_time_{};
   TimePoint data_send_time_{};

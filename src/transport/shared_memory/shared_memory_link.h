@@ -41,23 +41,33 @@ class SharedMemoryLink final : public Link {
   /// it. Returns whether a system call was needed.
   bool notify_peer();
 
-  void prefetch_headers() const {
-    readers_[0].prefetch_header();
-    readers_[1].prefetch_header();
+  /// Starts loading the flags that notify_peer() reads.
+  void prefetch_peer_flags() const {
+    prefetch_line(&memory_->is_polled);
+    if (is_handshake_complete()) {
+      prefetch_line(&peer_status_->sleep_id);
+    }
   }
-  void prefetch_data_message() const { readers_[to_index(Channel::kData)].prefetch_message(); }
+
+  QueueReader& get_reader(Channel channel) { return readers_[to_index(channel)]; }
   bool has_input() const { return readers_[0].has_message() || readers_[1].has_message(); }
 
   /// As QueueReader::read_messages().
   std::size_t read_messages(Channel channel, std::size_t byte_budget,
                             std::vector<InboundMessage>& messages) {
-    byte_budget = std::max<std::size_t>(byte_budget, min_read_budget_);
     return readers_[to_index(channel)].read_messages(byte_budget, [&](ByteSpan bytes) {
       messages.push_back({peer_, channel, bytes});
       has_new_data_traffic_ |= channel == Channel::kData;
     });
   }
 
+  /// As QueueReader::read_message().
+  void read_data_message(std::vector<InboundMessage>& messages) {
+    messages.push_back({peer_, Channel::kData, get_reader(Channel::kData).read_message()});
+    has_new_data_traffic_ = true;
+  }
+
+  std::size_t get_min_read_budget() const { return min_read_budget_; }
   void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 
   /// A snapshot fills the control queue once, whereas data backlogs recur.
