@@ -1,0 +1,26 @@
+#include "base/background_thread.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+namespace flowring {
+namespace {
+
+cpu_set_t read_thread_cpus() noexcept {
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return cpus;
+}
+
+/// Read before main() pins any thread.
+const cpu_set_t kInitialCpus = read_thread_cpus();
+
+}  // namespace
+
+void move_thread_to_background() {
+  constexpr int kNiceIncrement = 3;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  sched_setaffinity(0, sizeof kInitialCpus, &kInitialCpus);
+}
+
+}  // namespace flowring
