@@ -1,7 +1,7 @@
 """The targets that measure uneven load and twice the peak load."""
 
 import os
-import signal
+import subprocess
 import time
 
 from . import layout
@@ -13,13 +13,13 @@ CONVERGENCE_LIMIT_S = 10
 
 
 def halve_card_speed(cluster: LocalCluster, duration_s: float) -> None:
-    """Pauses the first service card for 0.25 ms of every 0.5 ms."""
+    """Gives half of the first service card's CPU to a spinning process."""
     pid = fetch_status(cluster)["service_cards"][0]["pid"]
-    end_time = time.monotonic() + duration_s
-    while time.monotonic() < end_time:
-        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
-            os.kill(pid, signal_number)
-            time.sleep(0.00025)
+    cpu = min(os.sched_getaffinity(pid))
+    os.sched_setaffinity(pid, {cpu})
+    # A session of its own gives it the weight of a card if the scheduler groups by session.
+    subprocess.run(["timeout", str(duration_s), "taskset", "--cpu-list", str(cpu),
+                    "sh", "-c", "while :; do :; done"], start_new_session=True, check=False)
 
 
 def find_peak_rate(benchmark: Benchmark) -> float:

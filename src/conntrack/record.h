@@ -39,6 +39,10 @@ struct RecordValue {
   static constexpr std::uint8_t kOriginReversedFlag = 0x01;
   /// kReplySeenFlag: a valid packet has travelled in the reply direction.
   static constexpr std::uint8_t kReplySeenFlag = 0x02;
+  /// kExactAgeFlag: no packet has restarted the idle timer since the last replicated write, so a
+  /// repair need not restart it (rule 9). Such a record never has kSteadyFlag. No Verdict of a
+  /// fragment has this bit.
+  static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Not replicated.
   std::array<std::uint32_t, 2> max_ack;
@@ -52,6 +56,7 @@ struct RecordValue {
   bool is_live() const { return state > RecordState::kTombstone; }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
   bool is_reply_seen() const { return (shared_flags & kReplySeenFlag) != 0; }
+  bool has_exact_age() const { return (shared_flags & kExactAgeFlag) != 0; }
 };
 
 /// A record or a tombstone.

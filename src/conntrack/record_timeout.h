@@ -78,4 +78,11 @@ inline std::uint32_t get_min_steady_timeout_ms(const Timeouts& timeouts, std::ui
   return minimum_ms;
 }
 
+/// Returns a lower bound on the timeout of every kReplied and kEstablished record.
+inline std::uint32_t get_min_open_timeout_ms(const Timeouts& timeouts) {
+  return std::min({timeouts.dns_ms, timeouts.icmp_ms,
+                   get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp),
+                   get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp)});
+}
+
 }  // namespace flowring

@@ -201,7 +201,7 @@ class PacketDecider {
   /// As in Linux, a valid packet updates its record even if the policy then drops it.
   void decide_valid_packet(bool is_reply) {
     RecordValue& value = decision_.value;
-    value.last_seen_ms = now_ms_;
+    restart_idle_timer(value, now_ms_);
     value.local_flags &= ~RecordValue::kSteadyFlag;
     if (!value.is_reply_seen()) {
       if (!is_reply) {
@@ -238,7 +238,7 @@ class PacketDecider {
     if (event_.kind == PacketKind::kIcmpRequest) {
       if (apply_policy(TrackingState::kNew, Reason::kNew)) {
         value.shared_flags |= kOppositeQueryFlag;
-        value.last_seen_ms = now_ms_;
+        restart_idle_timer(value, now_ms_);
       }
     } else if ((value.shared_flags & kOppositeQueryFlag) != 0 &&
                evaluate_policy(*rules_.policy, key_, !event_.is_reversed, TrackingState::kNew)
@@ -275,9 +275,20 @@ class PacketDecider {
   Decision& decision_;
 };
 
-bool has_replicated_change(const RecordValue& before, const RecordValue& after) {
-  return before.shared_flags != after.shared_flags ||
+bool has_state_change(const RecordValue& before, const RecordValue& after) {
+  return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
          get_replicated_state(before.state) != get_replicated_state(after.state);
+}
+
+/// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
+/// The flag then costs no write of its own.
+template <typename Address>
+void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
+  const bool is_dns = key.low_port == kDnsPort || key.high_port == kDnsPort;
+  if (is_unconfirmed(value.state) || value.state >= RecordState::kTimeWait ||
+      (value.state == RecordState::kReplied && is_dns)) {
+    value.shared_flags |= RecordValue::kExactAgeFlag;
+  }
 }
 
 }  // namespace
@@ -288,9 +299,17 @@ template <typename Address>
                                         std::uint32_t now_ms) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
   PacketDecider<Address>(request, rules, now_ms, decision).decide_packet(existing);
-  if (existing != nullptr && decision.change == RecordChange::kLocal &&
-      has_replicated_change(*existing, decision.value)) {
+  if (existing == nullptr || decision.change != RecordChange::kLocal) {
+    mark_if_transient(request.key, decision.value);
+  } else if (has_state_change(*existing, decision.value)) {
+    mark_if_transient(request.key, decision.value);
     decision.change = RecordChange::kWrite;
+  } else if (existing->has_exact_age()) {
+    if (decision.value.last_seen_ms == existing->last_seen_ms) {
+      mark_if_transient(request.key, decision.value);
+    }
+    // This write clears the flag, so the next packets need none.
+    decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
   }
   return decision;
 }

@@ -58,6 +58,11 @@ inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint
   value.last_seen_ms = now_ms;
 }
 
+inline void restart_idle_timer(RecordValue& value, std::uint32_t now_ms) {
+  value.last_seen_ms = now_ms;
+  value.shared_flags &= ~RecordValue::kExactAgeFlag;
+}
+
 /// Brings a live record to the current policy generation. Returns false, and leaves the record
 /// unchanged, if the policy denies its original direction as `ct state new`.
 template <typename Address>

@@ -9,6 +9,7 @@ namespace flowring {
 
 /// Scans the owned tables from a cursor, and deletes records that have expired or that the policy
 /// now denies. It only reclaims memory: a packet that finds such a record treats it as absent.
+/// It also replicates the age of idle records, so that a repair does not prolong them.
 class ExpirySweeper {
  public:
   /// A record is deleted up to this long after it has expired.
@@ -31,9 +32,13 @@ class ExpirySweeper {
 
  private:
   double compute_slots_per_second() const;
+  void finish_pass(TimePoint now);
+  std::uint32_t get_marking_age_ms(RecordState state, std::uint32_t timeout_ms) const;
   template <typename Address>
   bool sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now);
-  bool can_delete_records(const Partition& partition, TimePoint now);
+  template <typename Address>
+  std::optional<RecordValue> examine_slot(Partition& partition, Slot<Address>& slot, TimePoint now);
+  bool can_write_records(const Partition& partition, TimePoint now);
 
   const ClusterState& state_;
   PartitionStore& store_;
@@ -50,6 +55,12 @@ class ExpirySweeper {
   /// Since when the cursor has been waiting for a lease or for room in a stream.
   std::optional<TimePoint> blocked_since_;
   std::uint64_t deleted_record_count_ = 0;
+
+  TimePoint pass_start_time_;
+  /// The confirmed records that this pass has deleted.
+  std::uint64_t pass_deleted_count_ = 0;
+  /// Of confirmed records, as of the last pass.
+  std::uint32_t mean_lifetime_ms_ = UINT32_MAX;
 };
 
 }  // namespace flowring

@@ -129,7 +129,7 @@ struct alignas(kCacheLineSize) Partition {
   /// Returns the idle time of a record, which a restart of the idle timers limits (rule 9).
   std::uint32_t get_idle_ms(const RecordValue& value, TimePoint now) const {
     const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-    return timers_restarted_at > now - std::chrono::milliseconds(idle_ms)
+    return !value.has_exact_age() && timers_restarted_at > now - std::chrono::milliseconds(idle_ms)
                ? to_tick_ms(now) - to_tick_ms(timers_restarted_at)
                : idle_ms;
   }

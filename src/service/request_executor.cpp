@@ -83,8 +83,10 @@ Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Addre
 
   const std::uint32_t now_ms = to_tick_ms(now);
   const bool has_replica = !partition->remote_copies.empty();
-  if (is_live) {
-    slot.value.last_seen_ms = now_ms - (has_replica ? partition->get_idle_ms(slot.value, now) : 0);
+  if (is_live && has_replica) {
+    slot.value.last_seen_ms = now_ms - partition->get_idle_ms(slot.value, now);
+  } else if (is_live) {
+    restart_idle_timer(slot.value, now_ms);
   }
   Decision decision =
       decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);

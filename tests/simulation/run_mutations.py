@@ -59,6 +59,8 @@ MUTATIONS = {
         "service/stream_receiver.cpp", "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
         "service/assignment_applier.cpp", "partition.timers_restarted_at = now;", "(void)now;"),
+    "exact_age_write": Edit(
+        "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
     "reported_copy_name": Edit(
         "controller/report_queue.cpp", "replica->created_version == item.created_version()",
         "true"),

@@ -27,6 +27,17 @@ TEST_F(TrackerTest, two_queries_on_one_tuple_share_a_record) {
   EXPECT_EQ(tracker_.replicated_change_count, 2);
 }
 
+TEST_F(TrackerTest, one_way_stream_replicates_only_its_first_two_packets) {
+  send_from_client();
+  EXPECT_TRUE(get_record().has_exact_age());
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    advance_time(1);
+    EXPECT_EQ(send_from_client(), "accept new");
+    EXPECT_FALSE(get_record().has_exact_age());
+  }
+  EXPECT_EQ(tracker_.replicated_change_count, 2);
+}
+
 TEST_F(TrackerTest, activity_restarts_the_idle_timer) {
   send_from_client();
   for (int iteration = 0; iteration < 60; ++iteration) {
