@@ -1,10 +1,23 @@
 #pragma once
 
+#include <cstddef>
+
 namespace flowring {
 
 /// Starts loading the cache line of `address`, which need not be valid. Unlike
 /// __builtin_prefetch(), it counts as a side effect: GCC deletes calls to a function that has none.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+
+/// As prefetch_line(), for each line of `*object`, which starts on a cache line.
+template <typename Object>
+inline void prefetch_object(const Object* object) {
+  constexpr std::size_t kLineSize = 64;
+  static_assert(alignof(Object) >= kLineSize);
+#pragma GCC unroll 8
+  for (std::size_t offset = 0; offset < sizeof(Object); offset += kLineSize) {
+    asm volatile("prefetcht0 (%0,%1)" : : "r"(object), "r"(offset));
+  }
+}
 
 /// As prefetch_line(), and takes the line from other cores.
 inline void prefetch_line_for_write(const void* address) {

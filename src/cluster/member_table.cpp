@@ -6,6 +6,11 @@
 namespace flowring {
 
 void MemberTable::update_member(Member member) {
+  if (member.state == MemberState::kDead) {
+    live_nodes_.erase(member.node_id);
+  } else {
+    live_nodes_.insert(member.node_id);
+  }
   const auto [position, is_new] = indexes_by_node_.try_emplace(member.node_id, members_.size());
   if (is_new) {
     indexes_by_card_[member.card_id] = members_.size();
@@ -21,6 +26,7 @@ void MemberTable::remove_members(std::span<const NodeId> node_ids) {
   }
   indexes_by_node_.clear();
   indexes_by_card_.clear();
+  live_nodes_.clear();
   for (Member& member : std::exchange(members_, {})) {
     if (std::find(node_ids.begin(), node_ids.end(), member.node_id) == node_ids.end()) {
       update_member(std::move(member));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "cluster/member.h"
 
@@ -25,10 +26,7 @@ class MemberTable {
     return found == indexes_by_card_.end() ? nullptr : &members_[found->second];
   }
   /// Also true for a node that is not a member: the log removes only those that answer nothing.
-  bool is_confirmed_dead(NodeId node_id) const {
-    const Member* member = find_member(node_id);
-    return member == nullptr || member->state == MemberState::kDead;
-  }
+  bool is_confirmed_dead(NodeId node_id) const { return !live_nodes_.contains(node_id); }
   bool is_reachable(NodeId node_id) const {
     const Member* member = find_member(node_id);
     return member != nullptr && member->is_reachable();
@@ -42,6 +40,8 @@ class MemberTable {
   std::vector<Member> members_;
   boost::unordered_flat_map<NodeId, std::size_t> indexes_by_node_;
   boost::unordered_flat_map<CardId, std::size_t> indexes_by_card_;
+  /// The members that are not dead. Cards consult it for every message, without loading a Member.
+  boost::unordered_flat_set<NodeId> live_nodes_;
 };
 
 }  // namespace flowring

@@ -128,7 +128,7 @@ void BatchProcessor::process_lookups(TimePoint now) {
 template <typename Address>
 void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now) {
   for (const Lookup<Address>& lookup : lookups) {
-    store_.prefetch_partition(store_.to_partition(lookup.request->hash));
+    executor_.prefetch_state(*lookup.request);
   }
   const Batch* batch = batches_.data();
   for (const Lookup<Address>& lookup : lookups) {

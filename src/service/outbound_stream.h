@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "service/peer_messages.h"
 
 namespace flowring {
@@ -24,12 +25,15 @@ class OutboundStream {
     last_chunk_->last_write_number = appended_number_ = write_number;
   }
 
+  void prefetch_chunk() const { prefetch_line(last_chunk_); }
+
   /// Calls `send(ByteSpan items, std::uint64_t byte_offset, WriteNumber last)` for each message
   /// until it returns false.
   template <typename Sender>
   void send_items(Sender&& send) {
     while (has_unsent_items()) {
-      Chunk& chunk = *chunks_[send_index_];
+      // The usual case reads none of the deque's storage, which is rarely cached.
+      Chunk& chunk = chunks_.size() == 1 ? *last_chunk_ : *chunks_[send_index_];
       if (chunk.sent_size == chunk.size) {
         ++send_index_;
       } else if (send(ByteSpan(chunk.bytes.data(), chunk.size).subspan(chunk.sent_size),

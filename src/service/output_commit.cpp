@@ -4,26 +4,25 @@
 
 namespace flowring {
 
-bool OutputCommit::defer_verdict(const Partition& partition, const WaitingVerdict& waiting) {
-  const PeerIndex peer = replicator_.find_lagging_peer(partition, waiting.write_number);
-  if (peer == kNoPeer) {
-    return false;
-  }
-  if (peer >= queues_.size()) {
-    queues_.resize(peer + 1);
-  }
-  queues_[peer].push_back(waiting);
-  return true;
-}
-
 void OutputCommit::release_verdicts(PeerIndex peer) {
-  const OutboundStream& stream = peers_.get_peer(peer).stream;
-  while (peer < queues_.size() && !queues_[peer].is_empty() &&
-         stream.is_acknowledged(queues_[peer].get_values().front().write_number)) {
-    const WaitingVerdict waiting = queues_[peer].get_values().front();
-    queues_[peer].pop_front(1);
-    release_or_defer(waiting);
+  if (peer >= queues_.size()) {
+    return;
   }
+  const OutboundStream& stream = peers_.get_peer(peer).stream;
+  std::size_t released_count = 0;
+  // A verdict that is deferred again joins the queue of another peer.
+  for (const WaitingVerdict& waiting : queues_[peer].get_values()) {
+    if (!stream.is_acknowledged(waiting.write_number)) {
+      break;
+    }
+    ++released_count;
+    if (waiting.has_second_replica) [[unlikely]] {
+      release_or_defer(waiting);
+    } else {
+      replies_.add_deferred_reply(waiting.target, waiting.verdict);
+    }
+  }
+  queues_[peer].pop_front(released_count);
 }
 
 void OutputCommit::handle_assignment_change(const ClusterState& state) {

@@ -16,6 +16,8 @@ struct WaitingVerdict {
   RingVersion ring_version = 0;
   std::uint16_t partition = 0;
   Verdict verdict{};
+  /// Set by OutputCommit: a second remote copy must acknowledge the write too.
+  bool has_second_replica = false;
 };
 
 /// Rule 5: keeps each verdict that depends on a dirty entry until every remote copy has
@@ -27,7 +29,25 @@ class OutputCommit {
       : store_(store), peers_(peers), replicator_(replicator), replies_(replies) {}
 
   /// Returns false, and keeps nothing, if the write is already acknowledged.
-  bool defer_verdict(const Partition& partition, const WaitingVerdict& waiting);
+  bool defer_verdict(const Partition& partition, WaitingVerdict waiting) {
+    const PeerIndex peer = replicator_.find_lagging_peer(partition, waiting.write_number);
+    if (peer == kNoPeer) {
+      return false;
+    }
+    if (peer >= queues_.size()) [[unlikely]] {
+      queues_.resize(peer + 1);
+    }
+    waiting.has_second_replica = partition.remote_copies.size() > 1;
+    queues_[peer].push_back(waiting);
+    return true;
+  }
+
+  /// Starts loading the verdicts that await `peer`.
+  void prefetch_verdicts(PeerIndex peer) {
+    if (peer < queues_.size()) {
+      prefetch_line(queues_[peer].get_values().data());
+    }
+  }
 
   /// Call after `peer` acknowledges items.
   void release_verdicts(PeerIndex peer);

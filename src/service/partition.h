@@ -139,6 +139,8 @@ struct alignas(kCacheLineSize) Partition {
   RingVersion term = 0;
   PartitionRole role = PartitionRole::kReplica;
   HoldState hold_state = HoldState::kNone;
+  /// Mirrors PartitionStore::is_fenced(), which saves a write one cache miss.
+  bool is_fenced = false;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
   bool is_all_dirty = false;
   /// Entries with this stamp have been sent to that replica ahead of the backfill. From 1 to

@@ -16,7 +16,10 @@ PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_lim
       context_(arena_.get(), hash_key, record_limit) {}
 
 void PartitionStore::set_partition_count(std::uint32_t partition_count) {
-  partitions_.resize(partition_count);
+  if (std::exchange(partition_count_, partition_count) == partition_count) {
+    return;
+  }
+  partitions_.reset_size(partition_count);
   views_.ipv4.resize(partition_count);
   views_.ipv6.resize(partition_count);
   terms_.resize(partition_count);
@@ -24,9 +27,10 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
 }
 
 Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_version) {
-  partitions_[id] = std::make_unique<Partition>(id, context_, created_version);
+  Partition& partition = partitions_.emplace_value(id, id, context_, created_version);
+  partition.is_fenced = is_fenced(id);
   ++live_copy_count_;
-  return *partitions_[id];
+  return partition;
 }
 
 void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
@@ -39,7 +43,7 @@ void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
     const std::pair name(id, partition.copy.created_version);
     retired_copies_.emplace(name, std::move(partition.copy));
   }
-  partitions_[id].reset();
+  partitions_.erase_value(id);
   --live_copy_count_;
 }
 
@@ -61,6 +65,7 @@ void PartitionStore::set_role(Partition& partition, PartitionRole role) {
 void PartitionStore::add_fence_count(PartitionId id, int count) {
   fence_counts_[id] += count;
   if (Partition* partition = find_partition(id)) {
+    partition->is_fenced = is_fenced(id);
     refresh_views(*partition);
   }
 }

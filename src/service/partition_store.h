@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "base/sparse_array.h"
 #include "conntrack/tracker.h"
 #include "service/partition.h"
 #include "table/arena.h"
@@ -27,14 +28,12 @@ class PartitionStore {
 
   /// Call before any method that takes a partition.
   void set_partition_count(std::uint32_t partition_count);
-  std::uint32_t get_partition_count() const {
-    return static_cast<std::uint32_t>(partitions_.size());
-  }
+  std::uint32_t get_partition_count() const { return partition_count_; }
 
   PartitionId to_partition(FlowHash hash) const {
     return get_partition(hash, get_partition_count());
   }
-  Partition* find_partition(PartitionId id) const { return partitions_[id].get(); }
+  Partition* find_partition(PartitionId id) const { return partitions_.find_value(id); }
   Partition& create_partition(PartitionId id, RingVersion created_version);
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
   void remove_partition(Partition& partition, bool is_retired);
@@ -78,21 +77,14 @@ class PartitionStore {
     return get_views<Address>()[to_partition(hash)].find_slot(key, hash);
   }
 
-  /// Starts loading what a write of `key` touches.
+  /// Starts loading the slots that a write touches.
   template <typename Address>
-  void prefetch_slot(const FlowKey<Address>& /*key*/, FlowHash hash) {
+  void prefetch_slot(FlowHash hash) {
     const Slot<Address>* home = get_views<Address>()[to_partition(hash)].get_home_slot(hash);
     prefetch_line(home);
     prefetch_line(home + kSlotsPerBucket<Address>);
-    prefetch_partition(to_partition(hash));
   }
-  void prefetch_partition(PartitionId id) const {
-    if (const Partition* partition = find_partition(id)) {
-      prefetch_line(&partition->copy);
-      prefetch_line(&partition->term);
-      prefetch_line(&partition->merged_sources);
-    }
-  }
+  void prefetch_partition(PartitionId id) const { prefetch_object(partitions_.get_address(id)); }
 
   /// Stores `value` in `slot`, the result of find_slot() for `key`. Returns the entry's slot.
   template <typename Address>
@@ -162,7 +154,8 @@ class PartitionStore {
 
   std::unique_ptr<Arena> arena_;
   TableContext context_;
-  std::vector<std::unique_ptr<Partition>> partitions_;
+  std::uint32_t partition_count_ = 0;
+  SparseArray<Partition> partitions_;
   PerFamily<Views> views_;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;

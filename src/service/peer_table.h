@@ -18,7 +18,7 @@ using PeerIndex = std::uint16_t;
 inline constexpr PeerIndex kNoPeer = 0;
 
 /// This card's protocol state with one other service card.
-struct ServicePeer {
+struct alignas(64) ServicePeer {
   OutboundStream stream;
   NodeId node_id = kNoNode;
   PeerIndex index = kNoPeer;
@@ -71,6 +71,8 @@ class PeerTable {
   PeerTable(MessageSink& sink, MemberAgent& agent);
 
   ServicePeer& get_peer(PeerIndex index) const { return *peers_[index]; }
+  /// Accepts kNoPeer.
+  void prefetch_peer(PeerIndex index) const { prefetch_object(peers_[index].get()); }
   ServicePeer* find_peer(NodeId node_id) const;
   ServicePeer& find_or_add_peer(NodeId node_id);
   /// Removes the peers that are no longer members.

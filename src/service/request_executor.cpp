@@ -38,7 +38,7 @@ Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& s
 
 bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
   // Leases are requested while awaiting a release too, which detects an old owner that has failed.
-  bool has_authority = partition.role == PartitionRole::kOwner && !store_.is_fenced(partition.id);
+  bool has_authority = partition.role == PartitionRole::kOwner && !partition.is_fenced;
   for (const RemoteCopy& remote : partition.remote_copies) {
     has_authority &= peers_.acquire_lease(remote.peer, now);
   }
@@ -49,7 +49,6 @@ template <typename Address>
 Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<Address>& slot,
                                          const RequestOrigin& origin, TimePoint now) {
   Partition* partition = store_.find_partition(store_.to_partition(request.hash));
-  store_.prefetch_partition(store_.to_partition(request.hash));
   if (partition == nullptr || partition->hold_state != HoldState::kAwaitingAuthority ||
       !acquire_authority(*partition, now)) [[likely]] {
     return run_request(request, slot, origin, now);
@@ -270,8 +269,11 @@ void RequestExecutor::retry_fragments(TimePoint now) {
 void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requests,
                                             TimePoint now) {
   for (const HeldRequest& held : requests) {
-    std::visit([&](const auto& request) { store_.prefetch_slot(request.key, request.hash); },
-               held.request);
+    std::visit(
+        [&]<typename Address>(const Request<Address>& request) {
+          store_.prefetch_slot<Address>(request.hash);
+        },
+        held.request);
   }
   for (const HeldRequest& held : requests) {
     const auto execute = [&](const auto& request) {

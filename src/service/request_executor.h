@@ -26,6 +26,14 @@ class RequestExecutor {
         policy_(policy),
         admission_(admission) {}
 
+  /// Starts loading the partition and the peer that a write of `request` needs.
+  template <typename Address>
+  void prefetch_state(const Request<Address>& request) {
+    const PartitionId id = store_.to_partition(request.hash);
+    store_.prefetch_partition(id);
+    peers_.prefetch_peer(store_.get_views<Address>()[id].tags[0]);
+  }
+
   /// `slot` is the result of find_slot() for the request. Returns a verdict or a redirect, which
   /// the caller sends, or kDeferredReply.
   template <typename Address>

@@ -37,12 +37,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         policy_(state_, store_, config.uses_background_threads) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
-    for (const InboundMessage& message : messages) {
-      if (get_message_type(message) == MessageType::kStreamData &&
-          message.bytes.size() > sizeof(StreamHeader)) {
-        stream_receiver_.prefetch_items(message.bytes.subspan(sizeof(StreamHeader)));
-      }
-    }
+    prefetch_stream_state(messages);
     for (const InboundMessage& message : messages) {
       if (agent_.admit_message(message, now)) {
         dispatch_message(message, now);
@@ -131,6 +126,26 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   const PartitionStore& get_store() const { return store_; }
 
  private:
+  /// The table evicts each peer's and each partition's state between two of its messages.
+  void prefetch_stream_state(std::span<const InboundMessage> messages) {
+    for (const InboundMessage& message : messages) {
+      if (get_message_type(message) == MessageType::kStreamData &&
+          message.bytes.size() >= sizeof(StreamHeader)) {
+        prefetch_object(stream_senders_.emplace_back(peers_.find_peer(message.sender)));
+        stream_receiver_.prefetch_partitions(
+            ByteReader(message.bytes.subspan(sizeof(StreamHeader))));
+      }
+    }
+    stream_receiver_.prefetch_slots();
+    for (const ServicePeer* peer : stream_senders_) {
+      if (peer != nullptr) {
+        peer->stream.prefetch_chunk();
+        output_commit_.prefetch_verdicts(peer->index);
+      }
+    }
+    stream_senders_.clear();
+  }
+
   void dispatch_message(const InboundMessage& message, TimePoint now) {
     // A reader is not a member, so it counts as dead.
     const bool is_accepted = state_.is_confirmed_dead(message.sender)
@@ -271,6 +286,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   StreamReceiver stream_receiver_{state_,          store_,       executor_,
                                   copy_requester_, copy_sender_, reporter_};
   InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};
+  std::vector<const ServicePeer*> stream_senders_;
   std::size_t cycle_request_count_ = 0;
   TimePoint next_copy_time_;
   std::uint64_t rejected_message_count_ = 0;

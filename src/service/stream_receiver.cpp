@@ -7,7 +7,8 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 24;
+/// The items whose slots are prefetched together.
+constexpr std::size_t kGroupSize = 48;
 
 bool is_recovering(const Partition& partition) {
   return partition.role == PartitionRole::kOwner && !partition.copy.is_complete();
@@ -28,7 +29,8 @@ bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
     return true;
   }
   const auto visit_entry = [&](const auto* item) {
-    const bool is_valid = item != nullptr && item->state != RecordState::kEmpty;
+    const bool is_valid = item != nullptr && item->state != RecordState::kEmpty &&
+                          store_.to_partition(header->argument) == header->partition;
     if (is_valid) {
       visit(*item);
     }
@@ -38,29 +40,39 @@ bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
                               : visit_entry(reader.read_value<EntryItem<Ipv4Address>>());
 }
 
-void StreamReceiver::prefetch_next_items(ByteReader& reader, std::size_t count) {
-  const auto prefetch_item = [&](const auto& item) {
+void StreamReceiver::prefetch_partitions(ByteReader reader) {
+  const auto prefetch_item = [&]<typename Item>(const Item& item) {
     if constexpr (requires { item.key; }) {
-      store_.prefetch_slot(item.key, item.header.argument);
+      using Address = decltype(item.key.low_address);
+      prefetch_line(store_.get_views<Address>() + item.header.partition);
+      store_.prefetch_partition(item.header.partition);
+      pending_hashes_.get<Address>().values.push_back(item.header.argument);
     }
   };
-  while (count > 0 && read_item(reader, prefetch_item)) {
-    --count;
+  for (std::size_t count = 0; count < kGroupSize && read_item(reader, prefetch_item); ++count) {
   }
 }
 
-void StreamReceiver::prefetch_items(ByteSpan items) {
-  ByteReader reader(items);
-  prefetch_next_items(reader, kPrefetchDistance);
+// A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
+void StreamReceiver::prefetch_slots() {
+  const auto prefetch_family = [&]<typename Address>(PendingHashes<Address>& hashes) {
+    for (const FlowHash hash : hashes.values) {
+      store_.prefetch_slot<Address>(hash);
+    }
+    hashes.values.clear();
+  };
+  prefetch_family(pending_hashes_.ipv6);
+  prefetch_family(pending_hashes_.ipv4);
 }
 
 bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items, TimePoint now) {
   ByteReader reader(items);
-  const bool is_prefetched = items.size() <= kPrefetchDistance * sizeof(EntryItem<Ipv4Address>);
-  ByteReader prefetch_reader(is_prefetched ? ByteSpan() : items);
-  prefetch_next_items(prefetch_reader, kPrefetchDistance);
-  while (!reader.get_remaining_bytes().empty()) {
-    prefetch_next_items(prefetch_reader, 1);
+  for (std::size_t count = 0; !reader.get_remaining_bytes().empty(); ++count) {
+    if (count == kGroupSize) {
+      count = 0;
+      prefetch_partitions(reader);
+      prefetch_slots();
+    }
     if (!read_item(reader, [&](const auto& item) { apply_item(peer, item, now); })) {
       return false;
     }
@@ -96,8 +108,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
     return;
   }
 
-  Slot<Address>& slot =
-      store_.get_views<Address>()[partition->id].find_slot(item.key, header.argument);
+  Slot<Address>& slot = store_.find_slot(item.key, header.argument);
   const bool has_entry = slot.value.state != RecordState::kEmpty;
   if (item.state == RecordState::kTombstone && partition->copy.is_complete()) {
     if (has_entry) {

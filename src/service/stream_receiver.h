@@ -20,9 +20,10 @@ class StreamReceiver {
         sender_(sender),
         reporter_(reporter) {}
 
-  /// Starts loading the slots that the first items will touch, so that the cache misses of many
-  /// small messages overlap.
-  void prefetch_items(ByteSpan items);
+  /// Starts loading the partitions of the first items. Call it for all messages of a cycle, then
+  /// prefetch_slots(), so that the cache misses of many small messages overlap.
+  void prefetch_partitions(ByteReader reader);
+  void prefetch_slots();
 
   /// Returns false, after applying the items before it, on a malformed item.
   bool apply_items(ServicePeer& peer, ByteSpan items, TimePoint now);
@@ -30,9 +31,13 @@ class StreamReceiver {
   std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
 
  private:
+  template <typename Address>
+  struct PendingHashes {
+    std::vector<FlowHash> values;
+  };
+
   template <typename Visitor>
   bool read_item(ByteReader& reader, Visitor&& visit) const;
-  void prefetch_next_items(ByteReader& reader, std::size_t count);
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
   template <typename Address>
@@ -46,6 +51,8 @@ class StreamReceiver {
   CopyRequester& requester_;
   CopySender& sender_;
   ProgressReporter& reporter_;
+  /// Of the items that await prefetch_slots().
+  PerFamily<PendingHashes> pending_hashes_;
   std::uint64_t discarded_write_count_ = 0;
 };
 
