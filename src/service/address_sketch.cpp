@@ -1,13 +1,12 @@
 #include "service/address_sketch.h"
 
 #include <bit>
+#include <numeric>
 
 namespace flowring {
 namespace {
 
 constexpr std::uint32_t kRowSize = 4096;
-/// The fixed-point value of one connection.
-constexpr std::int32_t kCountUnit = 64;
 constexpr std::int32_t kMaxCounter = 1 << 30;
 
 /// Each interval removes 1 / kDecayDivisor of every counter.
@@ -39,35 +38,28 @@ AddressSketch::CounterIndexes AddressSketch::hash_prefix(std::uint64_t prefix,
   return indexes;
 }
 
-void AddressSketch::decay_counts(TimePoint now) {
+void AddressSketch::run_decay_steps(std::int64_t retained_count, TimePoint now) {
   if (next_decay_time_ < now - kMaxIdleDuration) {
     counters_.assign(kRowCount * kRowSize, 0);
     next_decay_time_ = now + kDecayInterval;
   }
+  // Each connection is in every row twice: for its source and for its destination.
+  const std::int64_t row_sum =
+      std::accumulate(counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0});
+  const bool is_decaying = row_sum > 2 * retained_count * kCountUnit;
+  mean_counter_ = static_cast<std::int32_t>(row_sum / kRowSize);
   for (; next_decay_time_ <= now; next_decay_time_ += kDecayInterval) {
-    for (std::int32_t& counter : counters_) {
-      counter -= (counter + kDecayDivisor - 1) / kDecayDivisor;
+    if (is_decaying) {
+      for (std::int32_t& counter : counters_) {
+        counter -= (counter + kDecayDivisor - 1) / kDecayDivisor;
+      }
     }
   }
 }
 
-std::uint32_t AddressSketch::estimate_count(const Endpoints& endpoints) const {
-  std::int32_t max_estimate = 0;
-  for (const CounterIndexes& indexes : endpoints) {
-    std::int32_t estimate = kMaxCounter;
-    for (const std::uint16_t index : indexes) {
-      estimate = std::min(estimate, counters_[index]);
-    }
-    max_estimate = std::max(max_estimate, estimate);
-  }
-  return static_cast<std::uint32_t>(max_estimate / kCountUnit);
-}
-
-void AddressSketch::add_count(const Endpoints& endpoints, int count) {
-  for (const CounterIndexes& indexes : endpoints) {
-    for (const std::uint16_t index : indexes) {
-      counters_[index] = std::clamp(counters_[index] + count * kCountUnit, 0, kMaxCounter);
-    }
+void AddressSketch::add_to_counters(const CounterIndexes& indexes, int count) {
+  for (const std::uint16_t index : indexes) {
+    counters_[index] = std::clamp(counters_[index] + count * kCountUnit, 0, kMaxCounter);
   }
 }
 

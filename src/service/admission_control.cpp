@@ -11,14 +11,7 @@ namespace {
 
 constexpr double kRecordsPerConnection = 2 * kRecordLimitHeadroom;
 constexpr double kCapacityReductionPerSecond = 0.005;
-
-// Fractions of the quota. The room is the number of connections that can still be admitted.
-/// Below this room, the sketch counts connections.
-constexpr std::int64_t kCountingRoomDivisor = 2;
-/// Below this room, heavy addresses are refused.
-constexpr std::int64_t kReservedRoomDivisor = 8;
-/// Below this room, that includes their re-sent packets.
-constexpr std::int64_t kResentRoomDivisor = 32;
+constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
 
 /// An address is heavy once its count reaches the room over this divisor. The threshold falls with
 /// the room, so any number of heavy addresses leave some of it to the others.
@@ -29,7 +22,6 @@ constexpr std::int64_t kHeavyRoomDivisor = 16;
 constexpr std::int64_t kOverloadHeavyCount = 2048;
 /// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
 constexpr std::uint32_t kOverloadSamplePeriod = 16;
-constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
 
 /// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
 constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
@@ -60,6 +52,7 @@ void AdmissionControl::update_capacity(std::span<const Member> members,
   min_partition_count_ = static_cast<std::uint32_t>(partition_count / (4 * members.size() + 1));
   target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
   partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
+  next_quota_update_time_ = TimePoint::min();
 }
 
 void AdmissionControl::reduce_capacity(TimePoint now) {
@@ -75,73 +68,60 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
                 settings_.unconfirmed_quota_percent * 0.01));
 }
 
-// A repair restarts the idle timers (rule 9), so in a flood the repaired partitions come to hold
-// more than their share. The card that they return to would refuse every connection until they
-// expire. So a change of ownership restores the reserved room, by at most one quota, until the
-// sweep has deleted the records of that time.
-void AdmissionControl::update_inherited_count(const Occupancy& occupancy, std::int64_t quota,
-                                              TimePoint now) {
-  if (occupancy.owned_partition_count != owned_partition_count_) [[unlikely]] {
+// A repair restarts the idle timers of a flood that repeats its tuples (rule 9), so the repaired
+// partitions come to hold more than their share of it. The card that they return to would refuse
+// every connection until they expire. So a change of ownership restores the reserved room, by at
+// most one quota, until the sweep has deleted the records of that time.
+void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
+  next_quota_update_time_ = now + kQuotaUpdateInterval;
+  reduce_capacity(now);
+  quota_ = get_quota(occupancy.owned_partition_count);
+  if (occupancy.owned_partition_count != owned_partition_count_) {
     owned_partition_count_ = occupancy.owned_partition_count;
-    inherited_count_ = quota;
+    inherited_count_ = quota_;
     const Timeouts& timeouts = settings_.timeouts;
     inheritance_end_time_ =
         now + ExpirySweeper::kMaxPassDuration +
         std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
   }
-  if (inherited_count_ != 0) [[unlikely]] {
-    const std::int64_t excess = occupancy.unconfirmed_count - quota + quota / kReservedRoomDivisor;
-    inherited_count_ =
-        now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
-  }
-}
-
-bool AdmissionControl::has_room_for_resent_packet(const Occupancy& occupancy) const {
-  const std::int64_t quota = get_quota(occupancy.owned_partition_count);
-  return quota + inherited_count_ - occupancy.unconfirmed_count > quota / kResentRoomDivisor;
+  const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
+  inherited_count_ =
+      now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
 }
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
-  if (partition_capacity_ > target_partition_capacity_) [[unlikely]] {
-    reduce_capacity(now);
+  if (now >= next_quota_update_time_ || occupancy.owned_partition_count != owned_partition_count_)
+      [[unlikely]] {
+    update_quota(occupancy, now);
   }
   backlog_.record_replica_backlog(occupancy.replica_backlog);
-  const OverloadLevel level = backlog_.get_level();
-  const std::int64_t quota = get_quota(occupancy.owned_partition_count);
-  update_inherited_count(occupancy, quota, now);
-  const std::int64_t quota_room = quota + inherited_count_ - occupancy.unconfirmed_count;
-  // Half of the free records are for the replicas of other cards' connections.
-  const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
-  const std::int64_t room = std::min(quota_room, table_room);
-  const std::uint32_t overload_sample_period =
-      level != OverloadLevel::kNone ? kOverloadSamplePeriod : 0;
-  sample_period_ = room <= quota / kCountingRoomDivisor ? 1 : overload_sample_period;
-
   Limit limit;
-  if (level != OverloadLevel::kNone) {
+  sample_period_ = 0;
+  retained_count_ = 0;
+  if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
     limit.address_count = refuses_all ? 0 : kOverloadHeavyCount;
+    sample_period_ = kOverloadSamplePeriod;
   }
-  const std::int64_t room_share = (room + kHeavyRoomDivisor - 1) / kHeavyRoomDivisor;
-  if (room <= quota / kReservedRoomDivisor && room_share < limit.address_count) {
-    limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};
+
+  const std::int64_t quota_room = get_quota_room(occupancy);
+  // Half of the free records are for the replicas of other cards' connections.
+  const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
+  const std::int64_t room = std::min(quota_room, table_room);
+  if (room * kCountingRoomDivisor > quota_) [[likely]] {
+    return limit;
+  }
+  sample_period_ = 1;
+  if (room * kReservedRoomDivisor <= quota_) {
+    // Counts that decayed faster than their records expire would let a flood use up the room.
+    retained_count_ = occupancy.unconfirmed_count / 2;
+    const std::int64_t room_share = (room + kHeavyRoomDivisor - 1) / kHeavyRoomDivisor;
+    if (room_share < limit.address_count) {
+      limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};
+    }
   }
   return limit;
-}
-
-// Only admitted connections are counted. A refused one can never be confirmed, so counting it would
-// keep a popular address heavy forever after one refusal.
-std::optional<Reason> AdmissionControl::apply_limit(Limit limit,
-                                                    const AddressSketch::Endpoints& endpoints,
-                                                    int weight, TimePoint now) {
-  sketch_.decay_counts(now);
-  if (sketch_.estimate_count(endpoints) >= limit.address_count) {
-    full_check_end_time_ = now + kFullCheckDuration;
-    return limit.reason;
-  }
-  sketch_.add_count(endpoints, weight);
-  return std::nullopt;
 }
 
 }  // namespace flowring

@@ -41,17 +41,24 @@ class AdmissionControl {
   template <typename Address>
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
-    Limit limit = compute_limit(occupancy, now);
+    const Limit limit = compute_limit(occupancy, now);
     const int weight = get_sample_weight(request.hash);
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
       return std::nullopt;
     }
+    sketch_.decay_counts(retained_count_, now);
     // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
-    if (request.is_resent() && has_room_for_resent_packet(occupancy)) {
-      limit = {};
+    if (has_heavy_address(request, limit.address_count) &&
+        !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
+      full_check_end_time_ = now + kFullCheckDuration;
+      return limit.reason;
     }
-    return apply_limit(limit, sketch_.hash_endpoints(request.key, request.is_reversed()), weight,
-                       now);
+    // Only admitted connections are counted. A refused one can never be confirmed, so counting it
+    // would keep a popular address heavy forever after one refusal.
+    if (weight != 0) {
+      sketch_.add_count(request.key, request.is_reversed(), weight);
+    }
+    return std::nullopt;
   }
 
   /// Call it when `request` changes a live record from `before` to `after`.
@@ -61,8 +68,8 @@ class AdmissionControl {
     const int weight = get_sample_weight(request.hash);
     if (weight != 0 && is_unconfirmed(before.state) &&
         (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
-      sketch_.decay_counts(now);
-      sketch_.add_count(sketch_.hash_endpoints(request.key, before.is_origin_reversed()), -weight);
+      sketch_.decay_counts(retained_count_, now);
+      sketch_.add_count(request.key, before.is_origin_reversed(), -weight);
     }
   }
 
@@ -70,6 +77,15 @@ class AdmissionControl {
   std::int64_t get_quota(std::uint32_t partition_count) const;
 
  private:
+  // Fractions of the quota. The room is the number of connections that can still be admitted.
+  /// Below this room, the sketch counts every connection.
+  static constexpr std::int64_t kCountingRoomDivisor = 2;
+  /// Below this room, heavy addresses are refused.
+  static constexpr std::int64_t kReservedRoomDivisor = 8;
+  /// Below this room, that includes their re-sent packets.
+  static constexpr std::int64_t kResentRoomDivisor = 32;
+  static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
+
   /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
   struct Limit {
     std::int64_t address_count = INT64_MAX;
@@ -80,18 +96,29 @@ class AdmissionControl {
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
   }
-  /// Also sets `sample_period_`.
+  /// The destination comes first: in a flood with spoofed sources, only its counters are cached.
+  template <typename Address>
+  bool has_heavy_address(const Request<Address>& request, std::int64_t count) const {
+    const auto is_heavy = [&](bool is_source) {
+      return sketch_.has_reached_count(
+          sketch_.hash_address(request.key, request.is_reversed(), is_source), count);
+    };
+    return count <= 0 || is_heavy(false) || is_heavy(true);
+  }
+  std::int64_t get_quota_room(const Occupancy& occupancy) const {
+    return quota_ + inherited_count_ - occupancy.unconfirmed_count;
+  }
+  /// Also sets `sample_period_` and `retained_count_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
-  std::optional<Reason> apply_limit(Limit limit, const AddressSketch::Endpoints& endpoints,
-                                    int weight, TimePoint now);
   void reduce_capacity(TimePoint now);
-  void update_inherited_count(const Occupancy& occupancy, std::int64_t quota, TimePoint now);
-  bool has_room_for_resent_packet(const Occupancy& occupancy) const;
+  void update_quota(const Occupancy& occupancy, TimePoint now);
 
   const Settings& settings_;
   BacklogMonitor& backlog_;
   /// The sketch counts one connection in this many: a power of two, or 0 for none.
   std::uint32_t sample_period_ = 0;
+  /// See AddressSketch::decay_counts().
+  std::int64_t retained_count_ = 0;
   /// Shortly after a refusal, the connections outside the sample are checked too.
   TimePoint full_check_end_time_ = TimePoint::min();
   /// Connections per partition. After a card is removed it falls slowly to the target, so that the
@@ -102,6 +129,9 @@ class AdmissionControl {
   /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
   /// handshakes cannot exhaust it.
   std::uint32_t min_partition_count_ = 0;
+  /// Of `owned_partition_count_` partitions.
+  std::int64_t quota_ = 0;
+  TimePoint next_quota_update_time_ = TimePoint::min();
   /// Unconfirmed records that arrived with partitions, and do not count against the quota.
   std::int64_t inherited_count_ = 0;
   std::uint32_t owned_partition_count_ = 0;

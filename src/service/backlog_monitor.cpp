@@ -31,9 +31,12 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const bool is_backlogged = has_long_queue(window);
   backlog_window_count_ = is_backlogged ? backlog_window_count_ + 1 : 0;
   if (backlog_window_count_ >= kStandingWindowCount ||
-      (is_backlogged && now - kHeavyRefusalDuration < heavy_refusal_end_time_)) {
-    heavy_refusal_end_time_ = now + kHeavyRefusalDuration;
+      (is_backlogged && now - kHeavyRefusalDuration < own_refusal_end_time_)) {
+    own_refusal_end_time_ = now + kHeavyRefusalDuration;
+    refusal_end_time_ = own_refusal_end_time_;
   }
+  refusal_tick_count_ =
+      static_cast<std::uint8_t>((std::max(refusal_end_time_, now) - now) / kRefusalTick);
 
   const Duration delay = settings_.max_hold - window.max_remaining_hold;
   const bool is_delayed = is_backlogged && delay > settings_.max_hold / kMaxHoldDivisor;
@@ -45,9 +48,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   if (delayed_window_count_ >= kStandingWindowCount && delay >= first_delay_) {
     level_ = OverloadLevel::kRefuseAll;
   } else {
-    level_ = has_recent_backlog(now) || now < replica_overload_end_time_
-                 ? OverloadLevel::kRefuseHeavy
-                 : OverloadLevel::kNone;
+    level_ = now < refusal_end_time_ ? OverloadLevel::kRefuseHeavy : OverloadLevel::kNone;
   }
 }
 

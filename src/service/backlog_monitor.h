@@ -12,7 +12,7 @@ namespace flowring {
 /// Which new connections a card refuses for lack of time.
 enum class OverloadLevel : std::uint8_t { kNone, kRefuseHeavy, kRefuseAll };
 
-/// Decides whether a service card, or a replica of it, is falling behind. Not thread-safe.
+/// Decides whether a service card, or any other, is falling behind. Not thread-safe.
 ///
 /// A duty cycle takes all requests that have arrived, so their number is the length of the input
 /// queue. Only a queue that stays long in consecutive windows counts: a stall, a failover or a
@@ -35,10 +35,14 @@ class BacklogMonitor {
     window_.max_replica_backlog = std::max(window_.max_replica_backlog, create_count);
   }
 
-  /// Records that has_recent_backlog() is true on a replica of this card.
-  void record_overloaded_replica(TimePoint now) {
-    replica_overload_end_time_ = now + settings_.max_hold;
+  /// Records another card's get_refusal_tick_count(). Lease grants pass it on, so all cards refuse
+  /// a flood at the same times and hold equally many of its records. Each hop subtracts one tick,
+  /// so cards cannot prolong each other's refusal indefinitely.
+  void record_peer_refusal(std::uint8_t tick_count, TimePoint now) {
+    refusal_end_time_ = std::max(refusal_end_time_, now + (tick_count - 1) * kRefusalTick);
   }
+  /// Returns for how much longer this card refuses heavy addresses.
+  std::uint8_t get_refusal_tick_count() const { return refusal_tick_count_; }
 
   /// Call once in every duty cycle.
   void advance_time(TimePoint now) {
@@ -47,12 +51,12 @@ class BacklogMonitor {
     }
   }
 
-  /// Ignores what replicas report, so that two cards cannot keep each other overloaded.
-  bool has_recent_backlog(TimePoint now) const { return now < heavy_refusal_end_time_; }
   OverloadLevel get_level() const { return level_; }
   void fill_statistics(CardStatistics& statistics) const;
 
  private:
+  static constexpr Duration kRefusalTick = std::chrono::milliseconds(25);
+
   struct Window {
     std::uint64_t cycle_count = 0;
     std::uint64_t request_count = 0;
@@ -72,8 +76,10 @@ class BacklogMonitor {
 
   /// Consecutive windows with a long queue.
   std::uint32_t backlog_window_count_ = 0;
-  TimePoint heavy_refusal_end_time_ = TimePoint::min();
-  TimePoint replica_overload_end_time_ = TimePoint::min();
+  /// The end of the refusal that this card's own queue has caused.
+  TimePoint own_refusal_end_time_ = TimePoint::min();
+  TimePoint refusal_end_time_ = TimePoint::min();
+  std::uint8_t refusal_tick_count_ = 0;
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.
   std::uint32_t delayed_window_count_ = 0;
   Duration first_delay_{};

@@ -28,9 +28,7 @@ struct LeaseRequest {
 
 /// kLeaseGrant, on Channel::kControl.
 struct LeaseGrant {
-  /// In `header.flags`: the sender is short of time, so the receiver should refuse floods.
-  static constexpr std::uint8_t kOverloadedFlag = 0x01;
-
+  /// `flags` is the sender's BacklogMonitor::get_refusal_tick_count().
   MessageHeader header;
   std::uint64_t request_id = 0;
   CreateCredit credit;

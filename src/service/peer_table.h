@@ -85,8 +85,8 @@ class PeerTable {
     return has_fresh_lease(index, now) || renew_lease(get_peer(index), now);
   }
 
-  /// Sets LeaseGrant::kOverloadedFlag for later grants.
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  /// Sets the `flags` of later grants.
+  void set_refusal_tick_count(std::uint8_t count) { refusal_tick_count_ = count; }
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
   /// Call after applying `new_items`, which the next flush_output() acknowledges.
@@ -131,7 +131,7 @@ class PeerTable {
   boost::unordered_flat_map<NodeId, ServicePeer*> peers_by_node_;
   std::vector<ServicePeer*> output_queue_;
   WriteNumber last_write_number_ = 0;
-  bool is_overloaded_ = false;
+  std::uint8_t refusal_tick_count_ = 0;
   /// The time of the last overdue check; empty while no reply is awaited.
   std::optional<TimePoint> last_check_time_;
   DurationHistogram replication_lag_;

@@ -82,7 +82,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   TimePoint process_timeouts(TimePoint now) {
     backlog_.advance_time(now);
-    peers_.set_overloaded(backlog_.has_recent_backlog(now));
+    peers_.set_refusal_tick_count(backlog_.get_refusal_tick_count());
     sampler_.advance_time(now);
     const RingVersion version = state_.get_version();
     const TimePoint deadline =
@@ -171,9 +171,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
           if (now >= peer.lease_expiry || !peer.has_create_credit()) {
             executor_.schedule_retry();
           }
-          if ((grant->header.flags & LeaseGrant::kOverloadedFlag) != 0) {
-            backlog_.record_overloaded_replica(now);
-          }
+          backlog_.record_peer_refusal(grant->header.flags, now);
           peers_.handle_lease_grant(peer, *grant);
         }
         return !reader.is_truncated();

@@ -16,7 +16,7 @@ constexpr std::uint64_t kRecordLimit = 200'000;
 constexpr std::uint64_t kResolverPrefix = 53;
 
 /// One of four equal cards, in simulated time. Each millisecond brings 5 legitimate connections,
-/// 2 of them to one resolver, which are confirmed after 20 ms. A flood record expires after 10 s.
+/// 2 of them to one resolver, which are confirmed after 20 ms.
 class AdmissionControlTest : public testing::Test {
  protected:
   using Flood = std::function<Ipv6Request()>;
@@ -57,7 +57,7 @@ class AdmissionControlTest : public testing::Test {
         if (const std::optional<Reason> reason = admit_connection(flood())) {
           ++flood_refusal_counts_[*reason];
         } else {
-          flood_expiry_times_.push_back(now_ + 10s);
+          flood_expiry_times_.push_back(now_ + flood_timeout_);
         }
       }
       for (int index = 0; index < 5; ++index) {
@@ -106,6 +106,7 @@ class AdmissionControlTest : public testing::Test {
   std::vector<Member> members_;
   std::mt19937_64 random_{1};
   TimePoint now_{1h};
+  Duration flood_timeout_ = 10s;
   std::uint32_t owned_partition_count_ = kOwnedPartitionCount;
   std::uint64_t free_record_count_ = kRecordLimit;
   std::uint32_t queue_length_ = 10;
@@ -128,6 +129,11 @@ TEST_F(AdmissionControlTest, quota_refuses_a_flood_to_one_destination) {
 }
 
 TEST_F(AdmissionControlTest, quota_refuses_a_flood_to_many_destinations) {
+  expect_fair_quota(make_spoofed_flood(64));
+}
+
+TEST_F(AdmissionControlTest, flood_whose_records_expire_late_leaves_the_reserved_room) {
+  flood_timeout_ = 40s;
   expect_fair_quota(make_spoofed_flood(64));
 }
 
@@ -208,6 +214,17 @@ TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
   queue_length_ = 2000;
   run_traffic(5s, 20, make_spoofed_flood(1));
   EXPECT_GT(flood_refusal_counts_[Reason::kOverload], 85'000);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, millions_of_distinct_addresses_make_none_heavy) {
+  for (Member& member : members_) {
+    member.record_limit = free_record_count_ = 1'000'000'000;
+  }
+  update_capacity();
+  queue_length_ = 2000;
+  run_traffic(2s, 4000, [&] { return make_request(random_(), random_()); });
+  EXPECT_EQ(flood_refusal_counts_[Reason::kOverload], 0);
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 

@@ -55,12 +55,26 @@ TEST_F(BacklogMonitorTest, growing_delay_refuses_all_until_it_falls) {
   EXPECT_EQ(monitor_.get_level(), OverloadLevel::kRefuseHeavy);
 }
 
-TEST_F(BacklogMonitorTest, overloaded_replica_refuses_heavy_addresses_but_is_not_passed_on) {
-  monitor_.record_overloaded_replica(now_);
-  EXPECT_EQ(run_cycles(100ms, 20), OverloadLevel::kRefuseHeavy);
-  EXPECT_FALSE(monitor_.has_recent_backlog(now_));
-  run_cycles(1s, 20);
-  EXPECT_EQ(monitor_.get_level(), OverloadLevel::kNone);
+TEST_F(BacklogMonitorTest, chain_of_cards_starts_and_ends_its_refusal_together) {
+  run_cycles(1s, 8000);
+  std::vector<BacklogMonitor> cards{monitor_};
+  while (cards.size() < 5) {
+    cards.emplace_back(settings_);
+  }
+  std::vector<int> refusal_durations_ms(cards.size());
+  for (const TimePoint end = now_ + 20s; now_ < end; now_ += 1ms) {
+    for (std::size_t index = 0; index < cards.size(); ++index) {
+      cards[index].advance_time(now_);
+      refusal_durations_ms[index] += cards[index].get_level() != OverloadLevel::kNone ? 1 : 0;
+      if (index != 0) {
+        cards[index].record_peer_refusal(cards[index - 1].get_refusal_tick_count(), now_);
+        cards[index - 1].record_peer_refusal(cards[index].get_refusal_tick_count(), now_);
+      }
+    }
+  }
+  for (const int duration_ms : refusal_durations_ms) {
+    EXPECT_NEAR(duration_ms, 5000, 300);
+  }
 }
 
 TEST_F(BacklogMonitorTest, refusal_ends_with_the_queue_and_restarts_quickly) {
