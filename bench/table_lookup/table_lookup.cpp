@@ -4,20 +4,23 @@
 #include <algorithm>
 #include <cstdlib>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include <fmt/core.h>
 
 #include "base/clock.h"
 #include "dpdk_table.h"
-#include "table/batch_lookup.h"
+#include "table/lookup_batch.h"
 #include "table/record_table.h"
 
 namespace flowring {
 namespace {
 
-constexpr std::size_t kTraceLength = std::size_t{8} << 20U;
-constexpr int kRoundCount = 5;
+/// The tables take many short turns, because the speed of a shared host changes within seconds.
+constexpr std::size_t kTraceLength = std::size_t{1} << 20U;
+constexpr int kRoundCount = 15;
+constexpr std::size_t kBatchSize = 512;
 /// About the number of partitions that one of 48 cards holds.
 constexpr std::uint32_t kTableCount = 2048;
 
@@ -37,6 +40,9 @@ class FlowringTable {
     }
     for (const Request<Address>& request : keys) {
       context_.update_plan(kTableCount);
+      while (arena_.get_resident_headroom() < kMinHeadroomForCreation) {
+        std::this_thread::yield();
+      }
       const FlowHash hash = compute_hash(request.key);
       RecordTable<Address>& table = tables_[get_partition(hash, kTableCount)];
       table.insert_entry(table.get_view().find_slot(request.key, hash),
@@ -56,20 +62,20 @@ class FlowringTable {
   }
 
   std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
-    std::array<Lookup<Address>, 1024> lookups;
-    std::size_t hit_count = 0;
-    for (const Request<Address>* request = trace.data(); request != trace.data() + trace.size();) {
-      for (Lookup<Address>& lookup : lookups) {
-        lookup = {request, &views_[get_partition(request->hash, kTableCount)], 0};
-        ++request;
+    const auto update_record = [now_ms](const Lookup<Address>& lookup) {
+      RecordValue& value = lookup.slot->value;
+      if (!value.is_live()) {
+        return false;
       }
-      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-        if (slot.value.is_live()) {
-          update_steady_record(slot.value, lookup.request->is_reversed(), lookup.request->sequence,
-                               now_ms);
-          ++hit_count;
-        }
-      });
+      update_steady_record(value, lookup.request->is_reversed(), lookup.request->sequence, now_ms);
+      return true;
+    };
+    std::size_t hit_count = 0;
+    for (std::size_t start = 0; start < trace.size(); start += kBatchSize) {
+      batch_.add_requests(trace.subspan(start, kBatchSize), views_, 0);
+      run_lookups(update_record, batch_);
+      hit_count += kBatchSize - batch_.get_lookups().size();
+      batch_.clear();
     }
     return hit_count;
   }
@@ -79,6 +85,7 @@ class FlowringTable {
   TableContext context_;
   std::vector<RecordTable<Address>> tables_;
   std::vector<TableView<Address>> views_;
+  LookupBatch<Address> batch_;
 };
 
 /// Returns millions of lookups per second. Hashing is not timed: the interface card does it.
@@ -112,7 +119,6 @@ double compare_tables(Arena& arena, int socket_id, std::size_t record_count) {
     request.key.flags = 0;
   }
   Requests<Address> trace(kTraceLength, &arena);
-  std::generate(trace.begin(), trace.end(), [&] { return keys[random() % record_count]; });
 
   // 225 M records in a chassis with a capacity of 350 M fill 56% of each card's record limit.
   FlowringTable<Address> typical(keys, 0.56);
@@ -121,6 +127,7 @@ double compare_tables(Arena& arena, int socket_id, std::size_t record_count) {
   DpdkTable<Address> roomy(arena, socket_id, keys, 1.4);
   std::array<std::vector<double>, 4> rates;
   for (int round = 0; round < kRoundCount; ++round) {
+    std::generate(trace.begin(), trace.end(), [&] { return keys[random() % record_count]; });
     rates[0].push_back(measure_rate(typical, trace));
     rates[1].push_back(measure_rate(full, trace));
     rates[2].push_back(measure_rate(lean, trace));

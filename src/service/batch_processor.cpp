@@ -2,15 +2,42 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
-
 namespace flowring {
 namespace {
 
 constexpr Verdict kSteadyVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 
-/// A Lookup's tag is its index in `verdicts_`, with this bit if rule 12 may redirect the request.
-constexpr std::uint32_t kOldVersionFlag = 1U << 31U;
+/// Returns a visitor for run_lookups() that applies data packets to steady records. It captures by
+/// value, because a store to a record's flags may alias anything that it would read by reference.
+auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, TimePoint now) {
+  const std::uint32_t tcp_timeout_ms =
+      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp);
+  const std::uint32_t other_timeout_ms =
+      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp);
+  return [
+    =, min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms), now_ms = to_tick_ms(now),
+    generation = rules.policy_generation, has_fresh_lease = peers.make_lease_check(now)
+  ](const auto& lookup) __attribute__((always_inline)) {
+    constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+    const auto& request = *lookup.request;
+    RecordValue& value = lookup.slot->value;
+    const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
+    if ((value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
+        request.get_kind() == PacketKind::kData && value.policy_generation == generation &&
+        (idle_ms < min_timeout_ms ||
+         idle_ms <
+             (request.key.protocol == ip_protocol::kTcp ? tcp_timeout_ms : other_timeout_ms)) &&
+        has_fresh_lease(lookup.table_tags[0]) && has_fresh_lease(lookup.table_tags[1])) [[likely]] {
+      update_steady_record(value, request.is_reversed(), request.sequence, now_ms);
+      return true;
+    }
+    // Later packets of the record must not overtake this one.
+    if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
+      value.local_flags &= ~RecordValue::kSteadyFlag;
+    }
+    return false;
+  };
+}
 
 }  // namespace
 
@@ -50,8 +77,13 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     add_lookups(batch.ipv6_requests, batch.first_index, old_version);
     add_lookups(batch.ipv4_requests, batch.first_index + batch.header->ipv6_count, old_version);
   }
-  process_lookups<Ipv6Address>(now);
-  process_lookups<Ipv4Address>(now);
+  if (request_count_ != 0) {
+    answer_steady_lookups(now);
+    execute_lookups(lookups_.ipv6.get_lookups(), now);
+    execute_lookups(lookups_.ipv4.get_lookups(), now);
+    lookups_.ipv6.clear();
+    lookups_.ipv4.clear();
+  }
   for (const Batch& batch : batches_) {
     replies_.send_replies(batch.interface_card, batch.header->batch_id, get_verdicts(batch), now);
   }
@@ -59,70 +91,34 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
   return std::exchange(request_count_, 0);
 }
 
+/// A lookup's tag is its index in `verdicts_`.
 template <typename Address>
 void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
                                  std::uint32_t first_tag, std::optional<RingVersion> old_version) {
-  Lookups<Address>& lookups = lookups_.get<Address>();
-  const TableView<Address>* views = store_.get_views<Address>();
-  const std::uint32_t partition_count = store_.get_partition_count();
-  lookups.resize(lookups.size() + requests.size(), boost::container::default_init);
-  Lookup<Address>* lookup = lookups.data() + lookups.size() - requests.size();
-  for (const Request<Address>& request : requests) {
-    const PartitionId id = get_partition(request.hash, partition_count);
-    prefetch_line(views + id);
-    *lookup++ = {&request, views + id, first_tag++};
-  }
+  const std::span added = lookups_.get<Address>().add_requests(
+      requests, {store_.get_views<Address>(), store_.get_partition_count()}, first_tag);
   if (old_version) [[unlikely]] {
-    for (Lookup<Address>& added : std::span(lookup - requests.size(), lookup)) {
-      const bool is_stale =
-          *old_version < store_.get_term(store_.to_partition(added.request->hash));
-      added.tag |= is_stale ? kOldVersionFlag : 0;
+    for (Lookup<Address>& lookup : added) {
+      if (*old_version < store_.get_term(store_.to_partition(lookup.request->hash))) {
+        lookup.table_tags = {kNoPeer, kNoPeer};  // Rule 12 may redirect the request.
+      }
     }
   }
 }
 
-template <typename Address>
-void BatchProcessor::process_lookups(TimePoint now) {
-  Lookups<Address>& lookups = lookups_.get<Address>();
-  if (lookups.empty()) {
-    return;
-  }
-  const TrackerRules& rules = policy_.get_rules();
-  const std::uint8_t generation = rules.policy_generation;
-  const std::uint32_t now_ms = to_tick_ms(now);
-  const std::array min_timeouts_ms = {
-      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp),
-      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp)};
-  std::size_t exceptional_count = 0;
-
-  const auto process_lookup = [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-    constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
-    const Request<Address>& request = *lookup.request;
-    RecordValue& value = slot.value;
-    const auto timeout_index = static_cast<std::size_t>(request.key.protocol == ip_protocol::kTcp);
-    if (request.get_kind() == PacketKind::kData &&
-        (value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
-        value.policy_generation == generation &&
-        now_ms - value.last_seen_ms < min_timeouts_ms[timeout_index] &&
-        (lookup.tag & kOldVersionFlag) == 0 && peers_.has_fresh_lease(lookup.table->tags[0], now) &&
-        peers_.has_fresh_lease(lookup.table->tags[1], now)) [[likely]] {
-      update_steady_record(value, request.is_reversed(), request.sequence, now_ms);
-    } else {
-      // Later packets of the record must not overtake this one.
-      if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
-        value.local_flags &= ~RecordValue::kSteadyFlag;
-      }
-      lookups[exceptional_count++] = lookup;
-    }
+/// Leaves the other lookups in `lookups_`, in order.
+void BatchProcessor::answer_steady_lookups(TimePoint now) {
+  const auto count_lookups = [&] {
+    return lookups_.ipv6.get_lookups().size() + lookups_.ipv4.get_lookups().size();
   };
-  sampler_.sample_lookups<Address>({lookups.data(), lookups.size()});
-  run_lookups<Address>({lookups.data(), lookups.size()}, process_lookup);
-  execute_lookups<Address>({lookups.data(), exceptional_count}, now);
+  const std::size_t lookup_count = count_lookups();
+  sampler_.sample_lookups(lookups_.ipv6.get_lookups());
+  sampler_.sample_lookups(lookups_.ipv4.get_lookups());
+  run_lookups(make_steady_visitor(policy_.get_rules(), peers_, now), lookups_.ipv6, lookups_.ipv4);
 
-  const std::size_t steady_count = lookups.size() - exceptional_count;
+  const std::size_t steady_count = lookup_count - count_lookups();
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);
-  lookups.clear();
 }
 
 template <typename Address>
@@ -133,7 +129,7 @@ void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, T
   const Batch* batch = batches_.data();
   for (const Lookup<Address>& lookup : lookups) {
     const Request<Address>& request = *lookup.request;
-    const std::uint32_t index = lookup.tag & ~kOldVersionFlag;
+    const std::uint32_t index = lookup.tag;
     while (index >= batch->first_index + batch->get_request_count()) {
       ++batch;
     }
@@ -141,7 +137,7 @@ void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, T
                              static_cast<std::uint16_t>(index - batch->first_index),
                              is_counted_packet(request.get_kind())};
     verdicts_[index] =
-        executor_.execute_request(request, lookup.table->find_slot(request.key, request.hash),
+        executor_.execute_request(request, store_.find_slot(request.key, request.hash),
                                   {target, batch->header->header.ring_version, now}, now);
     replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
   }

@@ -4,11 +4,9 @@
 #include <span>
 #include <vector>
 
-#include <boost/container/vector.hpp>
-
 #include "service/connection_sampler.h"
 #include "service/request_executor.h"
-#include "table/batch_lookup.h"
+#include "table/lookup_batch.h"
 
 namespace flowring {
 
@@ -46,14 +44,11 @@ class BatchProcessor {
 
     std::uint32_t get_request_count() const { return header->ipv6_count + header->ipv4_count; }
   };
-  template <typename Address>
-  using Lookups = boost::container::vector<Lookup<Address>>;
 
   template <typename Address>
   void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
                    std::optional<RingVersion> old_version);
-  template <typename Address>
-  void process_lookups(TimePoint now);
+  void answer_steady_lookups(TimePoint now);
   template <typename Address>
   void execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now);
 
@@ -67,7 +62,7 @@ class BatchProcessor {
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;
-  PerFamily<Lookups> lookups_;
+  PerFamily<LookupBatch> lookups_;
   std::vector<Verdict> verdicts_;
 };
 

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "cluster/reports.h"
-#include "table/batch_lookup.h"
+#include "table/lookup_batch.h"
 
 namespace flowring {
 

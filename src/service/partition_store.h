@@ -14,11 +14,6 @@
 
 namespace flowring {
 
-/// Below these values of get_resident_headroom(), work that allocates waits, so that the polling
-/// thread does not wait for page faults.
-inline constexpr double kMinHeadroomForBackfill = 0.5;
-inline constexpr double kMinHeadroomForCreation = 0.25;
-
 /// Owns this card's live and retired copies, and keeps the record counts and the lookup views
 /// consistent with them. All mutations of a table go through it.
 class PartitionStore {

@@ -78,11 +78,14 @@ class PeerTable {
   /// Removes the peers that are no longer members.
   void remove_former_members();
 
-  /// Returns true if the lease is valid and needs no renewal. Otherwise call acquire_lease().
-  bool has_fresh_lease(PeerIndex index, TimePoint now) const { return now < fresh_until_[index]; }
+  /// Returns a predicate: the lease of a PeerIndex is valid and needs no renewal. Otherwise call
+  /// acquire_lease(). Adding a peer invalidates the predicate.
+  auto make_lease_check(TimePoint now) const {
+    return [times = fresh_until_.data(), now](PeerIndex index) { return now < times[index]; };
+  }
   /// Requests or renews the lease if that is due. Returns whether it is valid.
   bool acquire_lease(PeerIndex index, TimePoint now) {
-    return has_fresh_lease(index, now) || renew_lease(get_peer(index), now);
+    return make_lease_check(now)(index) || renew_lease(get_peer(index), now);
   }
 
   /// Sets the `flags` of later grants.

@@ -11,8 +11,6 @@ constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
 constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
 constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
 constexpr Duration kPauseAfterMove = std::chrono::milliseconds(500);
-/// Backfills and new connections have priority for resident memory.
-constexpr double kMinHeadroom = 0.75;
 
 }  // namespace
 
@@ -32,7 +30,8 @@ Duration TableResizer::run_step() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
   const bool has_moved = std::exchange(previous_copy_count_, copy_count) != copy_count;
-  if (!store_.get_table_context().has_plan() || store_.get_resident_headroom() < kMinHeadroom) {
+  if (!store_.get_table_context().has_plan() ||
+      store_.get_resident_headroom() < kMinHeadroomForResizing) {
     return kIdleInterval;
   }
   if (has_moved) {

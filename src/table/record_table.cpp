@@ -7,7 +7,24 @@
 namespace flowring {
 namespace {
 
-constexpr double kMinHeadroomForPlannedSize = 0.125;
+template <typename Address>
+void fill_slot(const TableView<Address>& table, Slot<Address>& slot, const Entry<Address>& entry,
+               FlowHash hash) {
+  static_cast<Entry<Address>&>(slot) = entry;
+  if constexpr (requires { slot.hints; }) {
+    slot.hash = hash;
+    Slot<Address>* home = table.get_home_slot(hash);
+    home->hints.add_entry(hash, &slot - home);
+  }
+}
+
+template <typename Address>
+void remove_hint(const TableView<Address>& table, const Slot<Address>& slot) {
+  if constexpr (requires { slot.hints; }) {
+    Slot<Address>* home = table.get_home_slot(slot.hash);
+    home->hints.remove_entry(slot.hash, &slot - home);
+  }
+}
 
 }  // namespace
 
@@ -36,21 +53,21 @@ Slot<Address>& RecordTable<Address>::insert_entry(Slot<Address>& empty_slot,
       resize_table(view_.get_home_slot_count(), 2 * (slot_count_ - view_.get_home_slot_count()));
       slot = &view_.find_slot(entry.key, hash);
     }
-  static_cast<Entry<Address>&>(*slot) = entry;
+  fill_slot(view_, *slot, entry, hash);
   slot->key.flags &= FlowKey<Address>::kFragmentFlag;
-  if constexpr (requires { slot->hash; }) {
-    slot->hash = hash;
-  }
   add_entry_count(1);
   return *slot;
 }
 
 template <typename Address>
 void RecordTable<Address>::erase_entry(Slot<Address>& slot) {
+  remove_hint(view_, slot);
   Slot<Address>* gap = &slot;
   for (Slot<Address>* next = gap + 1; next->value.state != RecordState::kEmpty; ++next) {
-    if (view_.get_home_slot(get_hash(*next)) <= gap) {
-      *std::exchange(gap, next) = *next;
+    const FlowHash hash = get_hash(*next);
+    if (view_.get_home_slot(hash) <= gap) {
+      remove_hint(view_, *next);
+      fill_slot<Address>(view_, *std::exchange(gap, next), *next, hash);
     }
   }
   *gap = {};
@@ -94,7 +111,6 @@ bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
   return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
 }
 
-/// Takes a small step instead of the planned size if the polling thread would wait for page faults.
 template <typename Address>
 void RecordTable<Address>::grow_table() {
   if (context_->get_resident_headroom() < kMinHeadroomForPlannedSize || !resize_to_plan()) {
@@ -140,7 +156,8 @@ bool RecordTable<Address>::copy_entries(const TableView<Address>& target,
                                         std::uint32_t target_slot_count) const {
   bool has_room = true;
   visit_entries([&](const Slot<Address>& slot) {
-    Slot<Address>* destination = target.get_home_slot(get_hash(slot));
+    const FlowHash hash = get_hash(slot);
+    Slot<Address>* destination = target.get_home_slot(hash);
     destination += destination->value.state != RecordState::kEmpty ? 1 : 0;
     while (destination->value.state != RecordState::kEmpty) {
       ++destination;
@@ -148,7 +165,7 @@ bool RecordTable<Address>::copy_entries(const TableView<Address>& target,
     if (destination == target.slots + target_slot_count - 1) {
       has_room = false;
     } else {
-      *destination = slot;
+      fill_slot<Address>(target, *destination, slot, hash);
     }
   });
   return has_room;

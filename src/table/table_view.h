@@ -4,19 +4,32 @@
 #include <cstdint>
 
 #include "conntrack/record.h"
+#include "table/displacement_hints.h"
 
 namespace flowring {
 
 inline constexpr std::size_t kCacheLineSize = 64;
 
 template <typename Address>
-struct alignas(32) Slot : Entry<Address> {};
+struct alignas(32) Slot : Entry<Address> {
+  /// Returns how far a probe for `hash` advances from this slot, the last of its home bucket.
+  static std::uint32_t get_probe_step(FlowHash /*hash*/) { return 1; }
+};
 
-/// An IPv6 slot keeps its hash in what would be padding, so moving it needs no hashing.
+/// An IPv6 slot uses what would be padding for its hash, so that moving it needs no hashing, and
+/// for hints.
 template <>
 struct alignas(kCacheLineSize) Slot<Ipv6Address> : Entry<Ipv6Address> {
   FlowHash hash;
+  /// They belong to the position, and do not move with the entry.
+  DisplacementHints hints;
+
+  std::uint32_t get_probe_step(FlowHash probe_hash) const {
+    return std::max(hints.get_distance(probe_hash), 1U);
+  }
 };
+
+using TableTags = std::array<std::uint16_t, 2>;
 
 /// A bucket is one cache line.
 template <typename Address>
@@ -31,7 +44,7 @@ struct TableView {
   Slot<Address>* slots = empty_slots.data();
   std::uint32_t bucket_count = 0;
   /// For the caller: read with the same cache line as the fields above.
-  std::array<std::uint16_t, 2> tags{};
+  TableTags tags{};
 
   std::uint32_t get_home_slot_count() const { return bucket_count * kSlotsPerBucket<Address>; }
   Slot<Address>* get_home_slot(FlowHash hash) const {

@@ -13,7 +13,7 @@ CardStatistics sample_traffic(ConnectionSampler& sampler, std::uint32_t hot_peri
   std::mt19937 random(1);
   for (std::uint32_t index = 1; index <= 1'100'000; ++index) {
     const Ipv4Request cold{{}, 0, static_cast<FlowHash>(random())};
-    const Lookup<Ipv4Address> lookup{index % hot_period == 0 ? &hot : &cold, nullptr, 0};
+    const Lookup<Ipv4Address> lookup{index % hot_period == 0 ? &hot : &cold, nullptr, 0, {}};
     sampler.sample_lookups<Ipv4Address>({&lookup, 1});
     sampler.advance_time(TimePoint(index * 1us));
   }

@@ -7,7 +7,7 @@
 
 #include <gtest/gtest.h>
 
-#include "table/batch_lookup.h"
+#include "table/lookup_batch.h"
 
 namespace flowring {
 namespace {
@@ -41,34 +41,48 @@ class RecordTableTest : public testing::Test {
                        request.hash);
   }
 
-  /// Inserts and erases random keys from inside the lookup pipeline, and compares with std::map.
+  /// Looks up all `requests` in one batch, whose visitor handles the hits.
+  static void check_lookups(const RecordTable<Address>& table,
+                            const std::vector<Request<Address>>& requests,
+                            const std::map<std::uint32_t, std::uint32_t>& expected) {
+    LookupBatch<Address> batch;
+    batch.add_requests(requests, {&table.get_view(), 1}, 0);
+    std::map<std::uint32_t, std::uint32_t> found;
+    const auto visit = [&](const Lookup<Address>& lookup) {
+      EXPECT_EQ(lookup.slot,
+                &table.get_view().find_slot(lookup.request->key, lookup.request->hash));
+      return lookup.slot->value.is_live() &&
+             found.emplace(lookup.tag, lookup.slot->value.last_seen_ms).second;
+    };
+    run_lookups(visit, batch);
+    EXPECT_EQ(found, expected);
+    EXPECT_EQ(batch.get_lookups().size(), requests.size() - expected.size());
+    EXPECT_TRUE(std::ranges::is_sorted(batch.get_lookups(), {}, &Lookup<Address>::tag));
+    for (const Lookup<Address>& lookup : batch.get_lookups()) {
+      EXPECT_FALSE(expected.contains(lookup.tag));
+    }
+  }
+
+  /// Inserts and erases random keys, and compares with std::map.
   void compare_with_map(const std::vector<Request<Address>>& requests, std::uint32_t seed) {
+    SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     RecordTable<Address> table(context_);
     std::map<std::uint32_t, std::uint32_t> expected;
-    for (int round = 0; round < 200; ++round) {
+    for (int round = 0; round < 200 && !HasFailure(); ++round) {
       context_.update_plan(seed % 2 == 0 ? 1 : 1000);
       const bool is_growing = round % 100 < 50;
-      std::vector<Lookup<Address>> lookups(random() % 300);
-      for (Lookup<Address>& lookup : lookups) {
+      check_lookups(table, requests, expected);
+      for (std::size_t count = random() % 300; count != 0; --count) {
         const auto index = static_cast<std::uint32_t>(random() % requests.size());
-        lookup = {&requests[index], &table.get_view(), index};
-      }
-      run_lookups<Address>(lookups, [&](const Lookup<Address>& lookup, Slot<Address>& slot) {
-        ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
-        if (slot.value.is_live()) {
-          ASSERT_EQ(slot.value.last_seen_ms, expected[lookup.tag]) << "seed " << seed;
-        }
-      });
-      for (const Lookup<Address>& lookup : lookups) {
-        Slot<Address>& slot = table.get_view().find_slot(lookup.request->key, lookup.request->hash);
-        ASSERT_EQ(slot.value.is_live(), expected.contains(lookup.tag)) << "seed " << seed;
+        Slot<Address>& slot = table.get_view().find_slot(requests[index].key, requests[index].hash);
+        ASSERT_EQ(slot.value.is_live(), expected.contains(index));
         if (slot.value.is_live() && (!is_growing || random() % 4 == 0)) {
           table.erase_entry(slot);
           table.shrink_if_sparse();
-          expected.erase(lookup.tag);
+          expected.erase(index);
         } else if (!slot.value.is_live() && is_growing) {
-          insert_record(table, slot, *lookup.request, expected[lookup.tag] = random());
+          insert_record(table, slot, requests[index], expected[index] = random());
         }
       }
       ASSERT_EQ(table.get_entry_count(), expected.size());
@@ -105,7 +119,7 @@ TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_reco
   }
   for (std::uint32_t index = 0; index < kRecordCount; ++index) {
     context.update_plan(kTableCount);
-    while (arena.get_resident_headroom() < 0.25) {  // A card holds new connections likewise.
+    while (arena.get_resident_headroom() < kMinHeadroomForCreation) {
       std::this_thread::yield();
     }
     const auto request = this->make_request(index);
