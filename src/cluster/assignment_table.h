@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/partition.h"
@@ -49,13 +50,17 @@ class AssignmentTable {
     while (range.begin < range.end) {
       AssignmentRun& run = runs_[run_indexes_[range.begin]];
       update(run.assignment);
-      range.begin = run.range.end;
+      merge_runs(std::exchange(range.begin, run.range.end));
     }
+    merge_runs(range.end);
   }
 
  private:
   /// Makes `boundary` the first partition of a run.
   void split_run(PartitionId boundary);
+  /// Joins the two runs that meet at `boundary`, if their assignments are equal.
+  void merge_runs(PartitionId boundary);
+  void set_run_index(PartitionRange range, std::size_t run_index);
 
   std::vector<std::uint16_t> run_indexes_;
   std::vector<AssignmentRun> runs_;

@@ -8,23 +8,34 @@ namespace flowring {
 
 /// One card's part in the assignments, in partitions.
 struct CardUsage {
+  /// Live and retired copies.
+  std::uint32_t copy_count = 0;
   std::uint32_t owned_count = 0;
   /// Open transfers in which it is the old owner.
   std::uint32_t open_transfer_count = 0;
+  /// Open transfers in which it is the new owner.
+  std::uint32_t incoming_transfer_count = 0;
   /// Owned partitions with an incomplete replica.
   std::uint32_t backfill_count = 0;
   /// Retired copies from which it could answer, if it has not applied their repair.
   std::uint32_t retired_owner_count = 0;
+
+  bool operator==(const CardUsage&) const = default;
 };
 
 struct AssignmentSummary {
+  /// Adds `count` partitions with `assignment` to `usage_by_node`. A negative count removes them.
+  void add_usage(const Assignment& assignment, std::int32_t count);
+
   /// Has exactly the nodes that hold a live or retired copy.
   boost::unordered_flat_map<NodeId, CardUsage> usage_by_node;
   /// Partitions without two complete copies on reachable cards.
   std::uint32_t degraded_partition_count = 0;
 };
 
-AssignmentSummary summarize_assignments(const ClusterState& state);
+/// Returns true unless two complete copies are on reachable cards.
+bool is_degraded(const Assignment& assignment, const ClusterState& state);
+std::uint32_t count_degraded_partitions(const ClusterState& state);
 
 /// Counts the partitions whose live copies are all on one host.
 std::uint32_t count_same_host_partitions(const ClusterState& state);

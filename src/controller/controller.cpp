@@ -198,6 +198,7 @@ class Controller::Implementation {
       membership_.handle_member_change(now);
       rebalancer_.get_report_queue().handle_member_change();
     }
+    rebalancer_.handle_state_change(change);
     session_.handle_state_change(change);
     election_.handle_state_change(now);
     event_reporter_.handle_state_change(change, !store_.has_read_store());
@@ -217,6 +218,8 @@ class Controller::Implementation {
     }
     if (context_.is_started()) {
       rebalancer_.update_progress(now);
+      event_reporter_.handle_rebalance_progress(rebalancer_.is_degraded(),
+                                                rebalancer_.is_rebalancing());
     }
     const bool allows_paced_entry = now >= paced_entry_time_ && store_.is_ready();
     // A process with a later version has entries that this controller must fetch first.
@@ -255,8 +258,8 @@ class Controller::Implementation {
     } else if (!is_leader()) {
       add_takeover(builder, now);
     } else {
-      failure_detector_->handle_rebalance_progress(
-          rebalancer_.get_summary().degraded_partition_count != 0, rebalancer_.is_rebalancing());
+      failure_detector_->handle_rebalance_progress(rebalancer_.is_degraded(),
+                                                   rebalancer_.is_rebalancing());
       failure_detector_->update_members(builder, now);
       rebalancer_.add_failover_steps(builder);
       // A failover's entry has nothing else, so that it is small and commits quickly.

@@ -18,6 +18,15 @@ void EventReporter::handle_state_change(const StateChange& change, bool is_repla
   lost_partition_count_ = state_.get_lost_partition_count();
 }
 
+void EventReporter::handle_rebalance_progress(bool is_degraded, bool is_rebalancing) {
+  if (std::exchange(is_degraded_, is_degraded) && !is_degraded) {
+    report_event(Severity::kInfo, "every partition has two complete copies");
+  }
+  if (std::exchange(is_rebalancing_, is_rebalancing) && !is_rebalancing) {
+    report_event(Severity::kInfo, "rebalancing has ended");
+  }
+}
+
 void EventReporter::report_changes(const StateChange& change) {
   if (change.has_member_change) {
     for (const Member& old_member : members_.get_members()) {

@@ -13,6 +13,7 @@ class EventReporter {
 
   /// With `is_replay`, records the state without reporting.
   void handle_state_change(const StateChange& change, bool is_replay);
+  void handle_rebalance_progress(bool is_degraded, bool is_rebalancing);
 
  private:
   void report_changes(const StateChange& change);
@@ -25,6 +26,8 @@ class EventReporter {
   NodeId leader_ = kNoNode;
   RingVersion policy_version_ = 0;
   std::uint64_t lost_partition_count_ = 0;
+  bool is_degraded_ = false;
+  bool is_rebalancing_ = false;
 };
 
 }  // namespace flowring

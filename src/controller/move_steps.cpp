@@ -24,14 +24,12 @@ std::int64_t compute_backfill_budget(const ClusterState& state, const Assignment
   return limit - std::max<std::int64_t>(open_count - summary.degraded_partition_count, 0);
 }
 
-bool is_at_target(const Assignment& assignment, const TargetRun& target) {
-  const bool is_settled = assignment.transfer_source == kNoNode &&
-                          assignment.replicas.size() <= 1 &&
-                          (assignment.replicas.empty() || assignment.replicas.front().is_complete);
-  // With fewer than two available cards, no move can improve the placement.
-  return is_settled &&
-         (target.replica == kNoNode || (assignment.owner.holder == target.owner &&
-                                        find_replica(assignment, target.replica) != nullptr));
+/// Returns how many transfers one card may have open as the old owner, and as the new one. Their
+/// packets wait while the idle ages of all their records pass between the two cards.
+std::uint64_t compute_transfer_limit(const ClusterState& state, const PeerRecordTable& peers) {
+  constexpr std::uint64_t kMaxTransferRecordCount = 16384;
+  return 1 +
+         kMaxTransferRecordCount * state.get_partition_count() / (peers.count_connections() + 1);
 }
 
 class MovePlanner {
@@ -41,8 +39,7 @@ class MovePlanner {
       : state_(state), peers_(peers), summary_(summary), builder_(builder) {}
 
   void add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
-    if (is_at_target(assignment, target) || assignment.transfer_source != kNoNode ||
-        !state_.is_reachable(assignment.owner.holder)) {
+    if (assignment.transfer_source != kNoNode || !state_.is_reachable(assignment.owner.holder)) {
       return;
     }
     PartitionStep step = select_step(assignment, target);
@@ -54,7 +51,7 @@ class MovePlanner {
       if (builder_.has_step(partition)) {
         continue;
       }
-      if (!reserve_capacity(step.kind, assignment.owner.holder)) {
+      if (!reserve_capacity(step, assignment.owner.holder)) {
         return;
       }
       step.range = {partition, partition + 1};
@@ -88,27 +85,41 @@ class MovePlanner {
     return get_rank(first) < get_rank(second) ? first.holder : second.holder;
   }
 
-  bool reserve_capacity(StepKind kind, NodeId owner) {
-    if (kind == StepKind::kRemoveReplica) {
-      return true;
+  /// Returns false if a pacing limit forbids `step` for one more partition of `owner`.
+  bool reserve_capacity(const PartitionStep& step, NodeId owner) {
+    if (step.kind == StepKind::kTransfer) {
+      return reserve_transfer(summary_.usage_by_node.at(owner),
+                              summary_.usage_by_node.at(step.node));
     }
-    CardUsage& usage = summary_.usage_by_node[owner];
+    return step.kind == StepKind::kRemoveReplica ||
+           reserve_backfill(summary_.usage_by_node.at(owner));
+  }
+
+  bool reserve_transfer(CardUsage& old_owner, CardUsage& new_owner) const {
+    if (old_owner.open_transfer_count >=
+            scale_limit(state_.get_settings().max_open_transfers, old_owner) ||
+        std::max(old_owner.open_transfer_count, new_owner.incoming_transfer_count) >=
+            transfer_limit_) {
+      return false;
+    }
+    ++old_owner.open_transfer_count;
+    ++new_owner.incoming_transfer_count;
+    return true;
+  }
+
+  bool reserve_backfill(CardUsage& owner) {
+    if (owner.backfill_count >= scale_limit(state_.get_settings().max_open_backfills, owner) ||
+        backfill_budget_-- <= 0) {
+      return false;
+    }
+    ++owner.backfill_count;
+    return true;
+  }
+
+  std::uint32_t scale_limit(std::uint32_t setting, const CardUsage& owner) const {
     const auto mean_count =
         static_cast<std::uint32_t>(state_.get_partition_count() / summary_.usage_by_node.size());
-    const std::uint32_t scale =
-        (std::max(usage.owned_count, mean_count) - 1) / kPacingPartitionCount + 1;
-    const bool is_transfer = kind == StepKind::kTransfer;
-    const Settings& settings = state_.get_settings();
-    std::uint32_t& open_count = is_transfer ? usage.open_transfer_count : usage.backfill_count;
-    if (open_count >=
-        scale * (is_transfer ? settings.max_open_transfers : settings.max_open_backfills)) {
-      return false;
-    }
-    if (!is_transfer && backfill_budget_-- <= 0) {
-      return false;
-    }
-    ++open_count;
-    return true;
+    return setting * ((std::max(owner.owned_count, mean_count) - 1) / kPacingPartitionCount + 1);
   }
 
   const ClusterState& state_;
@@ -116,31 +127,33 @@ class MovePlanner {
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
+  std::uint64_t transfer_limit_ = compute_transfer_limit(state_, peers_);
 };
 
 }  // namespace
 
-void add_move_steps(const ClusterState& state, const TargetMap& targets,
-                    const PeerRecordTable& peers, AssignmentSummary& summary,
-                    EntryBuilder& builder) {
-  MovePlanner planner(state, peers, summary, builder);
-  for (const TargetRun& target : targets.get_runs()) {
-    state.get_assignments().visit_range(target.range,
-                                        [&](PartitionRange range, const Assignment& assignment) {
-                                          planner.add_next_step(range, assignment, target);
-                                        });
-  }
+bool is_at_target(const Assignment& assignment, const TargetRun& target) {
+  const bool is_settled = assignment.transfer_source == kNoNode &&
+                          assignment.replicas.size() <= 1 &&
+                          (assignment.replicas.empty() || assignment.replicas.front().is_complete);
+  // With fewer than two available cards, no move can improve the placement.
+  return is_settled &&
+         (target.replica == kNoNode || (assignment.owner.holder == target.owner &&
+                                        find_replica(assignment, target.replica) != nullptr));
 }
 
-std::uint32_t count_moving_partitions(const ClusterState& state, const TargetMap& targets) {
-  std::uint32_t count = 0;
-  for (const TargetRun& target : targets.get_runs()) {
-    state.get_assignments().visit_range(
-        target.range, [&](PartitionRange range, const Assignment& assignment) {
-          count += is_at_target(assignment, target) ? 0 : range.end - range.begin;
-        });
+void add_move_steps(const ClusterState& state, const TargetMap& targets,
+                    const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
+                    AssignmentSummary& summary, EntryBuilder& builder) {
+  MovePlanner planner(state, peers, summary, builder);
+  for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
+    const auto partition = static_cast<PartitionId>(index);
+    const AssignmentRun& run = state.get_assignments().get_run(partition);
+    const TargetRun& target = targets.get_runs({partition, partition + 1}).front();
+    const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
+    planner.add_next_step(range, run.assignment, target);
+    index = moving_partitions.find_next(range.end - 1);
   }
-  return count;
 }
 
 }  // namespace flowring

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
+
 #include "cluster/entry_builder.h"
 #include "controller/assignment_summary.h"
 #include "controller/peer_record_table.h"
@@ -10,13 +12,13 @@
 
 namespace flowring {
 
-/// Adds the next step toward `targets` for each partition that has no step yet, within the pacing
-/// limits of the settings. Adds the transfers and backfills that it starts to `summary`.
-void add_move_steps(const ClusterState& state, const TargetMap& targets,
-                    const PeerRecordTable& peers, AssignmentSummary& summary,
-                    EntryBuilder& builder);
+/// Returns true if the copies are where `target` puts them, and no transfer or backfill is open.
+bool is_at_target(const Assignment& assignment, const TargetRun& target);
 
-/// Counts the partitions that differ from their target, or have an unfinished transfer or backfill.
-std::uint32_t count_moving_partitions(const ClusterState& state, const TargetMap& targets);
+/// Adds the next step toward `targets` for each of `moving_partitions` that has no step yet, within
+/// the pacing limits. Adds the transfers and backfills that it starts to `summary`.
+void add_move_steps(const ClusterState& state, const TargetMap& targets,
+                    const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
+                    AssignmentSummary& summary, EntryBuilder& builder);
 
 }  // namespace flowring

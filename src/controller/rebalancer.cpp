@@ -8,7 +8,8 @@
 namespace flowring {
 
 void Rebalancer::add_failover_steps(EntryBuilder& builder) {
-  if (repaired_version_ == state_.get_version() && !builder.has_member_update()) {
+  if (!builder.has_member_update() &&
+      (repaired_version_ == state_.get_version() || !tracker_.has_unrepaired_partition())) {
     return;
   }
   targets_.update_targets(builder.get_members(), state_.get_tokens(), state_.get_partition_count());
@@ -20,17 +21,17 @@ void Rebalancer::add_failover_steps(EntryBuilder& builder) {
 
 void Rebalancer::add_planned_steps(EntryBuilder& builder, TimePoint now) {
   ring_manager_.update_tokens(builder, now);
-  ring_manager_.shift_load(peers_, summary_, moving_partition_count_ == 0, builder, now);
+  ring_manager_.shift_load(peers_, get_summary(), moving_partition_count_ == 0, builder, now);
   if (reports_.is_empty() && moving_partition_count_ == 0) {
     return;
   }
-  AssignmentSummary summary = summary_;
+  AssignmentSummary summary = get_summary();
   uncommitted_moved_record_count_ = reports_.add_steps(builder, summary);
   // A member update can change the targets, and stale tokens would move partitions twice.
   if (!builder.has_member_update() && !ring_manager_.has_stale_tokens()) {
     targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                             state_.get_partition_count());
-    add_move_steps(state_, targets_, peers_, summary, builder);
+    add_move_steps(state_, targets_, tracker_.get_moving_partitions(), peers_, summary, builder);
   }
 }
 
@@ -45,8 +46,8 @@ void Rebalancer::update_progress(TimePoint now) {
   }
   targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                           state_.get_partition_count());
-  summary_ = summarize_assignments(state_);
-  moving_partition_count_ = count_moving_partitions(state_, targets_);
+  tracker_.apply_changes(targets_);
+  moving_partition_count_ = tracker_.get_moving_partitions().count();
   const bool was_rebalancing = std::exchange(
       is_rebalancing_, moving_partition_count_ != 0 || ring_manager_.has_stale_tokens());
   if (was_rebalancing) {

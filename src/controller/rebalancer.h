@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "controller/assignment_summary.h"
+#include "controller/assignment_tracker.h"
 #include "controller/report_queue.h"
 #include "controller/ring_manager.h"
 #include "controller/target_map.h"
@@ -25,10 +25,12 @@ class Rebalancer {
   /// Call it with the outcome of each append.
   void handle_append_result(bool is_committed);
 
-  /// Brings the getters below up to date with the state.
+  void handle_state_change(const StateChange& change) { tracker_.record_change(change); }
+  /// Brings the getters below up to date with the state. Call it before adding steps.
   void update_progress(TimePoint now);
-  const AssignmentSummary& get_summary() const { return summary_; }
+  const AssignmentSummary& get_summary() const { return tracker_.get_summary(); }
   std::uint32_t get_moving_partition_count() const { return moving_partition_count_; }
+  bool is_degraded() const { return get_summary().degraded_partition_count != 0; }
   bool is_rebalancing() const { return is_rebalancing_; }
   /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
   RebalanceSummary summarize_rebalance(RingVersion first_version) const;
@@ -43,7 +45,7 @@ class Rebalancer {
   RingVersion repaired_version_ = 0;
 
   RingVersion progress_version_ = 0;
-  AssignmentSummary summary_;
+  AssignmentTracker tracker_{state_};
   std::uint32_t moving_partition_count_ = 0;
   bool is_rebalancing_ = false;
 

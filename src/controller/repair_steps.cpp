@@ -17,12 +17,6 @@ class RepairPlanner {
     }
   }
 
-  bool needs_repair(const Assignment& assignment) const {
-    const auto has_failed = [&](const Copy& copy) { return !members_.is_reachable(copy.holder); };
-    return assignment.replicas.empty() || has_failed(assignment.owner) ||
-           std::any_of(assignment.replicas.begin(), assignment.replicas.end(), has_failed);
-  }
-
   /// Tries the owner first, because only its repair lets the best replica survive.
   std::optional<PartitionStep> select_step(const Assignment& assignment,
                                            const TargetRun& target) const {
@@ -83,16 +77,21 @@ class RepairPlanner {
 
 }  // namespace
 
+bool needs_repair(const Assignment& assignment, const MemberTable& members) {
+  const auto has_failed = [&](const Copy& copy) { return !members.is_reachable(copy.holder); };
+  return assignment.replicas.empty() || has_failed(assignment.owner) ||
+         std::any_of(assignment.replicas.begin(), assignment.replicas.end(), has_failed);
+}
+
 void add_repair_steps(const ClusterState& state, const TargetMap& targets, EntryBuilder& builder) {
   const RepairPlanner planner(builder.get_members());
   state.get_assignments().visit_range(
       {0, state.get_partition_count()}, [&](PartitionRange range, const Assignment& assignment) {
-        if (!planner.needs_repair(assignment)) {
+        if (!needs_repair(assignment, builder.get_members())) {
           return;
         }
         for (TargetRun target : targets.get_runs(range)) {
-          target.range = {std::max(range.begin, target.range.begin),
-                          std::min(range.end, target.range.end)};
+          target.range = intersect_ranges(range, target.range);
           if (const std::optional<PartitionStep> step = planner.select_step(assignment, target)) {
             builder.add_step(*step);
           }

@@ -5,9 +5,12 @@
 
 namespace flowring {
 
-/// Adds a step for every partition that has a copy on a suspected or dead card, as far as the
-/// preconditions allow, and for every partition without a replica. A partition with two such copies
-/// needs two entries. `targets` must be current for the builder's members.
+/// Returns true if a live copy is on a suspected or dead card, or there is no replica.
+bool needs_repair(const Assignment& assignment, const MemberTable& members);
+
+/// Adds a step for every partition that needs a repair, as far as the preconditions allow. A
+/// partition with two failed copies needs two entries. `targets` must be current for the builder's
+/// members.
 void add_repair_steps(const ClusterState& state, const TargetMap& targets, EntryBuilder& builder);
 
 }  // namespace flowring

@@ -89,7 +89,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.policy_version = state.get_active_policy().version;
     status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
     // The rebalancer's summary can lag one entry behind the members listed below.
-    status.degraded_partition_count = summarize_assignments(state).degraded_partition_count;
+    status.degraded_partition_count = count_degraded_partitions(state);
     status.is_rebalancing |= status.degraded_partition_count >
                              context_.rebalancer.get_summary().degraded_partition_count;
     status.lost_partition_count = state.get_lost_partition_count();

@@ -24,6 +24,7 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
   }
   service_cards_ = std::move(service_cards);
   tokens_ = tokens;
+  ++generation_;
 
   std::vector<RingCard> ring_cards;
   std::vector<CardId> down_card_ids;

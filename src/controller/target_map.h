@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -26,12 +27,19 @@ class TargetMap {
   const std::vector<TargetRun>& get_runs() const { return runs_; }
   /// Returns the runs that overlap `range`.
   std::span<const TargetRun> get_runs(PartitionRange range) const;
+  /// Returns a number that changes whenever the runs are recomputed.
+  std::uint64_t get_generation() const { return generation_; }
 
  private:
   std::vector<Member> service_cards_;
   std::vector<Token> tokens_;
   std::vector<TargetRun> runs_;
+  std::uint64_t generation_ = 0;
 };
+
+inline PartitionRange intersect_ranges(PartitionRange first, PartitionRange second) {
+  return {std::max(first.begin, second.begin), std::min(first.end, second.end)};
+}
 
 /// Returns the newest incarnation of each service card, dead or alive.
 std::vector<Member> list_service_cards(const MemberTable& members);

@@ -86,18 +86,22 @@ class SubstituteSelector {
   enum class Rank { kOtherHost, kSameHost, kOverloaded, kIneligible };
 
   void remove_down_cards() {
-    for (PartitionPlacement& placement : partitions_) {
+    for (auto begin = partitions_.begin(); begin != partitions_.end();) {
+      PartitionPlacement placement = *begin;
+      const auto end = std::find_if(begin, partitions_.end(),
+                                    [&](const auto& other) { return other != placement; });
       for (CardId* holder : std::array{&placement.owner, &placement.replica}) {
         const CardIndex card = up_cards_.find_index(*holder);
         if (card == kNoCardIndex) {
           *holder = kNoCard;
         } else {
-          ++held_counts_[card];
+          held_counts_[card] += end - begin;
         }
       }
       if (placement.owner == kNoCard) {
         std::swap(placement.owner, placement.replica);
       }
+      std::fill(std::exchange(begin, end), end, placement);
     }
   }
 
