@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "cluster/partition_step.h"
+
 namespace flowring {
 namespace {
+
+constexpr PartitionId kPrefetchDistance = 4;
 
 boost::container::static_vector<Copy, 3> get_live_copies(const Assignment& assignment) {
   boost::container::static_vector<Copy, 3> copies(assignment.replicas.begin(),
@@ -21,8 +25,13 @@ void AssignmentApplier::apply_change(const StateChange& change, TimePoint now) {
         fences_.add_fence(retired.copy.holder, range, now);
       }
     }
+    const bool is_holder = holds_live_copy(assignment, node_id_);
     for (PartitionId id = range.begin; id < range.end; ++id) {
-      apply_assignment(id, assignment, now);
+      store_.prefetch_partition(std::min(id + kPrefetchDistance, range.end - 1));
+      if (is_holder || store_.find_partition(id) != nullptr) {
+        update_live_copy(id, assignment, now);
+      }
+      update_retired_copies(id, assignment);
     }
   };
   for (const PartitionRange range : change.partitions) {
@@ -31,13 +40,15 @@ void AssignmentApplier::apply_change(const StateChange& change, TimePoint now) {
   applied_version_ = state_.get_version();
 }
 
-void AssignmentApplier::apply_assignment(PartitionId id, const Assignment& assignment,
+bool AssignmentApplier::is_retired(RingVersion created_version,
+                                   const Assignment& assignment) const {
+  return std::ranges::any_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
+    return retired.copy.holder == node_id_ && retired.copy.created_version == created_version;
+  });
+}
+
+void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assignment,
                                          TimePoint now) {
-  const auto is_retired = [&](RingVersion created_version) {
-    return std::ranges::any_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
-      return retired.copy.holder == node_id_ && retired.copy.created_version == created_version;
-    });
-  };
   const auto copies = get_live_copies(assignment);
   const auto own_copy = std::find_if(copies.begin(), copies.end(),
                                      [&](const Copy& copy) { return copy.holder == node_id_; });
@@ -45,11 +56,9 @@ void AssignmentApplier::apply_assignment(PartitionId id, const Assignment& assig
 
   Partition* partition = store_.find_partition(id);
   if (partition != nullptr && partition->copy.created_version != created_version) {
-    store_.remove_partition(*partition, is_retired(partition->copy.created_version));
+    store_.remove_partition(*partition, is_retired(partition->copy.created_version, assignment));
     partition = nullptr;
   }
-  store_.drop_retired_copies(id, [&](RingVersion version) { return !is_retired(version); });
-  add_skipped_retired_copies(id, assignment);
   if (own_copy == copies.end()) {
     return;
   }
@@ -67,8 +76,10 @@ void AssignmentApplier::apply_assignment(PartitionId id, const Assignment& assig
   store_.refresh_views(*partition);
 }
 
-/// A snapshot can skip the entries that created or completed a copy that is now a merge source.
-void AssignmentApplier::add_skipped_retired_copies(PartitionId id, const Assignment& assignment) {
+void AssignmentApplier::update_retired_copies(PartitionId id, const Assignment& assignment) {
+  store_.drop_retired_copies(id,
+                             [&](RingVersion version) { return !is_retired(version, assignment); });
+  // A snapshot can skip the entries that created or completed a copy that is now a merge source.
   for (const RetiredCopy& retired : assignment.retired_copies) {
     if (retired.copy.holder == node_id_) {
       PartitionCopy& copy = store_.find_or_add_retired_copy(id, retired.copy.created_version);
@@ -88,6 +99,20 @@ void AssignmentApplier::update_remote_copies(Partition& partition, const Assignm
     }
   }
   partition.remote_copies = remote_copies;
+}
+
+/// Rule 9. `partition` still describes the term that this card applied last.
+bool AssignmentApplier::may_lack_writes(const Partition& partition,
+                                        const Assignment& assignment) const {
+  if (!assignment.owner.is_complete) {
+    return true;  // Rule 10: merged entries are dirty.
+  }
+  if (partition.role == PartitionRole::kOwner && partition.term == assignment.previous_term) {
+    return partition.is_repairing && partition.may_lack_writes;
+  }
+  return !std::ranges::all_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
+    return state_.is_confirmed_dead(retired.copy.holder);
+  });
 }
 
 /// `partition.remote_copies` still describes the previous term.
@@ -111,11 +136,13 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
   if (role != PartitionRole::kReleasing) {
     partition.remote_copies.clear();
   }
+  partition.may_lack_writes = may_lack_writes(partition, assignment);
   partition.term = assignment.term;
-  partition.is_all_dirty = role == PartitionRole::kOwner &&
+  partition.term_start_time = now;
+  partition.is_repairing = role == PartitionRole::kOwner &&
                            (assignment.replicas.empty() || !assignment.replicas[0].is_complete);
   partition.is_backfill_sent = false;
-  if (partition.is_all_dirty) {
+  if (partition.is_repairing) {
     partition.advance_repair_stamp();
   }
   store_.set_role(partition, role);

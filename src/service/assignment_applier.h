@@ -29,8 +29,10 @@ class AssignmentApplier {
   RingVersion get_latest_term() const { return latest_term_; }
 
  private:
-  void apply_assignment(PartitionId id, const Assignment& assignment, TimePoint now);
-  void add_skipped_retired_copies(PartitionId id, const Assignment& assignment);
+  bool is_retired(RingVersion created_version, const Assignment& assignment) const;
+  bool may_lack_writes(const Partition& partition, const Assignment& assignment) const;
+  void update_live_copy(PartitionId id, const Assignment& assignment, TimePoint now);
+  void update_retired_copies(PartitionId id, const Assignment& assignment);
   void update_remote_copies(Partition& partition, const Assignment& assignment);
   void begin_term(Partition& partition, const Assignment& assignment, TimePoint now);
 

@@ -78,7 +78,7 @@ void CopySender::send_backfill(CopyRequest request, TimePoint now) {
       peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.id, partition.term,
                                               request.item.copy_version));
   partition.find_remote_copy(peer.index)->synchronized_at = now;
-  if (partition.is_all_dirty) {
+  if (partition.is_repairing) {
     partition.is_backfill_sent = true;
     partition.last_write_number = request.end_number;
   }
@@ -122,8 +122,7 @@ bool CopySender::finish_backfill(const CopyRequest& request) {
     return false;
   }
   Partition& partition = *store_.find_partition(request.item.partition);
-  partition.is_all_dirty = false;
-  store_.refresh_views(partition);
+  partition.is_repairing = false;
   reporter_.report_complete_copy({partition.id, request.requester, request.item.copy_version});
   return true;
 }

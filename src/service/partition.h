@@ -99,9 +99,14 @@ struct alignas(kCacheLineSize) Partition {
 
   static constexpr std::uint8_t kMaxRepairStamp = FlowKey<Ipv4Address>::kFragmentFlag - 1;
 
+  /// Rule 9: returns true if a verdict from `entry` waits for the new replica, to which no write
+  /// has sent it.
   template <typename Address>
-  bool has_repair_stamp(const Entry<Address>& entry) const {
-    return (entry.key.flags & kMaxRepairStamp) == repair_stamp;
+  bool is_unsent(const Entry<Address>& entry) const {
+    constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+    return is_repairing && (entry.key.flags & kMaxRepairStamp) != repair_stamp &&
+           (may_lack_writes ||
+            (entry.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
   template <typename Address>
   static void set_repair_stamp(Entry<Address>& entry, std::uint8_t stamp) {
@@ -142,7 +147,10 @@ struct alignas(kCacheLineSize) Partition {
   /// Mirrors PartitionStore::is_fenced(), which saves a write one cache miss.
   bool is_fenced = false;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
-  bool is_all_dirty = false;
+  bool is_repairing = false;
+  /// While `is_repairing`: a running card's retired copy may have writes that this copy lacks, so a
+  /// record that becomes steady must reach the new replica too.
+  bool may_lack_writes = false;
   /// Entries with this stamp have been sent to that replica ahead of the backfill. From 1 to
   /// kMaxRepairStamp; it is stored in the bits of the key's `flags` that only a packet uses.
   std::uint8_t repair_stamp = 1;
@@ -154,6 +162,7 @@ struct alignas(kCacheLineSize) Partition {
   boost::container::static_vector<RemoteCopy, 2> remote_copies;
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources;
+  TimePoint term_start_time;
 };
 
 }  // namespace flowring

@@ -63,7 +63,7 @@ class PartitionStore {
   const TableView<Address>* get_views() {
     return views_.get<Address>().data();
   }
-  /// Call after changing `hold_state`, `is_all_dirty` or `remote_copies`.
+  /// Call after changing `hold_state` or `remote_copies`.
   void refresh_views(Partition& partition);
 
   /// See TableView::find_slot().

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace flowring {
 namespace {
@@ -24,7 +25,35 @@ std::vector<Copy> find_merge_sources(const Partition& partition, const Assignmen
   return sources;
 }
 
+void ProgressReporter::report_active_transfer(const Partition& partition, TimePoint now) {
+  unsent_.active_transfers.push_back(
+      {partition.id, partition.term, static_cast<std::uint32_t>(partition.copy.counts.live_count)});
+  measure_transfer_pauses(now);
+  pause_start_times_.push_back(partition.term_start_time);
+  release_time_ = now;
+}
+
+/// A pause ends with the duty cycle that applies the release, so the next cycle measures it.
+void ProgressReporter::measure_transfer_pauses(TimePoint now) {
+  if (pause_start_times_.empty() || now == release_time_) {
+    return;
+  }
+  for (const TimePoint start_time : std::exchange(pause_start_times_, {})) {
+    ++transfer_count_;
+    total_pause_ += now - start_time;
+    max_pause_ = std::max(max_pause_, now - start_time);
+  }
+}
+
+void ProgressReporter::fill_statistics(CardStatistics& statistics) const {
+  constexpr std::chrono::microseconds kUnit(1);
+  statistics.counters["transfer_count"] = transfer_count_;
+  statistics.counters["transfer_pause_us"] = total_pause_ / kUnit;
+  statistics.gauges["max_transfer_pause_us"] = max_pause_ / kUnit;
+}
+
 TimePoint ProgressReporter::send_reports(TimePoint now) {
+  measure_transfer_pauses(now);
   if (!unsent_.is_empty() && now >= next_send_time_) {
     agent_.send_report(unsent_);
     std::ranges::copy(unsent_.complete_copies, std::back_inserter(unanswered_.complete_copies));
@@ -39,6 +68,9 @@ TimePoint ProgressReporter::send_reports(TimePoint now) {
   if (!unanswered_.is_empty() || !recoveries_.empty()) {
     next_repeat_time_ =
         std::min(next_repeat_time_, now + 2 * agent_.get_state().get_settings().suspicion_timeout);
+  }
+  if (!pause_start_times_.empty()) {
+    return now + Duration(1);
   }
   return std::min(next_repeat_time_, unsent_.is_empty() ? TimePoint::max() : next_send_time_);
 }

@@ -20,9 +20,8 @@ class ProgressReporter {
   void report_complete_copy(const PartitionReport::CompleteCopy& copy) {
     unsent_.complete_copies.push_back(copy);
   }
-  void report_active_transfer(const PartitionReport::ActiveTransfer& transfer) {
-    unsent_.active_transfers.push_back(transfer);
-  }
+  /// Call when the release of `partition` arrives.
+  void report_active_transfer(const Partition& partition, TimePoint now);
   /// Reports the sources of an incomplete owner whenever all of them are confirmed dead.
   void report_recovery(const Partition& partition) {
     recoveries_.push_back({partition.id, partition.term, {}});
@@ -31,7 +30,10 @@ class ProgressReporter {
   /// Returns the latest time for the next call.
   TimePoint send_reports(TimePoint now);
 
+  void fill_statistics(CardStatistics& statistics) const;
+
  private:
+  void measure_transfer_pauses(TimePoint now);
   void repeat_unanswered_reports();
 
   MemberAgent& agent_;
@@ -41,6 +43,13 @@ class ProgressReporter {
   std::deque<PartitionReport::Recovery> recoveries_;
   TimePoint next_send_time_ = TimePoint::min();
   TimePoint next_repeat_time_ = TimePoint::max();
+
+  /// The start times of the transfers that were released at `release_time_`.
+  std::vector<TimePoint> pause_start_times_;
+  TimePoint release_time_;
+  std::uint64_t transfer_count_ = 0;
+  Duration total_pause_{};
+  Duration max_pause_{};
 };
 
 }  // namespace flowring

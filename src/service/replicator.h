@@ -36,7 +36,7 @@ class Replicator {
     const bool is_creation = value.is_live() && !slot.value.is_live();
     value.local_flags |= RecordValue::kDirtyFlag;
     Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
-    if (partition.is_all_dirty) [[unlikely]] {
+    if (partition.is_repairing) [[unlikely]] {
       Partition::set_repair_stamp(stored, partition.repair_stamp);
     }
 
@@ -97,7 +97,7 @@ class Replicator {
   }
   static bool is_dropping_tombstones(const Partition& partition) {
     return partition.role == PartitionRole::kOwner && partition.copy.is_complete() &&
-           !partition.is_all_dirty;
+           !partition.is_repairing;
   }
   template <typename Address>
   void drop_tombstones(TombstoneQueue<Address>& queue);

@@ -30,6 +30,7 @@ Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& s
   }
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
+    slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica has acknowledged it (rule 9).
   }
   return decision.verdict;
 }
@@ -130,7 +131,7 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     slot.value = decision.value;
   }
 
-  const bool is_unsent = partition.is_all_dirty && !partition.has_repair_stamp(slot);
+  const bool is_unsent = partition.is_unsent(slot);
   bool is_written = true;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
     write_value(decision.value);
@@ -143,6 +144,7 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     write_value(slot.value);  // Rule 9.
   } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
     is_written = false;
+    slot.value.local_flags |= RecordValue::kDirtyFlag;
   } else {
     return decision.verdict;
   }

@@ -102,6 +102,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (!statistics.is_detailed) {
       return;
     }
+    reporter_.fill_statistics(statistics);
     statistics.latency = peers_.get_replication_lag();
     statistics.rule_hit_counts = policy_.get_rule_hit_counts();
     statistics.counters.insert({

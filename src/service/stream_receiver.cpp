@@ -123,7 +123,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
   }
 }
 
-void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint /*now*/) {
+void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now) {
   if (item.type == ItemType::kBackfillRequest || item.type == ItemType::kMergeRequest) {
     sender_.add_request(peer.node_id, item);
     return;
@@ -148,9 +148,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimeP
   } else if (item.type == ItemType::kRelease && is_current_term &&
              partition->role == PartitionRole::kAwaitingRelease) {
     store_.set_role(*partition, PartitionRole::kOwner);
-    reporter_.report_active_transfer(
-        {partition->id, partition->term,
-         static_cast<std::uint32_t>(partition->copy.counts.live_count)});
+    reporter_.report_active_transfer(*partition, now);
     executor_.schedule_retry();
   }
 }

@@ -53,8 +53,8 @@ MUTATIONS = {
     "complete_backfill": Edit(
         "service/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
     "dirty_after_repair": Edit(
-        "service/assignment_applier.cpp", "partition.is_all_dirty = role",
-        "partition.is_all_dirty = false && role"),
+        "service/assignment_applier.cpp", "partition.is_repairing = role",
+        "partition.is_repairing = false && role"),
     "late_merge_data": Edit(
         "service/stream_receiver.cpp", "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(

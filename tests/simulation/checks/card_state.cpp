@@ -75,7 +75,7 @@ std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess&
   }
   const bool is_owner = assignment.owner.holder == card.node_id;
   if (partition->role != (is_owner ? PartitionRole::kOwner : PartitionRole::kReplica) ||
-      !partition->copy.is_complete() || partition->is_all_dirty) {
+      !partition->copy.is_complete() || partition->is_repairing) {
     return "an unfinished handoff";
   }
   const auto records = list_records(partition->copy);
