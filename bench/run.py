@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from driver.benchmark import Options
-from driver.disturbances import LAYOUTS
+from driver.disturbances import FAILURE_KINDS, LAYOUTS
 from driver.flood import FAULTS, FLOOD_KINDS
 from driver.local_cluster import BenchmarkError
 from driver.targets import TARGETS
@@ -71,6 +71,8 @@ def create_parser() -> argparse.ArgumentParser:
                  help="of each kind (default: 20)")
     add_argument("--roles", nargs="+", choices=CARD_ROLES, default=CARD_ROLES,
                  help="the kinds of card to disturb (default: both)")
+    add_argument("--failures", dest="failure_kinds", nargs="+", choices=FAILURE_KINDS,
+                 help="of T7 (default: crash pause); isolation puts every link on UDP, as root")
     return parser
 
 

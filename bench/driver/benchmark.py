@@ -42,6 +42,7 @@ class Options:
     host_count: int | None
     event_count: int
     roles: Sequence[str]
+    failure_kinds: Sequence[str] | None
 
 
 @dataclass(frozen=True)

@@ -2,25 +2,28 @@
 
 import random
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from dataclasses import asdict, dataclass
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import asdict, dataclass, replace
 from functools import partial
 
-from faults.convergence import wait_for_convergence, wait_for_failover
-from faults.deployment import Deployment, JsonObject
+from faults.convergence import wait_for_convergence
+from faults.deployment import Deployment, JsonObject, Process
 from faults.injection import FAULTS
 
 from .benchmark import Benchmark, Load, Options, Result
+from .controller_log import ControllerLog
 from .fault_run import start_loaded_cluster
 from .layout import CHASSIS, DEDICATED
 from .measurement import Measurement
 
 LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED}
+FAILURE_KINDS = ("crash", "pause", "isolation")
 PEAK_FRACTION = 0.7
 MAX_TIMELINE_LENGTH = 8000
 # Bounds the mean time of an event with its recovery. The load ends after the last event.
-EVENT_BUDGET_S = 25
+EVENT_BUDGET_S = 10
+MIN_INTERVAL_S = 0.025
 UNDISTURBED = "undisturbed"
 
 
@@ -37,37 +40,60 @@ class EventRecorder:
         self.deployment = deployment
         self.random = random.Random(seed)
         self.interval_s = interval_s
+        self.log = ControllerLog(deployment)
         self.events: list[Event] = []
+        self.failure_counts: Counter[str] = Counter()
+        # The latest status of every service card's process, by pid, those that have exited too.
+        self.service_cards: dict[int, JsonObject] = {}
 
-    @contextmanager
-    def record_event(self, kind: str) -> Iterator[None]:
-        start_ns = time.monotonic_ns()
-        yield
+    def finish_event(self, kind: str, start_ns: int) -> None:
         self.events.append(Event(kind, start_ns, time.monotonic_ns()))
         # Delayed verdicts arrive before the timeline interval in which the next event starts.
-        time.sleep(self.interval_s + 0.1)
+        time.sleep(self.interval_s + 0.05)
 
     def record_undisturbed_load(self) -> None:
-        with self.record_event(UNDISTURBED):
-            time.sleep(0.5)
+        start_ns = time.monotonic_ns()
+        wait_for_convergence(self.deployment)
+        time.sleep(0.2)
+        self.finish_event(UNDISTURBED, start_ns)
+
+    def record_transfer_pauses(self, role: str) -> None:
+        if role == "service-card":
+            cards = self.deployment.get_status()["service_cards"]
+            self.service_cards |= {card["pid"]: card for card in cards if card["fresh"]}
 
     def add_and_remove_card(self, role: str) -> None:
         host = self.random.choice(self.deployment.hosts)
-        with self.record_event(f"{role} addition"):
-            result = host.run_json("card", "add", f"--role={role.removesuffix('-card')}")
+        start_ns = time.monotonic_ns()
+        result = host.run_json("card", "add", f"--role={role.removesuffix('-card')}")
+        self.finish_event(f"{role} addition", start_ns)
+        self.record_transfer_pauses(role)
+        start_ns = time.monotonic_ns()
         # Removing the same card restores the layout's assignment of cards to CPUs.
-        with self.record_event(f"{role} removal"):
-            host.run_command("card", "remove", result["id"])
+        host.run_command("card", "remove", result["id"])
+        self.finish_event(f"{role} removal", start_ns)
+        self.record_transfer_pauses(role)
+
+    def choose_card(self, role: str) -> Process:
+        """Takes the cards in turn, because one that fails again soon rejoins with a back-off."""
+        card = min(self.deployment.list_processes(role),
+                   key=lambda card: (self.failure_counts[str(card)], self.random.random()))
+        self.failure_counts[str(card)] += 1
+        return card
 
     def fail_card(self, role: str, fault_name: str) -> None:
-        card = self.random.choice(self.deployment.list_processes(role))
+        card = self.choose_card(role)
+        start_ns = time.monotonic_ns()
         with FAULTS[fault_name](self.deployment, [card]):
-            with self.record_event(f"{role} {fault_name}"):
-                wait_for_failover(self.deployment, [card])
-            return_ns = time.monotonic_ns()
-        wait_for_convergence(self.deployment)
-        self.events.append(Event(f"{role} return", return_ns, time.monotonic_ns()))
-        time.sleep(self.interval_s + 0.1)
+            self.log.wait_for_line(f"card {card.id} is (dead|suspected)")
+            if role == "service-card":
+                self.log.wait_for_line("two complete copies")
+            self.finish_event(f"{role} {fault_name}", start_ns)
+            start_ns = time.monotonic_ns()
+        self.log.wait_for_line(f"card {card.id} (re)?joined")
+        if role == "service-card":
+            self.log.wait_for_line("rebalancing has ended")
+        self.finish_event(f"{role} return", start_ns)
 
 
 def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) -> list[JsonObject]:
@@ -97,13 +123,22 @@ def print_results(results: list[JsonObject]) -> None:
               f"{sum(row['refused_count'] for row in rows):9}")
 
 
+def print_transfer_pauses(cards: Collection[JsonObject]) -> None:
+    if transfer_count := sum(card["counters"]["transfer_count"] for card in cards):
+        worst_us = max(card["gauges"]["max_transfer_pause_us"] for card in cards)
+        total_us = sum(card["counters"]["transfer_pause_us"] for card in cards)
+        print(f"handoff pause: worst {worst_us / 1000:.1f} ms, mean "
+              f"{total_us / transfer_count / 1000:.2f} ms, of {transfer_count} partitions")
+
+
 def measure_events(options: Options, default_layout_name: str,
                    actions: list[Callable[[EventRecorder], None]]) -> Result:
     benchmark = Benchmark(options, LAYOUTS[options.layout_name or default_layout_name],
                           [f"--transport={options.transport}"])
     rate = options.rate or PEAK_FRACTION * benchmark.measure_load(Load()).packet_rate
-    duration_s = options.duration_s or EVENT_BUDGET_S * options.event_count * len(actions)
-    interval_s = max(0.05, duration_s / MAX_TIMELINE_LENGTH)
+    duration_s = options.duration_s or max(EVENT_BUDGET_S * options.event_count * len(actions),
+                                           MIN_INTERVAL_S * MAX_TIMELINE_LENGTH)
+    interval_s = max(MIN_INTERVAL_S, duration_s / MAX_TIMELINE_LENGTH)
     arguments = [f"--packet-rate={rate:.0f}".replace("inf", "max"), f"--duration={duration_s}",
                  f"--warm-up={options.warm_up_s or Load.warm_up_s}",
                  f"--timeline-interval={interval_s}"]
@@ -111,9 +146,9 @@ def measure_events(options: Options, default_layout_name: str,
         recorder = EventRecorder(deployment, options.seed, interval_s)
         for index in range(options.event_count):
             print(f"round {index + 1} of {options.event_count}", flush=True)
+            recorder.record_undisturbed_load()
             for action in actions:
-                wait_for_convergence(deployment)
-                recorder.record_undisturbed_load()
+                recorder.log.skip_existing_lines()
                 action(recorder)
                 traffic.check_running()
         report = traffic.finish_load()
@@ -122,6 +157,7 @@ def measure_events(options: Options, default_layout_name: str,
     measurement = Measurement({**report, "status": status, "events": results})
     print(measurement.format_summary())
     print_results(results)
+    print_transfer_pauses(recorder.service_cards.values())
     disturbed = [result for result in results if result["kind"] != UNDISTURBED]
     baseline_ms = max(result["delay_ms"] for result in results if result["kind"] == UNDISTURBED)
     unit = (f"ms worst delay ({baseline_ms:.0f} ms undisturbed), worst duration "
@@ -138,7 +174,9 @@ def measure_membership_changes(options: Options) -> Result:
 def measure_failovers(options: Options) -> Result:
     """worst delay while a card fails, and the time until each partition has two copies"""
     can_isolate = options.host_count and options.transport == "udp"
+    fault_names = options.failure_kinds or FAILURE_KINDS[:3 if can_isolate else 2]
+    if "isolation" in fault_names:  # A packet filter cannot cut shared memory links.
+        options = replace(options, host_count=options.host_count or 1, transport="udp")
     return measure_events(options, "dedicated", [
         partial(EventRecorder.fail_card, role=f"{role}-card", fault_name=fault_name)
-        for role in options.roles
-        for fault_name in ["crash", "pause", *(["isolation"] if can_isolate else [])]])
+        for role in options.roles for fault_name in fault_names])
