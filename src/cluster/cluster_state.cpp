@@ -62,7 +62,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
     assignments_.update_range(step.range, [&](Assignment& assignment) {
       apply_step(step, version_, members_, assignment);
     });
-    if (step.kind == StepKind::kDeclareLoss) {
+    if (step.kind == StepKind::kDeclareLoss || step.kind == StepKind::kRollBack) {
       lost_partition_count_ += step.range.end - step.range.begin;
     }
     change.partitions.push_back(step.range);

@@ -92,6 +92,40 @@ void apply_repair(const PartitionStep& step, RingVersion version, const MemberTa
   start_term(version, assignment);
 }
 
+/// Returns the first version from `first_version` at which the partition had two live copies, so
+/// that a write could commit, or else `next_version`. While any copy is retired, the assignment
+/// lists every copy that has been live since.
+RingVersion find_first_replicated_version(const Assignment& assignment, RingVersion first_version,
+                                          RingVersion next_version) {
+  std::vector<RetiredCopy> copies = assignment.retired_copies;
+  copies.push_back({assignment.owner, next_version});
+  for (const Copy& replica : assignment.replicas) {
+    copies.push_back({replica, next_version});
+  }
+  RingVersion result = next_version;
+  for (const RetiredCopy& candidate : copies) {
+    const RingVersion version = std::max(first_version, candidate.copy.created_version);
+    const auto is_live = [&](const RetiredCopy& other) {
+      return other.copy.created_version <= version && version < other.retired_version;
+    };
+    if (std::count_if(copies.begin(), copies.end(), is_live) >= 2) {
+      result = std::min(result, version);
+    }
+  }
+  return result;
+}
+
+void apply_rollback(RingVersion version, const MemberTable& members, Assignment& assignment) {
+  const Assignment previous = assignment;
+  for (RetiredCopy& retired : assignment.retired_copies) {
+    retired.retired_version =
+        find_first_replicated_version(previous, retired.retired_version, version);
+  }
+  // The new term discards writes in flight, so the replica starts a new copy, as in any repair.
+  const NodeId replica = assignment.replicas.empty() ? kNoNode : assignment.replicas.front().holder;
+  apply_repair({StepKind::kRepair, {}, replica, replica}, version, members, assignment);
+}
+
 }  // namespace
 
 const Copy* find_replica(const Assignment& assignment, NodeId node) {
@@ -113,6 +147,15 @@ std::size_t count_complete_copies(const Assignment& assignment) {
     count += replica.is_complete ? 1 : 0;
   }
   return count;
+}
+
+bool has_rollback_source(const Assignment& assignment, const MemberTable& members) {
+  const auto is_source = [&](const RetiredCopy& retired) {
+    return !members.is_confirmed_dead(retired.copy.holder) &&
+           find_first_replicated_version(assignment, retired.retired_version, assignment.term) >
+               retired.retired_version;
+  };
+  return std::any_of(assignment.retired_copies.begin(), assignment.retired_copies.end(), is_source);
 }
 
 bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
@@ -138,6 +181,8 @@ bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
       return can_repair(step, assignment, members);
     case StepKind::kDeclareLoss:
       return assignment.term != 0 && !assignment.owner.is_complete;
+    case StepKind::kRollBack:
+      return !assignment.owner.is_complete && has_rollback_source(assignment, members);
   }
   return false;
 }
@@ -190,6 +235,9 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
       break;
     case StepKind::kRepair:
       apply_repair(step, version, members, assignment);
+      break;
+    case StepKind::kRollBack:
+      apply_rollback(version, members, assignment);
       break;
   }
 }

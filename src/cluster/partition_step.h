@@ -20,6 +20,9 @@ enum class StepKind : std::uint8_t {
   /// if no card is left; `node` is kNoNode when such a partition gets a replica again.
   kRepair,
   kDeclareLoss,
+  /// The last reachable card died. The copies that were retired when it became the last one count
+  /// as current for the time in which it had no replica, and recovery starts again.
+  kRollBack,
 };
 
 /// One change to the assignments of a run of partitions. docs/protocol.md lists the steps.
@@ -40,6 +43,9 @@ bool holds_live_copy(const Assignment& assignment, NodeId node);
 
 /// Counts the owner's copy and the replicas.
 std::size_t count_complete_copies(const Assignment& assignment);
+
+/// Returns whether a card that is not dead has a copy whose retirement left no replica.
+bool has_rollback_source(const Assignment& assignment, const MemberTable& members);
 
 /// Checks the preconditions that follow from the log alone. Those that depend on cards' reports
 /// are the controller's.

@@ -87,11 +87,14 @@ void ReportQueue::add_loss_steps(const QueuedReport& queued, EntryBuilder& build
       return is_dead(retired.copy.holder) ||
              peers_.get_record(retired.copy.holder).ring_version >= item.term();
     };
-    if (std::all_of(item.source_holders().begin(), item.source_holders().end(), is_dead) &&
-        std::all_of(assignment->retired_copies.begin(), assignment->retired_copies.end(),
-                    has_stopped_answering)) {
-      builder.add_step(make_step(StepKind::kDeclareLoss, item.partition()));
+    if (!std::all_of(item.source_holders().begin(), item.source_holders().end(), is_dead) ||
+        !std::all_of(assignment->retired_copies.begin(), assignment->retired_copies.end(),
+                     has_stopped_answering)) {
+      continue;
     }
+    const bool has_source = has_rollback_source(*assignment, builder.get_members());
+    builder.add_step(
+        make_step(has_source ? StepKind::kRollBack : StepKind::kDeclareLoss, item.partition()));
   }
 }
 

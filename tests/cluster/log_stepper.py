@@ -11,7 +11,7 @@ from cluster import COMMAND_TIMEOUT_S, REPOSITORY_DIRECTORY, wait_until
 # In the order of flowring::StepKind.
 STEP_KINDS = (
     "assign", "add_replica", "mark_complete", "transfer", "finish_transfer", "remove_replica",
-    "repair", "declare_loss",
+    "repair", "declare_loss", "roll_back",
 )
 
 

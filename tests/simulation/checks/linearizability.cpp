@@ -128,7 +128,22 @@ class Checker {
     active_steps_.push_back(&step);
   }
 
+  /// A rollback can restore any state that was possible at a result of the last reachable card.
+  void add_rollback_candidates(const Step& result) {
+    if (!context_.partition.rollbacks.has_overlap(
+            std::exchange(previous_start_time_, result.start_time), now_)) {
+      return;
+    }
+    for (const auto& [key, current] : Candidates(candidates_)) {
+      for (auto [earlier_key, earlier] : single_copy_candidates_) {
+        earlier.applied_mask = current.applied_mask;
+        insert_candidate(candidates_, earlier);
+      }
+    }
+  }
+
   void check_result(Step& result) {
+    add_rollback_candidates(result);
     for (const auto& [key, candidate] : candidates_) {
       unexpanded_.push_back(candidate);
     }
@@ -141,6 +156,9 @@ class Checker {
     }
 
     for (auto [key, candidate] : std::exchange(candidates_, {})) {
+      if (result.may_lack_replica) {
+        insert_candidate(single_copy_candidates_, {candidate.model, 0, candidate.activity_time});
+      }
       if ((candidate.applied_mask & result.bit) != 0) {
         candidate.applied_mask &= ~result.bit;
         insert_candidate(candidates_, candidate);
@@ -235,7 +253,9 @@ class Checker {
   std::vector<const Step*> active_steps_;
   TimePoint now_;
   std::uint64_t used_mask_ = 0;
+  TimePoint previous_start_time_;
   Candidates candidates_;
+  Candidates single_copy_candidates_;
   std::vector<Candidate> unexpanded_;
 };
 

@@ -68,13 +68,20 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
   const TimePoint now = environment_.get_time();
   PartitionTimeline& timeline = timelines_[id];
   if (is_settled(current)) {
-    for (Periods* periods : {&timeline.handoffs, &timeline.single_copy, &timeline.losses}) {
+    for (Periods* periods :
+         {&timeline.handoffs, &timeline.single_copy, &timeline.losses, &timeline.rollbacks}) {
       periods->set_condition(false, now);
     }
   } else if (current.term != previous.term) {
     timeline.handoffs.set_condition(true, now);
     if (current.replicas.empty()) {
       timeline.single_copy.set_condition(true, now);
+    }
+    // Only a rollback changes a copy that is already retired.
+    if (!std::equal(previous.retired_copies.begin(), previous.retired_copies.end(),
+                    current.retired_copies.begin())) {
+      environment_.count_probe("rollback");
+      timeline.rollbacks.set_condition(true, now);
     }
     if (current.transfer_source == kNoNode) {
       count_repair_probes(previous, current);
@@ -103,7 +110,7 @@ void LogMonitor::count_repair_probes(const Assignment& previous, const Assignmen
   }
 }
 
-/// Promise 1: only the death of two holders, or of the last reachable card, loses records.
+/// Promise 1: only the death of two holders loses records.
 void LogMonitor::check_loss(PartitionId id, const Assignment& previous) const {
   std::set<NodeId> dead_holders;
   for (const RetiredCopy& retired : previous.retired_copies) {
@@ -111,7 +118,7 @@ void LogMonitor::check_loss(PartitionId id, const Assignment& previous) const {
       dead_holders.insert(retired.copy.holder);
     }
   }
-  const bool had_one_copy = timelines_[id].single_copy.is_open() || timelines_[id].losses.is_open();
+  const bool had_one_copy = timelines_[id].losses.is_open();
   if (dead_holders.size() < (had_one_copy ? 1U : 2U)) {
     throw Violation("needless loss: partition {} had {} dead holder(s) in {}", id,
                     dead_holders.size(), format_assignment(previous));

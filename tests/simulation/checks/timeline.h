@@ -47,6 +47,8 @@ struct PartitionTimeline {
   Periods single_copy;
   /// From a declared loss: a record may disappear.
   Periods losses;
+  /// From a rollback: a write that was in flight when `single_copy` began may be undone or redone.
+  Periods rollbacks;
 };
 
 /// When some card may have applied each decision to new connections to one port. Both are possible

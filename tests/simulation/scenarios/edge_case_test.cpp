@@ -97,6 +97,34 @@ TEST_F(EdgeCaseTest, successor_of_the_last_reachable_card_waits_for_it) {
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(EdgeCaseTest, suspected_copy_survives_the_death_of_the_last_reachable_card) {
+  open_connection();
+  b_.pause_process();
+  commit_repair(b_, nullptr);
+  a_.crash_process(false);
+  cluster_.start_member(a_.get_config().card_id);
+  resume_controller();
+  environment_.run_for(500ms);
+  b_.resume_process();
+  simulation_.wait_until_recovered();
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(EdgeCaseTest, retired_copy_survives_the_death_of_the_last_card_during_its_backfill) {
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  commit_repair(b_, nullptr);
+  cut_data(a_, b_);
+  commit_entry([&](EntryBuilder& builder) {
+    set_suspected(builder, b_.node_id, false);
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, b_.node_id});
+  });
+  a_.crash_process(false);
+  cluster_.start_member(a_.get_config().card_id);
+  resume_controller();
+  EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+  EXPECT_EQ(cluster_.get_state().get_lost_partition_count(), 1);
+}
+
 TEST_F(EdgeCaseTest, copy_that_a_snapshot_skipped_is_an_empty_source) {
   open_connection();
   a_.crash_process(false);

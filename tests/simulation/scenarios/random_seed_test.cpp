@@ -40,6 +40,7 @@ TEST(RandomSeedTest, fixed_seeds_pass_and_reach_the_rare_cases) {
                            "repair_without_replica",
                            "resend_by_client",
                            "resend_to_service_card",
+                           "rollback",
                            "timeout/unavailable"}) {
     EXPECT_GT(results.probe_counts[name], 0) << name;
   }
