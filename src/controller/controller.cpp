@@ -261,7 +261,10 @@ class Controller::Implementation {
       failure_detector_->handle_rebalance_progress(rebalancer_.is_degraded(),
                                                    rebalancer_.is_rebalancing());
       failure_detector_->update_members(builder, now);
-      rebalancer_.add_failover_steps(builder);
+      // An owner without a replica refuses new connections, whereas without a repair they wait.
+      if (!membership_.is_awaiting_restart(builder.get_members(), now)) {
+        rebalancer_.add_failover_steps(builder);
+      }
       // A failover's entry has nothing else, so that it is small and commits quickly.
       if (builder.is_empty() && allows_paced_entry) {
         add_paced_changes(builder, now);

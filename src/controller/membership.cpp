@@ -11,11 +11,35 @@ void Membership::handle_member_change(TimePoint now) {
     const Member* member = state_.find_member(item.first);
     return member == nullptr || member->state != item.second.state;
   });
+  std::erase_if(restarting_cards_, [&](NodeId node) {
+    const Member* member = state_.find_member(node);
+    return member == nullptr || member->state == MemberState::kActive || member->is_leaving;
+  });
   for (const Member& member : state_.get_members()) {
     if (member.state != MemberState::kActive) {
       transitions_.try_emplace(member.node_id, Transition{member.state, now});
     }
+    if (member.role == MemberRole::kServiceCard && member.state == MemberState::kDraining &&
+        !member.is_leaving) {
+      restarting_cards_.insert(member.node_id);
+    }
   }
+}
+
+bool Membership::is_awaiting_restart(const MemberTable& members, TimePoint now) const {
+  // The other half of `max_hold` covers the detection of the fault, and the repair.
+  const auto has_just_stopped = [&](NodeId node) {
+    const PeerRecord& record = peers_.get_record(node);
+    // A card that is heard but does not hear the leader would extend the wait without limit.
+    return !members.is_reachable(node) && !record.is_seeking_leader &&
+           record.last_message_time > now - state_.get_settings().max_hold / 2;
+  };
+  const auto can_hold_copy = [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.is_reachable();
+  };
+  return std::any_of(restarting_cards_.begin(), restarting_cards_.end(), has_just_stopped) &&
+         std::count_if(members.get_members().begin(), members.get_members().end(), can_hold_copy) <
+             2;
 }
 
 void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/entry_builder.h"
@@ -22,6 +23,10 @@ class Membership {
   /// Returns why `joiner` can never be admitted, or an empty string.
   std::string find_join_refusal(const PeerRecord& joiner) const;
 
+  /// Returns whether a repair with `members` would leave no replica, although a drained service
+  /// card has just stopped and its next incarnation is expected.
+  bool is_awaiting_restart(const MemberTable& members, TimePoint now) const;
+
   /// Returns whether a draining member has no partitions or clients left.
   bool is_drained(const Member& member, const AssignmentSummary& summary, TimePoint now) const;
   void remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
@@ -39,6 +44,8 @@ class Membership {
   const PeerRecordTable& peers_;
   /// When each draining or dead member entered its state.
   std::map<NodeId, Transition> transitions_;
+  /// The service cards that are draining but not leaving, or were when they died.
+  std::set<NodeId> restarting_cards_;
 };
 
 }  // namespace flowring

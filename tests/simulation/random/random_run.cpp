@@ -30,7 +30,8 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
   ClusterConfig config;
   config.partition_count = random.draw_element(std::array{4, 4, 8, 8, 16, 16, 32, 64, 128, 256});
   config.host_count = random.draw_element(std::array{1, 2, 3, 5, 16});
-  config.service_card_count = random.draw_integer(is_concurrent ? 2 : 4, 6);
+  config.service_card_count =
+      random.draw_integer(is_concurrent ? 2 : (profile == Profile::kSingleFaults ? 3 : 4), 6);
   config.interface_card_count = random.draw_integer(is_concurrent ? 1 : 2, 3);
   config.controller_count = random.draw_element(std::array{1, 3});
   config.client_count = random.draw_integer(2, 3);
@@ -43,17 +44,6 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
     config.record_limits = {random.draw_integer(1, 6), random.draw_integer(1, 12), 1000};
   }
   return config;
-}
-
-void restart_card(Cluster& cluster, MemberProcess& card, RemoveCardsCommand::Mode mode) {
-  const CardId card_id = card.get_config().card_id;
-  cluster.submit_command(RemoveCardsCommand{{card_id}, "", mode}, [&cluster, &card, card_id](
-                                                                      const AdminResult& result) {
-    if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
-      card.crash_process(true);
-      cluster.start_member(card_id);
-    }
-  });
 }
 
 void start_operator_command(Simulation& simulation, Profile profile) {
@@ -77,10 +67,8 @@ void start_operator_command(Simulation& simulation, Profile profile) {
       cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
       break;
     case 2:
-      // kRestart may leave two cards, so that a single fault would leave no card for a replica.
-      restart_card(cluster, card,
-                   profile == Profile::kSingleFaults ? RemoveCardsCommand::Mode::kDrain
-                                                     : RemoveCardsCommand::Mode::kRestart);
+      cluster.restart_member(
+          card, profile == Profile::kSingleFaults ? random.draw_duration({}, 60ms) : Duration{});
       break;
     case 3:
       cluster.submit_command(

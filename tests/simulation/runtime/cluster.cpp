@@ -100,6 +100,22 @@ MemberProcess& Cluster::start_member(CardId card_id) {
   return process;
 }
 
+void Cluster::restart_member(MemberProcess& card, Duration downtime) {
+  const CardId card_id = card.get_config().card_id;
+  const auto replace_process = [this, &card, card_id, downtime](const AdminResult& result) {
+    if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
+      card.crash_process(true);
+      ++pending_command_count_;
+      environment.schedule_event(downtime, [this, card_id] {
+        --pending_command_count_;
+        start_member(card_id);
+      });
+    }
+  };
+  submit_command(RemoveCardsCommand{{card_id}, "", RemoveCardsCommand::Mode::kRestart},
+                 replace_process);
+}
+
 MemberProcess& Cluster::add_member(MemberRole role) {
   CardId card_id = std::array{kFirstServiceCardId, kFirstInterfaceCardId,
                               kFirstControllerId}[static_cast<std::size_t>(role)];

@@ -43,6 +43,8 @@ class Cluster {
   NodeAddress make_address(std::uint32_t port) const;
   /// Starts a new incarnation. The previous one must have crashed.
   MemberProcess& start_member(CardId card_id);
+  /// Drains `card`, stops it, and starts it again after `downtime`. A refusal is ignored.
+  void restart_member(MemberProcess& card, Duration downtime);
   /// Starts a card with the next unused id of `role`.
   MemberProcess& add_member(MemberRole role);
 
