@@ -17,7 +17,6 @@ using nlohmann::json;
 using namespace std::chrono_literals;
 
 constexpr auto kProbeTimeout = 1s;
-constexpr auto kQueryTimeout = 5s;
 constexpr auto kCommandTimeout = 600s;
 /// How long a request is repeated while no controller leads.
 constexpr auto kElectionTimeout = 10s;
@@ -101,10 +100,11 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
 }
 
 json AdminClient::call_any_controller(const std::string& path,
-                                      const std::optional<std::string>& body) {
+                                      const std::optional<std::string>& body,
+                                      std::chrono::seconds timeout) {
   for (std::size_t attempt = 1;; ++attempt) {
     try {
-      return call_controller(controllers_[preferred_index_], path, body, kQueryTimeout);
+      return call_controller(controllers_[preferred_index_], path, body, timeout);
     } catch (const HttpError& error) {
       if (error.get_status() != kHttpUnavailable || attempt == controllers_.size()) throw;
       preferred_index_ = (preferred_index_ + 1) % controllers_.size();

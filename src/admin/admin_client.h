@@ -21,6 +21,8 @@ std::string format_admin_url(const NodeAddress& controller);
 /// Calls the admin API. Not thread-safe. Methods throw HttpError.
 class AdminClient {
  public:
+  static constexpr std::chrono::seconds kQueryTimeout{5};
+
   /// `authority_file` is the only certificate authority that the client trusts.
   AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key,
               std::filesystem::path authority_file);
@@ -34,7 +36,8 @@ class AdminClient {
   nlohmann::json list_host_members(const std::string& host);
   /// Tries each controller once, leading or not. A request with a `body` is a POST.
   nlohmann::json call_any_controller(const std::string& path,
-                                     const std::optional<std::string>& body = std::nullopt);
+                                     const std::optional<std::string>& body = std::nullopt,
+                                     std::chrono::seconds timeout = kQueryTimeout);
 
  private:
   /// Polls `should_abort`, if given, while it waits for the response.

@@ -7,6 +7,7 @@
 #include "cli/count.h"
 #include "cli/launcher/card_operations.h"
 #include "cli/launcher/cluster_start.h"
+#include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
 #include "transport/transport_config.h"
 
@@ -70,6 +71,7 @@ void run_down_command(const GlobalOptions& options, bool skips_wait) {
   std::size_t stopped_count = 0;
   if (directory.has_host_state()) {
     const FileDescriptor lock = directory.acquire_lock();
+    if (!skips_wait) drain_host(directory);
     std::vector<ProcessHandle> processes;
     for (const std::string& name : directory.list_process_names()) {
       processes.push_back(read_pid_file(directory.get_pid_path(name)));
@@ -137,7 +139,8 @@ void register_down_command(CLI::App& app, GlobalOptions& options) {
   CLI::App& command = *app.add_subcommand("down", "Stop the cluster's processes on this host");
   const CLI::Option* no_wait_flag =
       command.add_flag("--no-wait")
-          ->description("Do not wait for init to reap the exited processes");
+          ->description(
+              "Neither move the records to other hosts, nor wait for init to reap the processes");
   command.callback([no_wait_flag, &options] { run_down_command(options, !no_wait_flag->empty()); });
 }
 

@@ -50,7 +50,7 @@ def test_spread_control_plane_survives_the_first_host(start_cluster, create_clus
     assert hosts[2].run_json("settings", "show")["max_hold_ms"] >= 3000  # Covers etcd elections.
     finish_traffic(hosts[3].start_traffic(1))
 
-    first_host.run("down")
+    first_host.run("down", "--no-wait")
     hosts[2].run("card", "remove", "--host", "host1", "--force")
     status = hosts[3].wait_until_balanced()
     assert len(status["service_cards"]) == 4

@@ -108,6 +108,15 @@ DaemonConfig find_local_daemon(const ClusterDirectory& directory, CardId id) {
                   directory.get_path().string()));
 }
 
+/// A member that runs but has not caught up cannot replace another one that fails.
+void wait_until_etcd_is_healthy(const ClusterDirectory& directory, const HostState& state,
+                                const Launch& launch) {
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    launch.wait_until(get_etcd_process_name(index) + " is healthy",
+                      [&] { return is_etcd_healthy(directory, state.etcd_members[index]); });
+  }
+}
+
 void restart_etcd_member(const ClusterDirectory& directory, const HostState& state,
                          std::size_t index) {
   Launch launch(directory, state);
@@ -116,8 +125,7 @@ void restart_etcd_member(const ClusterDirectory& directory, const HostState& sta
     const FileDescriptor lock = directory.acquire_lock();
     launch.restart_etcd_member(index);
   }
-  launch.wait_until(get_etcd_process_name(index) + " is healthy",
-                    [&] { return is_etcd_healthy(directory, state.etcd_members[index]); });
+  wait_until_etcd_is_healthy(directory, state, launch);
 }
 
 void restart_relay(const ClusterDirectory& directory, const HostState& state) {
@@ -248,7 +256,9 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   for (const DaemonConfig& daemon : load_member_configs(directory, members)) {
     restart_if_crashed(get_process_name(daemon), [&] { launch.restart_daemon(daemon); });
   }
-  if (restarted_count != 0) launch.wait_until_serving(client);
+  if (restarted_count == 0) return 0;
+  wait_until_etcd_is_healthy(directory, state, launch);
+  launch.wait_until_serving(client);
   return restarted_count;
 }
 
