@@ -1,5 +1,7 @@
 """Conditions on `flowring status` that must hold after a failover and after a recovery."""
 
+import json
+import subprocess
 from collections.abc import Sequence
 
 from .deployment import Deployment, JsonObject, Process, index_members, wait_until_empty
@@ -29,8 +31,19 @@ def wait_for_failover(deployment: Deployment, failed_processes: Sequence[Process
     wait_until_empty(find_problems)
 
 
+def is_etcd_healthy(member: Process) -> bool:
+    """Returns whether a read through the member's log succeeds, so that it has caught up."""
+    host = member.host
+    address = json.loads((host.directory / "host.json").read_text())["etcd_members"][member.id - 1]
+    command = [*host.command_prefix, "curl", "--fail", "--max-time", "2", "--noproxy", "*",
+               f"https://{address['ip_address']}:{address['client_port']}/health"]
+    for option, name in (("--cacert", "ca.pem"), ("--cert", "host.pem"), ("--key", "host.key")):
+        command += [option, str(host.directory / "tls" / name)]
+    return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+
 def wait_for_convergence(deployment: Deployment) -> None:
-    """Waits until every process is an active member, nothing moves and no copy is retired."""
+    """Waits until etcd is healthy, every member is active, nothing moves and no copy is retired."""
     processes = [process for role in MEMBER_ROLES for process in deployment.list_processes(role)]
 
     def find_problems() -> list[str]:
@@ -42,10 +55,10 @@ def wait_for_convergence(deployment: Deployment) -> None:
             for name, expected in (("state", "active"), ("ring_version", status["ring_version"])):
                 if member.get(name) != expected:
                     problems.append(f"{process} has {name}={member.get(name)}, not {expected}")
-        problems += [f"{process} has exited" for process in deployment.list_processes("etcd")
-                     if not process.is_running()]
         return problems + list_nonzero_gauges(status, "retired_copy_count")
 
+    wait_until_empty(lambda: [f"{member} is not healthy" for member
+                              in deployment.list_processes("etcd") if not is_etcd_healthy(member)])
     wait_until_empty(find_problems)
 
 

@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import shutil
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,26 @@ def pytest_addoption(parser):
     parser.addoption(
         "--conformance-directory", type=Path, help="captures with the Linux kernel's verdicts"
     )
+
+
+def delete_unless_failed(directory, session):
+    """Yields `directory`, and then deletes it unless a test has failed meanwhile."""
+    failure_count = session.testsfailed
+    yield directory
+    if session.testsfailed == failure_count:
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """pytest would keep three runs, and each etcd member preallocates over 100 MB."""
+    yield from delete_unless_failed(tmp_path, request.session)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def base_directory(tmp_path_factory, request):
+    """Also holds the directories of the fixtures that several tests share."""
+    yield from delete_unless_failed(tmp_path_factory.getbasetemp(), request.session)
 
 
 @pytest.fixture
