@@ -75,11 +75,9 @@ Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation
 
 Arena::~Arena() = default;
 
-double Arena::get_resident_headroom() const {
+double Arena::read_resident_headroom() const {
   const std::size_t used_size = implementation_->used_size;
-  if (used_size == 0) {
-    return 1;  // The first allocation starts the background threads.
-  }
+  is_headroom_resident_ = implementation_->prefaulter.has_reached_target();
   return (static_cast<double>(implementation_->prefaulter.get_resident_size()) -
           static_cast<double>(used_size)) /
          static_cast<double>(compute_headroom(used_size));
@@ -93,6 +91,7 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   const auto end_offset = static_cast<std::size_t>(start - arena.bytes.data()) + size;
   if (end_offset > arena.used_size) {
     arena.used_size = end_offset;
+    is_headroom_resident_ = false;
     arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset));
   }
   return start;

@@ -25,18 +25,23 @@ class Arena final : public std::pmr::memory_resource {
 
   /// Returns the resident fraction of the headroom beyond the highest allocation. It falls below 1
   /// while allocation outpaces the background threads, and below 0 once it has overtaken them.
-  double get_resident_headroom() const;
+  double get_resident_headroom() const {
+    return is_headroom_resident_ ? 1 : read_resident_headroom();
+  }
   /// Returns the end offset of the highest allocation so far.
   std::size_t get_used_size() const;
 
  private:
   struct Implementation;
 
+  double read_resident_headroom() const;
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void* pointer, std::size_t size, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<Implementation> implementation_;
+  /// True until an allocation requests more pages, and again once they are resident.
+  mutable bool is_headroom_resident_ = true;
 };
 
 }  // namespace flowring

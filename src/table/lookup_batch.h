@@ -45,10 +45,6 @@ class LookupBatch {
       const TableView<Address>& table = tables[get_partition(request.hash, partition_count)];
       *lookup++ = {&request, table.get_home_slot(request.hash), first_tag++, table.tags};
     }
-    const std::size_t prefetch_end = std::min(lookups_.size(), kPrefetchDistance);
-    for (std::size_t index = first_index; index < prefetch_end; ++index) {
-      prefetch_line(lookups_[index].slot);
-    }
     return added;
   }
 
@@ -57,23 +53,30 @@ class LookupBatch {
   }
   void clear() { lookups_.clear(); }
 
-  /// The steps of run_lookups(). The first one visits the lookups that end in their home bucket.
+  /// This and the following methods are the steps of run_lookups(). A prefetch retires only after
+  /// its page walk, so the walks overlap only in a tight loop.
+  void prefetch_group(std::size_t start) {
+    for (const Lookup<Address>& lookup : get_group(start)) {
+      prefetch_line(lookup.slot);
+    }
+  }
+
+  /// Visits the lookups that end in their home bucket.
   template <typename Visitor>
   void probe_home_buckets(Visitor visit) {
     unhandled_masks_.assign((lookups_.size() + kMaskSize - 1) / kMaskSize, 0);
     unfinished_.resize(lookups_.size(), boost::container::default_init);
     Lookup<Address>** unfinished_end = unfinished_.data();
-    Lookup<Address>* lookup = lookups_.data();
-    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
-      if (count > kPrefetchDistance) {
-        prefetch_line(lookup[kPrefetchDistance].slot);
-      }
-      if (probe_bucket(*lookup)) [[likely]] {
-        finish_lookup(*lookup, visit);
-      } else {
-        lookup->slot += lookup->slot->get_probe_step(lookup->request->hash);
-        prefetch_line(lookup->slot);
-        *unfinished_end++ = lookup;
+    for (std::size_t start = 0; start < lookups_.size(); start += kGroupSize) {
+      prefetch_group(start + kGroupSize);
+      for (Lookup<Address>& lookup : get_group(start)) {
+        if (probe_bucket(lookup)) [[likely]] {
+          finish_lookup(lookup, visit);
+        } else {
+          lookup.slot += lookup.slot->get_probe_step(lookup.request->hash);
+          prefetch_line(lookup.slot);
+          *unfinished_end++ = &lookup;
+        }
       }
     }
     unfinished_.resize(unfinished_end - unfinished_.data());
@@ -114,8 +117,13 @@ class LookupBatch {
   }
 
  private:
-  static constexpr std::size_t kPrefetchDistance = 64;
+  static constexpr std::size_t kGroupSize = 64;
   static constexpr std::size_t kMaskSize = 64;
+
+  std::span<Lookup<Address>> get_group(std::size_t start) {
+    return {lookups_.data() + std::min(start, lookups_.size()),
+            lookups_.data() + std::min(start + kGroupSize, lookups_.size())};
+  }
 
   /// Moves `lookup.slot` from the start of a bucket to the end of the probe and returns true, or
   /// else to the bucket's last slot.
@@ -156,6 +164,7 @@ class LookupBatch {
 /// it has not handled. The batches take turns, so that one computes while the other's lines arrive.
 template <typename Visitor, typename... Addresses>
 void run_lookups(const Visitor& visit, LookupBatch<Addresses>&... batches) {
+  (batches.prefetch_group(0), ...);
   (batches.probe_home_buckets(visit), ...);
   for (std::size_t bucket_count = 1;; bucket_count = kBucketsPerRound) {
     std::size_t unfinished_count = 0;

@@ -22,6 +22,7 @@ class PagePrefaulter {
 
   void set_target_size(std::size_t size);
   std::size_t get_resident_size() const { return resident_page_count_ * kHugePageSize; }
+  bool has_reached_target() const { return resident_page_count_ == requested_page_count_; }
 
  private:
   void fault_pages();
