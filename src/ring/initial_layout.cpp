@@ -9,10 +9,17 @@ namespace {
 
 constexpr std::size_t kCandidateCount = 16;
 
+/// In a ring of many cards, each has this many neighbours, which are both its replicas and its
+/// owners. Fewer mean fewer queues to poll and fuller messages, but each inherits more of a failed
+/// card. See journal/packet-path-speed.md.
+constexpr std::uint32_t kNeighbourCount = 16;
+constexpr std::uint32_t kMinCardCountForRepetition = 24;
+
 /// Returns the card of each token in clockwise order: a shuffle in which each next token is the
-/// best of a few random candidates.
+/// best of a few random candidates. If `is_mirrored`, the order will also be used in reverse.
 std::vector<CardIndex> order_tokens(const CardSet& cards,
-                                    std::span<const std::uint32_t> token_counts, Sampler& sampler) {
+                                    std::span<const std::uint32_t> token_counts, bool is_mirrored,
+                                    Sampler& sampler) {
   std::vector<CardIndex> order;
   for (CardIndex card = 0; card < cards.size(); ++card) {
     order.insert(order.end(), token_counts[card], card);
@@ -36,6 +43,28 @@ std::vector<CardIndex> order_tokens(const CardSet& cards,
     }
     std::swap(order[index], order[best]);
     ++successor_counts[order[index]];
+    pair_counts[std::size_t{order[index]} * cards.size() + previous] += is_mirrored ? 1 : 0;
+  }
+  return order;
+}
+
+/// Repeats the order of a few tokens per card, alternately forwards and backwards.
+std::vector<CardIndex> order_repeated_tokens(const CardSet& cards,
+                                             std::span<const std::uint32_t> token_counts,
+                                             Sampler& sampler) {
+  const std::uint32_t repetition_count = std::ranges::min(token_counts) / kNeighbourCount * 2;
+  if (cards.size() < kMinCardCountForRepetition || repetition_count == 0) {
+    return order_tokens(cards, token_counts, false, sampler);
+  }
+  std::vector<std::uint32_t> cycle_token_counts;
+  for (const std::uint32_t token_count : token_counts) {
+    cycle_token_counts.push_back(token_count / repetition_count);
+  }
+  std::vector<CardIndex> cycle = order_tokens(cards, cycle_token_counts, true, sampler);
+  std::vector<CardIndex> order;
+  for (std::uint32_t repetition = 0; repetition < repetition_count; ++repetition) {
+    order.insert(order.end(), cycle.begin(), cycle.end());
+    std::reverse(cycle.begin() + 1, cycle.end());
   }
   return order;
 }
@@ -45,7 +74,11 @@ std::vector<CardIndex> order_tokens(const CardSet& cards,
 std::vector<Token> build_initial_tokens(const CardSet& cards,
                                         std::span<const std::uint32_t> token_counts,
                                         std::uint32_t partition_count, Sampler& sampler) {
-  std::vector<CardIndex> order = order_tokens(cards, token_counts, sampler);
+  std::vector<CardIndex> order = order_repeated_tokens(cards, token_counts, sampler);
+  std::vector<std::uint32_t> ordered_counts(cards.size());
+  for (const CardIndex card : order) {
+    ++ordered_counts[card];
+  }
   order.resize(std::min<std::size_t>(order.size(), partition_count));
   std::vector<Token> tokens;
   tokens.reserve(order.size());
@@ -53,7 +86,7 @@ std::vector<Token> build_initial_tokens(const CardSet& cards,
   PartitionId end = 0;
   for (const CardIndex card : order) {
     const auto later_token_count = static_cast<std::uint32_t>(order.size() - tokens.size() - 1);
-    exact_end += cards[card].owned_share * partition_count / token_counts[card];
+    exact_end += cards[card].owned_share * partition_count / ordered_counts[card];
     end = std::clamp(static_cast<PartitionId>(std::lround(exact_end)), end + 1,
                      partition_count - later_token_count);
     tokens.push_back({end - 1, cards[card].id, cards[card].is_on_dominant_host});
