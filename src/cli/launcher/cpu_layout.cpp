@@ -78,7 +78,8 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   CpuLayout layout{parse_cpu_list(overrides.service_cpus, machine),
                    parse_cpu_list(overrides.interface_cpus, machine),
                    {}};
-  if (overrides.service_cpus.empty() && overrides.interface_cpus.empty()) {
+  const bool is_automatic = overrides.service_cpus.empty() && overrides.interface_cpus.empty();
+  if (is_automatic) {
     layout = choose_card_cpus(machine, counts);
   }
   layout.client_cpus = client_cpus;
@@ -91,7 +92,9 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                  });
     // The other cores take the controller and the page faults, which would otherwise stall cards.
     const std::size_t max_client_count = std::max(4U, machine.core_count * 3 / 16);
-    layout.client_cpus.resize(std::min(layout.client_cpus.size(), max_client_count));
+    for (; layout.client_cpus.size() > max_client_count; layout.client_cpus.pop_back()) {
+      if (is_automatic) layout.spare_cpus.push_back(layout.client_cpus.back());
+    }
   }
   return layout;
 }
@@ -99,16 +102,21 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
 void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
                  std::vector<DaemonConfig>& new_cards) {
   std::map<int, int> card_counts;
+  std::map<MemberRole, int> max_card_counts;
   std::set<int> dedicated_cpus;
   for (const DaemonConfig& card : existing_cards) {
     for (const int cpu : card.cpus) {
-      ++card_counts[cpu];
+      max_card_counts[card.role] = std::max(max_card_counts[card.role], ++card_counts[cpu]);
       if (card.dedicated_cpu) dedicated_cpus.insert(cpu);
     }
   }
   for (DaemonConfig& card : new_cards) {
     std::vector<int> cpus =
         card.role == MemberRole::kServiceCard ? layout.service_cpus : layout.interface_cpus;
+    const auto is_full = [&](int cpu) { return card_counts[cpu] >= max_card_counts.at(card.role); };
+    if (max_card_counts.contains(card.role) && std::all_of(cpus.begin(), cpus.end(), is_full)) {
+      cpus.insert(cpus.end(), layout.spare_cpus.begin(), layout.spare_cpus.end());
+    }
     // A card with a dedicated CPU never yields it. If no other is left, the card stays unpinned.
     std::erase_if(cpus, [&](int cpu) { return dedicated_cpus.contains(cpu); });
     if (cpus.empty()) continue;

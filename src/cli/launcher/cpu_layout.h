@@ -13,6 +13,8 @@ struct CpuLayout {
   std::vector<int> service_cpus;
   std::vector<int> interface_cpus;
   std::vector<int> client_cpus;
+  /// The CPUs of no role, in a layout that plan_cpu_layout() chose by itself.
+  std::vector<int> spare_cpus{};
 };
 
 /// The text of --service-cpus, --interface-cpus and --client-cpus. Empty if not given.
@@ -27,7 +29,7 @@ struct CpuOverrides {
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           const CpuOverrides& overrides = {});
 
-/// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`.
+/// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`. A card that would raise the number of cards per CPU may get a spare CPU instead.
 void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
                  std::vector<DaemonConfig>& new_cards);
 

@@ -108,6 +108,15 @@ TEST(CpuLayoutTest, OtherCardsShareCoresEvenly) {
   }
 }
 
+TEST(CpuLayoutTest, AnAddedCardTakesASpareCoreOnlyIfItsRoleHasNoVacancy) {
+  const CpuLayout layout{{0, 1}, {2}, {3}, {4}};
+  std::vector<DaemonConfig> cards = place_cards(layout, {5, 1});
+  for (const int expected_cpu : {1, 4, 0}) {
+    cards.push_back(place_cards(layout, {1, 0}, cards)[0]);
+    EXPECT_EQ(cards.back().cpus, std::vector{expected_cpu});
+  }
+}
+
 TEST(CpuLayoutTest, SmallClustersAndSmallMachinesAreNotPinned) {
   EXPECT_TRUE(plan_cpu_layout(make_machine(32), {8, 4}).service_cpus.empty());
   EXPECT_TRUE(plan_cpu_layout(make_machine(2), {4, 2}).service_cpus.empty());
