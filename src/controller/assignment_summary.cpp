@@ -22,6 +22,7 @@ void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t cou
   for (const Copy& replica : assignment.replicas) {
     if (assignment.owner.is_complete && !replica.is_complete) {
       usage_by_node[owner].backfill_count += count;
+      usage_by_node[replica.holder].incoming_backfill_count += count;
     }
     add_copy(replica.holder);
   }

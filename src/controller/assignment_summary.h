@@ -17,6 +17,8 @@ struct CardUsage {
   std::uint32_t incoming_transfer_count = 0;
   /// Owned partitions with an incomplete replica.
   std::uint32_t backfill_count = 0;
+  /// Incomplete replicas.
+  std::uint32_t incoming_backfill_count = 0;
   /// Retired copies from which it could answer, if it has not applied their repair.
   std::uint32_t retired_owner_count = 0;
 

@@ -17,6 +17,8 @@ constexpr double kMinHeardFractionForSilence = 0.5;
 /// A controller that always runs late must still finish a failover.
 constexpr int kMaxProbeExtensionCount = 2;
 constexpr int kMaxBackoffExponent = 5;
+/// This many entries may be in transit to a card that rejoins.
+constexpr int kMaxMissingEntryCount = 4;
 /// The back-off ends when a card stays unsuspected for this multiple of `rejoin_delay`.
 constexpr int kBackoffResetFactor = 20;
 /// The limit of the stall allowance, as a multiple of `heartbeat_timeout`.
@@ -177,7 +179,10 @@ void FailureDetector::add_rejoins(EntryBuilder& builder, TimePoint now) {
     }
     // A back-off is not worth refusing every new connection.
     const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;
-    if (is_needed || has_backoff_elapsed(member, now)) {
+    // A card that is still applying the entries that it missed would grant its leases late.
+    const bool is_current =
+        peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
+    if (is_needed || (is_current && has_backoff_elapsed(member, now))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.failure_reason.clear();

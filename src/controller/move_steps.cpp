@@ -9,6 +9,12 @@ namespace {
 /// The pacing settings apply per this many partitions of a card, because the cards of a small
 /// cluster own many small partitions.
 constexpr std::uint32_t kPacingPartitionCount = 2048;
+/// The records in one card's open transfers, as the old owner or as the new one. Their packets wait
+/// while all their idle ages pass between the two cards.
+constexpr std::uint64_t kMaxTransferRecordCount = 16384;
+/// The records in one card's planned backfills. Until its turn, an incomplete replica only adds to
+/// the cost of each write.
+constexpr std::uint64_t kMaxBackfillRecordCount = 262144;
 
 /// Returns how many more planned backfills may be open in the whole cluster. This bounds the size
 /// of an entry and the copy traffic when hundreds of cards join together.
@@ -22,14 +28,6 @@ std::int64_t compute_backfill_budget(const ClusterState& state, const Assignment
       state.get_settings().max_open_backfills,
       kCardShareCount * state.get_partition_count() / std::ssize(summary.usage_by_node));
   return limit - std::max<std::int64_t>(open_count - summary.degraded_partition_count, 0);
-}
-
-/// Returns how many transfers one card may have open as the old owner, and as the new one. Their
-/// packets wait while the idle ages of all their records pass between the two cards.
-std::uint64_t compute_transfer_limit(const ClusterState& state, const PeerRecordTable& peers) {
-  constexpr std::uint64_t kMaxTransferRecordCount = 16384;
-  return 1 +
-         kMaxTransferRecordCount * state.get_partition_count() / (peers.count_connections() + 1);
 }
 
 class MovePlanner {
@@ -87,33 +85,41 @@ class MovePlanner {
 
   /// Returns false if a pacing limit forbids `step` for one more partition of `owner`.
   bool reserve_capacity(const PartitionStep& step, NodeId owner) {
-    if (step.kind == StepKind::kTransfer) {
-      return reserve_transfer(summary_.usage_by_node.at(owner),
-                              summary_.usage_by_node.at(step.node));
+    if (step.kind == StepKind::kRemoveReplica) {
+      return true;
     }
-    return step.kind == StepKind::kRemoveReplica ||
-           reserve_backfill(summary_.usage_by_node.at(owner));
+    CardUsage& receiver = summary_.usage_by_node[step.node];
+    CardUsage& sender = summary_.usage_by_node.at(owner);
+    return step.kind == StepKind::kTransfer ? reserve_transfer(sender, receiver)
+                                            : reserve_backfill(sender, receiver);
   }
 
-  bool reserve_transfer(CardUsage& old_owner, CardUsage& new_owner) const {
-    if (old_owner.open_transfer_count >=
-            scale_limit(state_.get_settings().max_open_transfers, old_owner) ||
-        std::max(old_owner.open_transfer_count, new_owner.incoming_transfer_count) >=
-            transfer_limit_) {
+  bool reserve_transfer(CardUsage& sender, CardUsage& receiver) const {
+    if (sender.open_transfer_count >=
+            scale_limit(state_.get_settings().max_open_transfers, sender) ||
+        estimate_record_count(
+            std::max(sender.open_transfer_count, receiver.incoming_transfer_count)) >=
+            kMaxTransferRecordCount) {
       return false;
     }
-    ++old_owner.open_transfer_count;
-    ++new_owner.incoming_transfer_count;
+    ++sender.open_transfer_count;
+    ++receiver.incoming_transfer_count;
     return true;
   }
 
-  bool reserve_backfill(CardUsage& owner) {
-    if (owner.backfill_count >= scale_limit(state_.get_settings().max_open_backfills, owner) ||
+  bool reserve_backfill(CardUsage& sender, CardUsage& receiver) {
+    if (sender.backfill_count >= scale_limit(state_.get_settings().max_open_backfills, sender) ||
+        estimate_record_count(receiver.incoming_backfill_count) >= kMaxBackfillRecordCount ||
         backfill_budget_-- <= 0) {
       return false;
     }
-    ++owner.backfill_count;
+    ++sender.backfill_count;
+    ++receiver.incoming_backfill_count;
     return true;
+  }
+
+  std::uint64_t estimate_record_count(std::uint32_t partition_count) const {
+    return connection_count_ * partition_count / state_.get_partition_count();
   }
 
   std::uint32_t scale_limit(std::uint32_t setting, const CardUsage& owner) const {
@@ -127,7 +133,7 @@ class MovePlanner {
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
-  std::uint64_t transfer_limit_ = compute_transfer_limit(state_, peers_);
+  std::uint64_t connection_count_ = peers_.count_connections();
 };
 
 }  // namespace

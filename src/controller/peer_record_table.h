@@ -21,6 +21,8 @@ struct PeerRecord {
 
   // From the last heartbeat.
   RingVersion heartbeat_version = 0;
+  /// How many entries the controller had beyond `heartbeat_version` when it arrived.
+  std::int64_t missing_entry_count = 0;
   bool is_seeking_leader = false;
   std::optional<Member> join_request;
   RingVersion observed_version = 0;

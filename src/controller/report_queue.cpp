@@ -52,7 +52,10 @@ void ReportQueue::add_completion_steps(const QueuedReport& queued, EntryBuilder&
     if (replica != nullptr && replica->created_version == item.created_version() &&
         !replica->is_complete) {
       builder.add_step(make_step(StepKind::kMarkComplete, item.partition(), item.holder()));
-      summary.usage_by_node[queued.sender].backfill_count -= assignment->owner.is_complete ? 1 : 0;
+      if (assignment->owner.is_complete) {
+        --summary.usage_by_node[queued.sender].backfill_count;
+        --summary.usage_by_node[item.holder()].incoming_backfill_count;
+      }
     }
   }
 }
@@ -66,6 +69,7 @@ std::uint64_t ReportQueue::add_transfer_steps(const QueuedReport& queued, EntryB
         assignment->transfer_source != kNoNode) {
       builder.add_step(make_step(StepKind::kFinishTransfer, item.partition()));
       --summary.usage_by_node[assignment->transfer_source].open_transfer_count;
+      --summary.usage_by_node[queued.sender].incoming_transfer_count;
       moved_record_count += item.record_count();
     }
   }

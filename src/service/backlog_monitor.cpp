@@ -27,6 +27,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const Window window = std::exchange(window_, {});
   window_end_time_ = now + kWindowDuration;
   finished_cycle_count_ += window.cycle_count;
+  transit_delay_ += kWindowDuration / 2000;  // The next request with less delay lowers it again.
 
   const bool is_backlogged = has_long_queue(window);
   backlog_window_count_ = is_backlogged ? backlog_window_count_ + 1 : 0;

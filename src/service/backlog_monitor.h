@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -28,6 +29,7 @@ class BacklogMonitor {
     window_.request_count += request_count;
     window_.max_remaining_hold =
         std::max(window_.max_remaining_hold, std::max(deadline, now) - now);
+    record_delay(settings_.max_hold - (std::max(deadline, now) - now), now);
   }
 
   /// Records how many creations a replica that is still answering has yet to acknowledge.
@@ -51,6 +53,9 @@ class BacklogMonitor {
     }
   }
 
+  /// Returns true while packets queue for this card. Unlike get_level(), it reacts within a few
+  /// cycles.
+  bool are_packets_delayed(TimePoint now) const { return now < delay_end_time_; }
   OverloadLevel get_level() const { return level_; }
   void fill_statistics(CardStatistics& statistics) const;
 
@@ -65,6 +70,16 @@ class BacklogMonitor {
     Duration max_remaining_hold{};
   };
 
+  void record_delay(Duration delay, TimePoint now) {
+    constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(1);
+    constexpr int kMinDelayedCycleCount = 4;
+    transit_delay_ = std::clamp(delay, Duration::zero(), transit_delay_);
+    delayed_cycle_mask_ =
+        2 * delayed_cycle_mask_ + (delay > 3 * transit_delay_ + kMaxQueueingDelay ? 1 : 0);
+    if (std::popcount(delayed_cycle_mask_) >= kMinDelayedCycleCount) {
+      delay_end_time_ = now + kMaxQueueingDelay;
+    }
+  }
   void finish_window(TimePoint now);
   bool has_long_queue(const Window& window) const;
 
@@ -83,6 +98,12 @@ class BacklogMonitor {
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.
   std::uint32_t delayed_window_count_ = 0;
   Duration first_delay_{};
+
+  /// The lowest recent delay of a request, which is the network's part of it.
+  Duration transit_delay_{};
+  /// One bit for each of the last 16 cycles.
+  std::uint16_t delayed_cycle_mask_ = 0;
+  TimePoint delay_end_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

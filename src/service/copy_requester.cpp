@@ -21,16 +21,18 @@ void CopyRequester::add_partition(const Partition& partition) {
 void CopyRequester::handle_complete_copy(const Partition& partition) {
   RequestQueue& queue = get_queue(partition);
   queue.has_progress = true;
+  queue.entry_count = partition.copy.get_entry_count();
   const std::size_t min_window = queue.entry_budget == kMaxEntryBudget ? kMinWindow : 1;
-  queue.window = std::clamp(queue.entry_budget / (partition.copy.get_entry_count() + 1), min_window,
-                            kMaxWindow);
+  queue.window = std::clamp(queue.entry_budget / (queue.entry_count + 1), min_window, kMaxWindow);
 }
 
-TimePoint CopyRequester::send_requests(TimePoint now) {
-  return std::min({send_requests(merges_, now), send_requests(backfills_, now)});
+TimePoint CopyRequester::send_requests(bool are_packets_delayed, TimePoint now) {
+  return std::min(
+      {send_requests(merges_, false, now), send_requests(backfills_, are_packets_delayed, now)});
 }
 
-TimePoint CopyRequester::send_requests(RequestQueue& queue, TimePoint now) {
+TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_delayed,
+                                       TimePoint now) {
   if (queue.unrequested.empty()) {
     queue.window = kMinWindow;
     return TimePoint::max();
@@ -51,11 +53,13 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, TimePoint now) {
       queue.window = std::min(queue.window + 2, kMaxWindow);
     }
   }
+  queue.pacer.advance_time(are_packets_delayed, now);
   for (; !queue.unrequested.empty() && queue.requested.size() < queue.window &&
-         store_.get_resident_headroom() >= kMinHeadroomForBackfill;
+         queue.pacer.may_copy() && store_.get_resident_headroom() >= kMinHeadroomForBackfill;
        queue.unrequested.pop_front()) {
     if (const Partition* partition = find_incomplete_partition(queue.unrequested.front())) {
       request_entries(*partition);
+      queue.pacer.record_copy(queue.entry_count);
       queue.requested.emplace_back(queue.unrequested.front()).request_time = now;
     }
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "service/copy_pacer.h"
 #include "service/partition_store.h"
 
 namespace flowring {
@@ -21,7 +22,7 @@ class CopyRequester {
   void handle_complete_copy(const Partition& partition);
 
   /// Returns the latest time for the next call.
-  TimePoint send_requests(TimePoint now);
+  TimePoint send_requests(bool are_packets_delayed, TimePoint now);
 
  private:
   struct PendingCopy {
@@ -50,12 +51,15 @@ class CopyRequester {
     /// A copy has completed since the last send_requests().
     bool has_progress = false;
     TimePoint progress_time{};
+    /// Of the last partition received.
+    std::uint32_t entry_count = 0;
+    CopyPacer pacer;
   };
 
   RequestQueue& get_queue(const Partition& partition) {
     return partition.role == PartitionRole::kOwner ? merges_ : backfills_;
   }
-  TimePoint send_requests(RequestQueue& queue, TimePoint now);
+  TimePoint send_requests(RequestQueue& queue, bool are_packets_delayed, TimePoint now);
   /// Returns nullptr if the copy no longer needs the request.
   const Partition* find_incomplete_partition(const PendingCopy& pending) const;
   void request_entries(const Partition& partition);

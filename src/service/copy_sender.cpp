@@ -6,13 +6,9 @@
 
 namespace flowring {
 
-TimePoint CopySender::send_copies(TimePoint now) {
+TimePoint CopySender::send_copies(bool are_packets_delayed, TimePoint now) {
   constexpr std::int64_t kEntriesPerStep = 2048;
   constexpr std::int64_t kEntriesPerRequest = 8;
-  // Pacing leaves most of the card's time to its packets.
-  constexpr Duration kPlannedEntryInterval = std::chrono::nanoseconds(250);
-  constexpr Duration kRepairEntryInterval = std::chrono::nanoseconds(150);
-  constexpr Duration kMaxPacingCredit = std::chrono::microseconds(500);
 
   std::erase_if(unacknowledged_backfills_,
                 [&](const CopyRequest& request) { return finish_backfill(request); });
@@ -22,8 +18,10 @@ TimePoint CopySender::send_copies(TimePoint now) {
     next_retry_time_ = now + state_.get_settings().lease_duration / 4;
   }
 
-  for (std::int64_t budget = kEntriesPerStep;
-       budget > 0 && !requests_.empty() && now >= next_send_time_;
+  if (!requests_.empty()) {
+    pacer_.advance_time(are_packets_delayed && !has_merge_request_, now);
+  }
+  for (std::int64_t budget = kEntriesPerStep; budget > 0 && !requests_.empty() && pacer_.may_copy();
        budget -= kEntriesPerRequest, requests_.pop_front()) {
     const CopyRequest& request = requests_.front();
     const PartitionCopy* copy = find_requested_copy(request);
@@ -36,10 +34,7 @@ TimePoint CopySender::send_copies(TimePoint now) {
       continue;
     }
     budget -= copy->get_entry_count();
-    const bool is_planned = state_.get_assignment(request.item.partition).replicas.size() > 1;
-    next_send_time_ =
-        std::max(next_send_time_, now - kMaxPacingCredit) +
-        copy->get_entry_count() * (is_planned ? kPlannedEntryInterval : kRepairEntryInterval);
+    pacer_.record_copy(copy->get_entry_count());
     if (is_backfill) {
       send_backfill(request, now);
     } else {
@@ -47,8 +42,9 @@ TimePoint CopySender::send_copies(TimePoint now) {
     }
   }
   if (!requests_.empty()) {
-    return std::max(now, next_send_time_);
+    return pacer_.may_copy() ? now : pacer_.get_next_copy_time();
   }
+  has_merge_request_ &= !blocked_requests_.empty();
   return blocked_requests_.empty() ? TimePoint::max() : next_retry_time_;
 }
 

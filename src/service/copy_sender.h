@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "service/copy_pacer.h"
 #include "service/partition_store.h"
 #include "service/progress_reporter.h"
 
@@ -20,11 +21,12 @@ class CopySender {
   /// `item` is a kBackfillRequest or a kMergeRequest.
   void add_request(NodeId requester, const ItemHeader& item) {
     requests_.push_back({requester, item});
+    has_merge_request_ |= item.type == ItemType::kMergeRequest;
   }
 
   /// Sends a bounded number of entries, and reports acknowledged backfills.
   /// Returns the latest time for the next call.
-  TimePoint send_copies(TimePoint now);
+  TimePoint send_copies(bool are_packets_delayed, TimePoint now);
 
   std::uint64_t get_copied_record_count() const { return copied_record_count_; }
 
@@ -52,7 +54,9 @@ class CopySender {
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.
   std::vector<CopyRequest> blocked_requests_;
-  TimePoint next_send_time_ = TimePoint::min();
+  /// Until no request is left. Packets wait for a merge, so it is never slowed down for their sake.
+  bool has_merge_request_ = false;
+  CopyPacer pacer_;
   TimePoint next_retry_time_ = TimePoint::min();
   std::vector<CopyRequest> unacknowledged_backfills_;
   std::uint64_t copied_record_count_ = 0;

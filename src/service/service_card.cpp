@@ -14,8 +14,6 @@ namespace flowring {
 namespace {
 
 constexpr Duration kBlockedOutputRetryInterval = std::chrono::microseconds(200);
-constexpr std::size_t kBacklogRequestCount = 768;
-constexpr Duration kBackloggedCopyInterval = std::chrono::milliseconds(4);
 constexpr Duration kCompilationPollInterval = std::chrono::milliseconds(1);
 
 MessageType get_message_type(const InboundMessage& message) {
@@ -222,19 +220,14 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       agent_.request_heartbeat();
     }
     replicator_.drop_acknowledged_tombstones();
-    // Packets go first: a card that is behind copies records only now and then.
-    const bool may_copy = cycle_request_count_ < kBacklogRequestCount || now >= next_copy_time_;
-    if (may_copy) {
-      next_copy_time_ = now + kBackloggedCopyInterval;
-    }
     // The elements of a braced list are evaluated in order.
     return std::min({
         retry_held_requests(now),
         releaser_.release_partitions(now) ? now : TimePoint::max(),
-        may_copy ? copy_requester_.send_requests(now) : now,
+        copy_requester_.send_requests(backlog_.are_packets_delayed(now), now),
         peers_.detect_overdue_peers(now),
         flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
-        may_copy ? copy_sender_.send_copies(now) : now,
+        copy_sender_.send_copies(backlog_.are_packets_delayed(now), now),
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
         flush_output(now),
@@ -287,7 +280,6 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};
   std::vector<const ServicePeer*> stream_senders_;
   std::size_t cycle_request_count_ = 0;
-  TimePoint next_copy_time_;
   std::uint64_t rejected_message_count_ = 0;
 };
 

@@ -10,7 +10,6 @@ constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
 /// Resizing then takes about 5% of the card's time.
 constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
 constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
-constexpr Duration kPauseAfterMove = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -29,13 +28,17 @@ void TableResizer::handle_member_change(std::span<const Member> members) {
 Duration TableResizer::run_step() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
+  const TableContext& context = store_.get_table_context();
   const bool has_moved = std::exchange(previous_copy_count_, copy_count) != copy_count;
-  if (!store_.get_table_context().has_plan() ||
+  if (has_moved || context.get_entry_count() < base_entry_count_) {
+    base_entry_count_ = context.get_entry_count();
+  }
+  // Backfilled tables have room for this much growth. Until then, the page faults of resizing them
+  // would only take time from a loaded machine.
+  const bool has_grown = context.get_entry_count() > base_entry_count_ + base_entry_count_ / 8;
+  if (!context.has_plan() || !has_grown ||
       store_.get_resident_headroom() < kMinHeadroomForResizing) {
     return kIdleInterval;
-  }
-  if (has_moved) {
-    return kPauseAfterMove;
   }
   std::size_t byte_count = 0;
   for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());

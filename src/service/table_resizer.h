@@ -35,6 +35,8 @@ class TableResizer {
   std::uint32_t expected_copy_count_ = 0;
   /// The number of live copies at the previous step.
   std::uint32_t previous_copy_count_ = 0;
+  /// The lowest entry count since the number of live copies changed.
+  std::uint64_t base_entry_count_ = 0;
   PartitionId next_partition_ = 0;
   TimePoint next_step_time_ = TimePoint::min();
 };

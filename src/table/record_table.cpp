@@ -113,8 +113,12 @@ bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
 
 template <typename Address>
 void RecordTable<Address>::grow_table() {
-  if (context_->get_resident_headroom() < kMinHeadroomForPlannedSize || !resize_to_plan()) {
-    resize_for_entries(entry_count_ + 1, context_->choose_growth_load_factor());
+  // An incomplete copy has only the latest writes, and its backfill will choose its size.
+  const double mean_count = context_->get_mean_entry_count<Address>();
+  if (entry_count_ < mean_count / 4 ||
+      context_->get_resident_headroom() < kMinHeadroomForPlannedSize || !resize_to_plan()) {
+    resize_for_entries(std::max(entry_count_ + 1, static_cast<std::uint32_t>(mean_count / 32)),
+                       context_->choose_growth_load_factor());
   }
 }
 

@@ -45,6 +45,11 @@ class TableContext {
   std::uint32_t get_planned_slot_count() const {
     return (std::is_same_v<Address, Ipv4Address> ? ipv4_ : ipv6_).planned_slot_count;
   }
+  /// Returns the entries per planned table, or 0 without a plan.
+  template <typename Address>
+  double get_mean_entry_count() const {
+    return get_planned_slot_count<Address>() * kFinalLoadFactor * get_occupancy();
+  }
 
   /// Returns the load factor above which a table grows.
   double get_max_load_factor() const { return std::max(0.62, 0.9 * get_occupancy()); }

@@ -29,7 +29,8 @@ struct CpuOverrides {
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           const CpuOverrides& overrides = {});
 
-/// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`. A card that would raise the number of cards per CPU may get a spare CPU instead.
+/// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`. A card that
+/// would raise the number of cards per CPU may get a spare CPU instead.
 void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
                  std::vector<DaemonConfig>& new_cards);
 
