@@ -109,6 +109,11 @@ bool ControllerSession::report_overdue(NodeId peer, TimePoint now) {
     return false;
   }
   position->second = now;
+  // A repair would add its copies to the congestion, and so cause further reports.
+  if (sink_.is_congested(peer, state_.get_settings().suspicion_timeout)) {
+    ++withheld_report_count_;
+    return false;
+  }
   overdue_nodes_.push_back(peer);
   has_failure_to_report_ = true;
   return true;
@@ -197,6 +202,7 @@ CardStatistics ControllerSession::collect_statistics(bool is_detailed) const {
     config_.fill_process_statistics(statistics);
   }
   if (is_detailed) {
+    statistics.counters["congested_overdue_count"] = withheld_report_count_;
     statistics.counters["malformed_control_message_count"] = channel_.get_malformed_count();
     statistics.counters["foreign_control_message_count"] = channel_.get_foreign_count();
     statistics.counters["discarded_control_message_count"] = channel_.get_discarded_count();

@@ -61,6 +61,7 @@ class ControllerSession {
   TimePoint heartbeat_time_ = TimePoint::min();
   RingVersion observed_version_ = 0;
 
+  std::uint64_t withheld_report_count_ = 0;
   bool has_failure_to_report_ = false;
   std::vector<NodeId> overdue_nodes_;
   std::map<NodeId, TimePoint> overdue_report_times_;

@@ -44,6 +44,7 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .uses_shared_memory = config.transport == "auto",
                   .mtu = config.mtu,
                   .relay_port = config.relay_port,
+                  .sends_urgent_messages = config.role == MemberRole::kController,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
   raise_open_file_limit();
   start_logging(config);

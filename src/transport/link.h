@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -24,6 +25,9 @@ constexpr std::size_t to_index(Channel channel) { return static_cast<std::size_t
 inline constexpr std::size_t kChannelByteBudget = std::size_t{24} * 1024;
 inline constexpr std::size_t kCycleByteBudget = std::size_t{96} * 1024;
 
+/// Links have room for the relays' headers in front of the largest message.
+inline constexpr std::size_t kMaxLinkMessageSize = kMaxMessageSize + 64;
+
 using MessageParts = std::initializer_list<ByteSpan>;
 
 inline std::size_t get_message_size(MessageParts parts) {
@@ -43,23 +47,32 @@ class Link {
 };
 
 /// Reads the control channel of all `links`, and their data channels within the cycle's budget.
-/// Starts at `first_index` and returns the index at which the next cycle must start for fairness.
+/// Removes the drained links and clears their `is_readable`, and rotates the others for fairness.
 template <typename LinkType>
-std::size_t read_links(const std::vector<LinkType*>& links, std::size_t first_index,
-                       std::vector<InboundMessage>& messages) {
-  const std::size_t link_count = links.size();
-  std::size_t index = first_index < link_count ? first_index : 0;
+void read_links(std::vector<LinkType*>& links, std::vector<InboundMessage>& messages) {
+  const auto read_channel = [&](LinkType& link, Channel channel) {
+    constexpr std::size_t kMessageOverhead = 32;  // Makes the budget limit the message count too.
+    std::size_t byte_count = 0;
+    while (byte_count < kChannelByteBudget && link.has_message(channel)) {
+      messages.push_back({link.get_peer(), channel, link.read_message(channel)});
+      byte_count += messages.back().bytes.size() + kMessageOverhead;
+    }
+    return byte_count;
+  };
   std::size_t byte_count = 0;
-  for (std::size_t step = 0; step < link_count; ++step) {
-    LinkType& link = *links[index];
-    index = index + 1 == link_count ? 0 : index + 1;
-    link.read_messages(Channel::kControl, kChannelByteBudget, messages);
+  auto first_deferred = links.begin();
+  for (LinkType* link : links) {
+    read_channel(*link, Channel::kControl);
     if (byte_count < kCycleByteBudget) {
-      byte_count += link.read_messages(Channel::kData, kChannelByteBudget, messages);
-      first_index = index;
+      byte_count += read_channel(*link, Channel::kData);
+      ++first_deferred;
     }
   }
-  return first_index;
+  std::ranges::rotate(links, first_deferred);
+  std::erase_if(links, [](LinkType* link) {
+    link->is_readable = link->has_message(Channel::kControl) || link->has_message(Channel::kData);
+    return !link->is_readable;
+  });
 }
 
 /// Sleeps until one of `descriptors` is readable, a signal arrives or `timeout` has passed.

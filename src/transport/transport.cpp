@@ -6,8 +6,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/check.h"
-#include "transport/relay/relay_client.h"
+#include "transport/relay/relayed_endpoint.h"
 #include "transport/shared_memory/shared_memory_endpoint.h"
+#include "transport/udp/reliable_link.h"
 #include "transport/udp/udp_endpoint.h"
 
 namespace flowring {
@@ -29,13 +30,17 @@ struct Transport::State {
   explicit State(const TransportConfig& config)
       : context{config},
         relay(config.relay_port == 0 ? nullptr
-                                     : std::make_unique<RelayClient>(context, shared_memory)),
-        udp(context, relay.get()),
+                                     : std::make_unique<RelayedEndpoint>(context, shared_memory)),
+        udp(context,
+            [this](NodeId peer) {
+              if (relay) {
+                relay->handle_peer_exit(peer);
+              }
+            }),
         shared_memory(context) {}
 
   Link* find_or_open_link(NodeId peer);
   void poll_sockets();
-  void receive_relayed_frames();
   void remove_closed_routes();
   void publish_events();
   void sleep_until(TimePoint deadline);
@@ -50,7 +55,7 @@ struct Transport::State {
   int cycles_since_socket_poll = 0;
   bool has_blocked_send = false;
   std::atomic<bool> is_interrupted = false;
-  std::unique_ptr<RelayClient> relay;
+  std::unique_ptr<RelayedEndpoint> relay;
   UdpEndpoint udp;
   SharedMemoryEndpoint shared_memory;
 };
@@ -59,7 +64,8 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
   if (context.has_pending_event(peer)) {
     return nullptr;  // The state machine must learn of a reset before it uses the next link.
   }
-  for (Link* link : {shared_memory.find_link(peer), udp.find_link(peer)}) {
+  for (Link* link : {shared_memory.find_link(peer), relay ? relay->find_link(peer) : nullptr,
+                     udp.find_link(peer)}) {
     if (link != nullptr) {
       return link;
     }
@@ -73,6 +79,7 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
     const bool is_local =
         context.config.uses_shared_memory && address.host == context.config.address.host;
     Link* link = is_local ? shared_memory.open_link(peer) : nullptr;
+    link = link == nullptr && relay ? relay->open_link(peer, address) : link;
     return link != nullptr || address.port == 0 ? link : udp.open_link(peer, address);
   } catch (const std::system_error& error) {
     ++context.counters.shared_memory_open_errors;
@@ -92,19 +99,12 @@ void Transport::State::poll_sockets() {
     cycles_since_socket_poll = 0;
     shared_memory.poll_sockets(messages);
     if (relay) {
-      relay->consume_events();
-      relay->extract_frames(messages);  // Drops the last frames of an exited relay.
+      relay->consume_relay_events();
+      relay->take_envelopes(messages);  // The last ones of an exited relay.
     }
   }
   if (is_due || udp.is_active()) {
     udp.poll_socket();
-  }
-  remove_closed_routes();
-}
-
-void Transport::State::receive_relayed_frames() {
-  for (const ReceivedDatagram& frame : relay->extract_frames(messages)) {
-    udp.handle_datagram(frame);
   }
   remove_closed_routes();
 }
@@ -154,7 +154,14 @@ Transport::Transport(const TransportConfig& config) {
   state_ = std::make_unique<State>(config);
 }
 
-Transport::~Transport() = default;
+Transport::~Transport() {
+  // The relay may be stopping too, so these notices go directly.
+  for (const auto& [peer, address] : state_->addresses) {
+    if (state_->relay && state_->relay->find_link(peer) != nullptr && address.port != 0) {
+      state_->udp.announce_exit(peer, address);
+    }
+  }
+}
 
 const NodeAddress& Transport::get_address() const { return state_->context.config.address; }
 
@@ -167,6 +174,9 @@ void Transport::remove_peer(NodeId peer) {
   state_->routes.erase(peer);
   state_->shared_memory.remove_peer(peer);
   state_->udp.remove_peer(peer);
+  if (state_->relay) {
+    state_->relay->remove_peer(peer);
+  }
   std::erase_if(state_->context.pending_events,
                 [peer](const PeerEvent& event) { return event.peer == peer; });
 }
@@ -194,6 +204,18 @@ bool Transport::send_message(NodeId peer, Channel channel, std::initializer_list
   return true;
 }
 
+Duration Transport::get_queueing_delay(NodeId peer) const {
+  return std::max(state_->udp.get_queueing_delay(peer),
+                  state_->relay ? state_->relay->get_queueing_delay(peer) : Duration{});
+}
+
+bool Transport::is_congested(NodeId peer, Duration timeout) const {
+  const ReliableLink* streams = state_->udp.find_streams(peer);
+  return get_queueing_delay(peer) > timeout / 4 ||
+         (streams != nullptr &&
+          streams->get_backlog_progress_time() > state_->context.now - timeout);
+}
+
 Transport::Input Transport::receive_input(TimePoint now) {
   State& state = *state_;
   state.context.now = now;
@@ -210,10 +232,14 @@ Transport::Input Transport::receive_input(TimePoint now) {
   if (state.context.pending_events.empty()) {
     state.shared_memory.read_messages(state.messages);
     if (state.relay) {
-      state.receive_relayed_frames();
+      state.relay->take_envelopes(state.messages);
+      state.remove_closed_routes();
     }
     if (state.context.pending_events.empty()) {
       state.udp.read_messages(state.messages);
+      if (state.relay) {
+        state.relay->read_messages(state.messages);
+      }
     }
   } else if (state.messages.empty()) {
     state.publish_events();
@@ -224,12 +250,11 @@ Transport::Input Transport::receive_input(TimePoint now) {
 
 void Transport::transmit_output(TimePoint now) {
   state_->context.now = now;
-  state_->shared_memory.notify_peers();
   if (state_->relay) {
     state_->relay->flush_output();
   }
+  state_->shared_memory.notify_peers();
   state_->udp.transmit_frames();
-  state_->shared_memory.notify_peers();  // The relay.
 }
 
 void Transport::wait_until(TimePoint deadline) {
@@ -260,6 +285,7 @@ std::map<std::string, std::uint64_t> Transport::get_counters() const {
 std::map<std::string, std::uint64_t> Transport::get_gauges() const {
   return {{"shared_memory_links", state_->shared_memory.get_link_count()},
           {"shared_memory_polled_links", state_->shared_memory.get_polled_link_count()},
+          {"relayed_links", state_->relay ? state_->relay->get_link_count() : 0},
           {"udp_links", state_->udp.get_link_count()},
           {"udp_max_round_trip_us", state_->udp.get_max_round_trip_time() / 1us}};
 }

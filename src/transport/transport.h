@@ -41,6 +41,8 @@ class Transport final : public MessageSink {
   void remove_peer(NodeId peer) override;
   void discover_peer(const NodeAddress& address) override;
   bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override;
+  Duration get_queueing_delay(NodeId peer) const override;
+  bool is_congested(NodeId peer, Duration timeout) const override;
 
   /// Releases the previous input and takes a bounded amount from each link.
   Input receive_input(TimePoint now);

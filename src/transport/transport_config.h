@@ -22,10 +22,12 @@ struct TransportConfig {
   bool uses_shared_memory = true;
   /// The size of the largest IP packet to send.
   std::size_t mtu = 1500;
-  /// If not 0, frames for members on other hosts pass through the HostRelay at this port of each
+  /// If not 0, messages for members on other hosts pass through the HostRelay at this port of each
   /// host. That keeps datagrams large when a host has thousands of links, but costs a core and two
   /// more hops, so it is off by default. See journal/scale-out.md for where it wins.
   std::uint16_t relay_port = 0;
+  /// If true, the relay sends this node's messages at once, without combining them with later ones.
+  bool sends_urgent_messages = false;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
 };

@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "wire/node.h"
 
 namespace flowring {
@@ -87,6 +88,14 @@ class MessageSink {
   /// channel has no room or `peer` is unknown; the caller retries later.
   virtual bool send_message(NodeId peer, Channel channel,
                             std::initializer_list<ByteSpan> parts) = 0;
+
+  /// Returns how much longer than on an idle network an exchange of data with `peer` now takes.
+  /// The result is 0 within a host, and for a link that is idle or cut.
+  virtual Duration get_queueing_delay(NodeId /*peer*/) const { return {}; }
+
+  /// Returns whether data still moves between this node and `peer`, but so slowly that a reply may
+  /// take longer than `timeout`.
+  virtual bool is_congested(NodeId /*peer*/, Duration /*timeout*/) const { return false; }
 };
 
 }  // namespace flowring

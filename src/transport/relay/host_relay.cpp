@@ -1,11 +1,11 @@
 #include "transport/relay/host_relay.h"
 
-#include <fmt/core.h>
 #include <sched.h>
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
+
+#include "transport/idle_strategy.h"
 
 namespace flowring {
 namespace {
@@ -13,159 +13,143 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSocketPollInterval = 100us;
-constexpr Duration kBacklogRetryInterval = 200us;
 constexpr Duration kMaxSleepDuration = 100ms;
-constexpr std::size_t kMaxReceiveBatchCount = 4;
-/// After a pause, this many partial datagrams may leave at once.
-constexpr int kPartialDatagramBurstCount = 2;
+constexpr Duration kHostActivityTimeout = 50ms;
 
-TransportConfig add_relay_node_id(TransportConfig config) {
-  config.node_id = compute_relay_node_id(config.cluster_key, config.address);
+TransportConfig replace_node_id(TransportConfig config, NodeId node_id) {
+  config.node_id = node_id;
   return config;
 }
 
 }  // namespace
 
 HostRelay::HostRelay(const TransportConfig& config, std::uint32_t partial_datagram_rate)
-    : context_{add_relay_node_id(config)},
+    : context_{replace_node_id(config, generate_node_id())},
+      local_context_{
+          replace_node_id(config, compute_relay_node_id(config.cluster_key, config.address))},
       partial_datagram_interval_(Duration(1s) / partial_datagram_rate),
-      socket_(context_),
-      shared_memory_(context_) {}
+      udp_(context_),
+      shared_memory_(local_context_) {}
 
 bool HostRelay::run_once(TimePoint now) {
-  context_.now = now;
+  context_.now = local_context_.now = now;
+  const bool has_local_input = receive_local_messages();
+  const bool has_remote_input = receive_remote_messages();
+  flush_local_output();
+  flush_remote_output();
+  return has_local_input || has_remote_input;
+}
+
+RemoteHost& HostRelay::find_or_add_host(const SocketAddress& address) {
+  RemoteHost*& host = hosts_by_address_[std::bit_cast<AddressKey>(address.storage)];
+  if (host == nullptr) {
+    const auto local_address = SocketAddress::parse_address(context_.config.address);
+    host = &hosts_.emplace_back(context_, udp_, local_address.value(), address);
+  }
+  return *host;
+}
+
+bool HostRelay::receive_local_messages() {
   messages_.clear();
-  if (now >= next_socket_poll_time_) {
-    next_socket_poll_time_ = now + kSocketPollInterval;
-    poll_local_sockets();
+  shared_memory_.release_closed_links();
+  if (context_.now >= next_socket_poll_time_) {
+    next_socket_poll_time_ = context_.now + kSocketPollInterval;
+    shared_memory_.poll_sockets(messages_);
+    for (const PeerEvent& event : std::exchange(local_context_.pending_events, {})) {
+      writers_.erase(event.peer);
+    }
   }
   shared_memory_.read_messages(messages_);
   for (const InboundMessage& message : messages_) {
     handle_local_message(message);
   }
-  send_partial_bundles();
-  socket_.flush_datagrams();
-
-  has_backlog_ = false;
-  const bool has_remote_input = receive_bundles();
-  for (auto& [port, node] : nodes_by_port_) {
-    node.writer.flush_backlog();
-    has_backlog_ |= node.writer.has_backlog();
-  }
-  shared_memory_.notify_peers();
-  return has_remote_input || !messages_.empty();
-}
-
-void HostRelay::poll_local_sockets() {
-  shared_memory_.poll_sockets(messages_);
-  messages_.clear();  // The last frames of exited nodes.
-  for (const PeerEvent& event : context_.pending_events) {
-    erase_if(nodes_by_port_, [&](const auto& entry) { return entry.second.node_id == event.peer; });
-  }
-  context_.pending_events.clear();
-  shared_memory_.release_closed_links();
+  return !messages_.empty();
 }
 
 void HostRelay::handle_local_message(const InboundMessage& message) {
   ByteReader reader(message.bytes);
   const auto* header = reader.read_value<RelayMessageHeader>();
-  const ByteSpan frame = reader.get_remaining_bytes();
-  if (header == nullptr ||
-      sizeof(BundleItemHeader) + frame.size() > socket_.get_max_datagram_size()) {
-    ++context_.counters.relay_frames_dropped;
-    context_.log_warning(LinkContext::Warning::kSend,
-                         fmt::format("dropped a frame that is truncated or exceeds the relay's "
-                                     "mtu={}",
-                                     context_.config.mtu));
-  } else if (frame.empty()) {
-    Link& link = *shared_memory_.find_link(message.sender);
-    nodes_by_port_.insert_or_assign(header->local_port,
-                                    LocalNode{message.sender, RelayMessageWriter(link)});
-  } else {
-    append_frame(*header, frame);
-  }
+  const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes());
+  const bool is_queued =
+      header != nullptr && envelope &&
+      find_or_add_host(header->relay_address).add_envelope(message.channel, *envelope);
+  ++(is_queued ? context_.counters.relay_frames_sent : context_.counters.relay_frames_dropped);
 }
 
-void HostRelay::append_frame(const RelayMessageHeader& header, ByteSpan frame) {
-  const SocketAddress destination = header.remote_address.with_port(context_.config.address.port);
-  Bundle*& bundle = bundles_by_address_[std::bit_cast<AddressKey>(destination.storage)];
-  if (bundle == nullptr) {
-    bundle = &bundles_.emplace_back(Bundle{destination, {}});
-  }
-  const BundleItemHeader item{static_cast<std::uint16_t>(header.local_port),
-                              header.remote_address.get_port(),
-                              static_cast<std::uint16_t>(frame.size())};
-  if (bundle->bytes.size() + sizeof item + frame.size() > socket_.get_max_datagram_size()) {
-    send_bundle(*bundle);
-  }
-  for (const ByteSpan part : {to_bytes(item), frame}) {
-    bundle->bytes.insert(bundle->bytes.end(), part.begin(), part.end());
-  }
-  if (!std::exchange(bundle->is_queued, true)) {
-    queued_bundles_.push_back(bundle);
-  }
-  ++context_.counters.relay_frames_sent;
-}
-
-void HostRelay::send_bundle(Bundle& bundle) {
-  std::copy(bundle.bytes.begin(), bundle.bytes.end(), socket_.reserve_datagram());
-  socket_.commit_datagram(bundle.destination, bundle.bytes.size());
-  bundle.bytes.clear();
-}
-
-void HostRelay::send_partial_bundles() {
-  next_partial_send_time_ =
-      std::max(next_partial_send_time_,
-               context_.now - (kPartialDatagramBurstCount - 1) * partial_datagram_interval_);
-  while (!queued_bundles_.empty() && next_partial_send_time_ <= context_.now) {
-    next_partial_send_time_ += partial_datagram_interval_;
-    queued_bundles_.front()->is_queued = false;
-    send_bundle(*queued_bundles_.front());
-    queued_bundles_.pop_front();
-  }
-}
-
-bool HostRelay::receive_bundles() {
-  const std::uint64_t previous_count = context_.counters.udp_datagrams_received;
-  for (std::size_t batch_count = 0; batch_count < kMaxReceiveBatchCount; ++batch_count) {
-    for (const ReceivedDatagram& datagram : socket_.receive_datagrams()) {
-      deliver_frames(datagram);
-    }
-    if (!socket_.was_batch_full()) {
-      break;
+bool HostRelay::receive_remote_messages() {
+  messages_.clear();
+  udp_.release_closed_links();
+  udp_.poll_socket();
+  for (const PeerEvent& event : std::exchange(context_.pending_events, {})) {
+    for (RemoteHost& host : hosts_) {
+      host.handle_peer_event(event);
     }
   }
-  return context_.counters.udp_datagrams_received != previous_count;
+  udp_.read_messages(messages_);
+  for (const InboundMessage& message : messages_) {
+    handle_remote_message(message);
+  }
+  return !messages_.empty();
 }
 
-void HostRelay::deliver_frames(const ReceivedDatagram& datagram) {
-  for (ByteSpan bytes = datagram.bytes; !bytes.empty();) {
-    BundleItemHeader item;
-    std::memcpy(static_cast<void*>(&item), bytes.data(), std::min(sizeof item, bytes.size()));
-    if (sizeof item + item.frame_size > bytes.size() || item.frame_size > kMaxRelayedFrameSize ||
-        item.frame_size < kFrameOverhead) {
-      ++context_.counters.udp_dropped_malformed;
+void HostRelay::handle_remote_message(const InboundMessage& message) {
+  ByteReader reader(message.bytes);
+  if (const auto* source = reader.read_value<RelayMessageHeader>()) {
+    RemoteHost& host = find_or_add_host(source->relay_address);
+    host.record_sender(message.sender);
+    RelayMessageHeader header = *source;
+    header.queueing_delay_us += host.get_queueing_delay() / 1us;
+    while (const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes())) {
+      deliver_envelope(message.channel, header, *envelope);
+      reader.read_array<std::byte>(envelope->bytes.size());
+    }
+  }
+  context_.counters.udp_dropped_malformed += reader.get_remaining_bytes().empty() ? 0 : 1;
+}
+
+void HostRelay::deliver_envelope(Channel channel, const RelayMessageHeader& header,
+                                 const Envelope& envelope) {
+  const NodeId receiver = envelope.header.receiver;
+  auto writer = writers_.find(receiver);
+  if (writer == writers_.end()) {
+    Link* link = shared_memory_.find_link(receiver);
+    if (link == nullptr) {
+      ++context_.counters.udp_dropped_wrong_receiver;
       return;
     }
-    const ByteSpan frame = bytes.subspan(sizeof item, item.frame_size);
-    bytes = bytes.subspan(sizeof item + item.frame_size);
-    const auto node = nodes_by_port_.find(item.destination_port);
-    if (node == nodes_by_port_.end()) {
-      ++context_.counters.udp_dropped_wrong_receiver;
-    } else if (!node->second.writer.write_message(
-                   {datagram.source->with_port(item.source_port), item.destination_port}, frame)) {
-      ++context_.counters.relay_frames_dropped;
-    }
+    writer = writers_.try_emplace(receiver, *link).first;
   }
+  if (!writer->second.write_message(channel, {to_bytes(header), envelope.bytes})) {
+    ++context_.counters.relay_frames_dropped;
+  }
+}
+
+void HostRelay::flush_local_output() {
+  has_backlog_ = false;
+  for (auto& [node_id, writer] : writers_) {
+    writer.flush_backlog();
+    has_backlog_ |= writer.has_backlog();
+  }
+  shared_memory_.notify_peers();
+}
+
+void HostRelay::flush_remote_output() {
+  const Duration interval = std::exchange(active_host_count_, 0) * partial_datagram_interval_;
+  next_flush_time_ = TimePoint::max();
+  for (RemoteHost& host : hosts_) {
+    next_flush_time_ = std::min(next_flush_time_, host.flush_envelopes(interval));
+    active_host_count_ +=
+        context_.now - host.get_flush_time() < interval + kHostActivityTimeout ? 1 : 0;
+  }
+  udp_.transmit_frames();
 }
 
 void HostRelay::wait_for_input() {
-  TimePoint deadline = context_.now + (has_backlog_ ? kBacklogRetryInterval : kMaxSleepDuration);
-  if (!queued_bundles_.empty()) {
-    deadline = std::min(deadline, next_partial_send_time_);
-  }
-  if (shared_memory_.begin_sleep()) {
-    wait_until_readable({shared_memory_.get_descriptor(), socket_.get_descriptor()},
+  const TimePoint deadline =
+      std::min({context_.now + (has_backlog_ ? kRelayBacklogRetryInterval : kMaxSleepDuration),
+                next_flush_time_, udp_.get_deadline()});
+  if (deadline > context_.now && shared_memory_.begin_sleep()) {
+    wait_until_readable({shared_memory_.get_descriptor(), udp_.get_descriptor()},
                         deadline - context_.now);
     next_socket_poll_time_ = {};
   }

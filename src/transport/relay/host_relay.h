@@ -7,22 +7,21 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "transport/idle_strategy.h"
-#include "transport/relay/relay_link.h"
+#include "transport/relay/remote_host.h"
 #include "transport/shared_memory/shared_memory_endpoint.h"
 
 namespace flowring {
 
-/// Combines the frames of a host's nodes into one datagram for each destination host, and delivers
-/// the frames of other relays. To the links it is part of the network: it keeps no protocol state,
-/// may drop frames, and leaves authentication to them. Not thread-safe.
+/// Carries the envelopes of a host's nodes over one authenticated UDP link for each other host, and
+/// delivers those of the other relays. Control messages never wait behind data, and a slow node
+/// delays no other. The nodes repeat what a restart or an overflow loses. Not thread-safe.
 class HostRelay {
  public:
   /// Listens at `config.address`, whose port is that of every host's relay. A full datagram leaves
   /// at once, and the others at `partial_datagram_rate` per second. Throws as Transport does.
   HostRelay(const TransportConfig& config, std::uint32_t partial_datagram_rate);
 
-  /// Moves frames in both directions without blocking. Returns whether there were any.
+  /// Moves envelopes in both directions without blocking. Returns whether there were any.
   bool run_once(TimePoint now);
   /// Notices `is_stopped` within 100 ms.
   void run_until_stopped(const std::atomic<bool>& is_stopped);
@@ -30,39 +29,34 @@ class HostRelay {
   const TransportCounters& get_counters() const { return context_.counters; }
 
  private:
-  struct Bundle {
-    SocketAddress destination;
-    std::vector<std::byte> bytes;
-    bool is_queued = false;
-  };
-
-  struct LocalNode {
-    NodeId node_id;
-    RelayMessageWriter writer;
-  };
-
   using AddressKey = std::array<std::uint32_t, sizeof(SocketAddress) / sizeof(std::uint32_t)>;
 
-  void poll_local_sockets();
+  RemoteHost& find_or_add_host(const SocketAddress& address);
+  bool receive_local_messages();
   void handle_local_message(const InboundMessage& message);
-  void append_frame(const RelayMessageHeader& header, ByteSpan frame);
-  void send_bundle(Bundle& bundle);
-  void send_partial_bundles();
-  bool receive_bundles();
-  void deliver_frames(const ReceivedDatagram& datagram);
+  bool receive_remote_messages();
+  void handle_remote_message(const InboundMessage& message);
+  void deliver_envelope(Channel channel, const RelayMessageHeader& header,
+                        const Envelope& envelope);
+  void flush_local_output();
+  void flush_remote_output();
   void wait_for_input();
 
+  /// Has a random node id, so that a restart repeats no key.
   LinkContext context_;
+  /// Has the node id that the local nodes can compute.
+  LinkContext local_context_;
   Duration partial_datagram_interval_;
-  UdpSocket socket_;
+  UdpEndpoint udp_;
   SharedMemoryEndpoint shared_memory_;
   std::vector<InboundMessage> messages_;
-  boost::unordered_flat_map<std::uint16_t, LocalNode> nodes_by_port_;
-  std::deque<Bundle> bundles_;
-  boost::unordered_flat_map<AddressKey, Bundle*> bundles_by_address_;
-  std::deque<Bundle*> queued_bundles_;
-  TimePoint next_partial_send_time_{};
+  boost::unordered_flat_map<NodeId, RelayMessageWriter> writers_;
+  std::deque<RemoteHost> hosts_;
+  boost::unordered_flat_map<AddressKey, RemoteHost*> hosts_by_address_;
+  /// The hosts that share the datagram rate.
+  int active_host_count_ = 0;
   TimePoint next_socket_poll_time_{};
+  TimePoint next_flush_time_ = TimePoint::max();
   bool has_backlog_ = false;
 };
 

@@ -6,7 +6,6 @@ namespace flowring {
 namespace {
 
 constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(5);
-constexpr Duration kBacklogRetryInterval = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -17,11 +16,11 @@ RelayClient::RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memo
           context.config.cluster_key,
           {"", context.config.address.ip_address, context.config.relay_port})) {}
 
-void RelayClient::send_frame(const SocketAddress& destination, ByteSpan frame) {
-  if (!writer_) {
-    flush_output();
+void RelayClient::send_message(Channel channel, MessageParts parts) {
+  if (next_open_time_ == TimePoint{}) {
+    flush_output();  // The first message can precede the first cycle's end.
   }
-  if (writer_ && writer_->write_message({destination, context_.config.address.port}, frame)) {
+  if (writer_ && writer_->write_message(channel, parts)) {
     ++context_.counters.relay_frames_sent;
     return;
   }
@@ -40,29 +39,16 @@ void RelayClient::consume_events() {
   }
 }
 
-std::span<const ReceivedDatagram> RelayClient::extract_frames(
-    std::vector<InboundMessage>& messages) {
-  frames_.clear();
-  std::erase_if(messages, [this](const InboundMessage& message) {
-    if (message.sender != relay_node_id_) {
-      return false;
-    }
-    ByteReader reader(message.bytes);
-    if (const auto* header = reader.read_value<RelayMessageHeader>()) {
-      frames_.push_back({&header->remote_address, reader.get_remaining_bytes(), true});
-    }
-    return true;
-  });
-  return frames_;
-}
-
-void RelayClient::flush_output() {
+bool RelayClient::flush_output() {
   if (writer_) {
     writer_->flush_backlog();
-  } else if (context_.now >= next_open_time_) {
+    return false;
+  }
+  if (context_.now >= next_open_time_) {
     next_open_time_ = context_.now + kOpenRetryInterval;
     open_link();
   }
+  return writer_.has_value();
 }
 
 void RelayClient::open_link() {
@@ -70,7 +56,7 @@ void RelayClient::open_link() {
     if (SharedMemoryLink* link = shared_memory_.open_link(relay_node_id_)) {
       // As with the socket, a backlog must wait in the streams, where it delays no control message.
       link->set_min_read_budget(2 * kCycleByteBudget);
-      writer_.emplace(*link).write_message({{}, context_.config.address.port}, {});
+      writer_.emplace(*link);
     }
   } catch (const std::system_error& error) {
     ++context_.counters.shared_memory_open_errors;
@@ -83,7 +69,7 @@ TimePoint RelayClient::get_deadline() const {
   if (!writer_) {
     return next_open_time_;
   }
-  return writer_->has_backlog() ? context_.now + kBacklogRetryInterval : TimePoint::max();
+  return writer_->has_backlog() ? context_.now + kRelayBacklogRetryInterval : TimePoint::max();
 }
 
 }  // namespace flowring

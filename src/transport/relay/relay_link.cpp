@@ -5,11 +5,6 @@
 #include <fmt/core.h>
 
 namespace flowring {
-namespace {
-
-constexpr std::size_t kMaxBacklogSize = std::size_t{16} << 20U;
-
-}  // namespace
 
 NodeId compute_relay_node_id(const ClusterKey& cluster_key, const NodeAddress& address) {
   const std::string name = fmt::format("{} {}", address.ip_address, address.port);
@@ -19,24 +14,25 @@ NodeId compute_relay_node_id(const ClusterKey& cluster_key, const NodeAddress& a
   return node_id | 1U;
 }
 
-bool RelayMessageWriter::write_message(const RelayMessageHeader& header, ByteSpan frame) {
-  const ByteSpan prefix = std::as_bytes(std::span(&header, 1));
-  if (backlog_.empty() && link_->send_message(Channel::kData, {prefix, frame})) {
+bool RelayMessageWriter::write_message(Channel channel, MessageParts parts) {
+  Backlog& backlog = backlogs_[to_index(channel)];
+  if (backlog.size == 0 && link_->send_message(channel, parts)) {
     return true;
   }
-  if (backlog_size_ >= kMaxBacklogSize) {
+  if (backlog.size >= kMaxRelayBacklogSize) {
     return false;
   }
-  std::vector<std::byte>& bytes = backlog_.emplace_back(prefix.begin(), prefix.end());
-  bytes.insert(bytes.end(), frame.begin(), frame.end());
-  backlog_size_ += bytes.size();
+  backlog.size += backlog.messages.emplace_back(concatenate_bytes(parts)).size();
   return true;
 }
 
 void RelayMessageWriter::flush_backlog() {
-  while (!backlog_.empty() && link_->send_message(Channel::kData, {backlog_.front()})) {
-    backlog_size_ -= backlog_.front().size();
-    backlog_.pop_front();
+  for (const Channel channel : kChannels) {
+    Backlog& backlog = backlogs_[to_index(channel)];
+    while (backlog.size != 0 && link_->send_message(channel, {backlog.messages.front()})) {
+      backlog.size -= backlog.messages.front().size();
+      backlog.messages.pop_front();
+    }
   }
 }
 

@@ -3,47 +3,50 @@
 #include <deque>
 #include <vector>
 
-#include "transport/udp/frame.h"
+#include "transport/relay/envelope.h"
 #include "transport/udp/udp_socket.h"
 
-// The shared memory link between a node and its host's relay. A message is a RelayMessageHeader
-// and one UDP frame. A node's first message has no frame, and registers its port.
+// A message between a node and its host's relay is a RelayMessageHeader and one envelope, on the
+// envelope's channel. A message between two relays can have any number of envelopes.
 
 namespace flowring {
 
 struct RelayMessageHeader {
-  /// The frame's destination in a message to the relay, and its source in a message from it.
-  SocketAddress remote_address;
-  std::uint32_t local_port = 0;
+  /// The destination's relay in a message from a node, and otherwise the source's.
+  SocketAddress relay_address;
+  /// How long data lately waited on its way to the other host and, in a message to a node, back.
+  std::uint32_t queueing_delay_us = 0;
 };
+static_assert(sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader) + kMaxMessageSize ==
+              kMaxLinkMessageSize);
 
-inline constexpr std::size_t kMaxRelayedFrameSize = kMaxMessageSize - sizeof(RelayMessageHeader);
-
-/// A datagram between two relays is a sequence of these headers, each followed by its frame.
-struct BundleItemHeader {
-  std::uint16_t source_port = 0;
-  std::uint16_t destination_port = 0;
-  std::uint16_t frame_size = 0;
-};
+/// The limit of each queue of envelopes. Their senders repeat what a full queue drops.
+inline constexpr std::size_t kMaxRelayBacklogSize = std::size_t{16} << 20U;
+/// A shared memory reader does not signal that it has made room.
+inline constexpr Duration kRelayBacklogRetryInterval = std::chrono::microseconds(200);
 
 /// Returns the node id under which the relay at `address` accepts shared memory links.
 NodeId compute_relay_node_id(const ClusterKey& cluster_key, const NodeAddress& address);
 
-/// Writes messages to a link in order, and buffers a bounded burst while the link is full.
+/// Writes messages to a link in order, and buffers a bounded burst while a channel is full.
 class RelayMessageWriter {
  public:
   /// `link` must stay valid until the last call.
   explicit RelayMessageWriter(Link& link) : link_(&link) {}
 
   /// Returns false if the message was dropped.
-  bool write_message(const RelayMessageHeader& header, ByteSpan frame);
+  bool write_message(Channel channel, MessageParts parts);
   void flush_backlog();
-  bool has_backlog() const { return !backlog_.empty(); }
+  bool has_backlog() const { return backlogs_[0].size + backlogs_[1].size != 0; }
 
  private:
+  struct Backlog {
+    std::deque<std::vector<std::byte>> messages;
+    std::size_t size = 0;
+  };
+
   Link* link_;
-  std::deque<std::vector<std::byte>> backlog_;
-  std::size_t backlog_size_ = 0;
+  std::array<Backlog, kChannels.size()> backlogs_;
 };
 
 }  // namespace flowring

@@ -47,7 +47,7 @@ class QueueWriter {
   QueueWriter(QueueMemory& memory, QueueReleaseCount& release_count)
       : memory_(&memory), shared_release_count_(&release_count) {}
 
-  /// Adds one message of at most kMaxMessageSize bytes to `publisher`, the same for every call.
+  /// Adds one message of at most kMaxLinkMessageSize bytes to `publisher`, the same for every call.
   /// Returns false if the queue is full.
   bool write_message(MessageParts parts, QueuePublisher& publisher) {
     const std::size_t size = get_message_size(parts);
@@ -94,7 +94,7 @@ class QueueWriter {
   static constexpr std::uint32_t kPreferredUsedSize = 3584;
   /// Up to this size, a block has room for one more message of any size.
   static constexpr std::uint32_t kMaxUsedSize =
-      kQueueBlockSize - get_queue_entry_size(kMaxMessageSize);
+      kQueueBlockSize - get_queue_entry_size(kMaxLinkMessageSize);
   static constexpr std::uint32_t kBacklogBlockCount = 4;
 
   void reclaim_blocks() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace flowring {
 namespace {
@@ -24,6 +25,16 @@ constexpr std::size_t kInitialCongestionWindow = std::size_t{128} * 1024;
 /// The growth of the congestion window for each window of acknowledged bytes.
 constexpr std::size_t kCongestionWindowIncrement = std::size_t{16} * 1024;
 
+/// A host can have thousands of direct links, so their minimums add up to megabytes.
+constexpr DelayWindow::Limits kDirectWindowLimits{
+    .target_delay = 30ms, .min_size = 2048, .initial_size = std::size_t{32} * 1024};
+constexpr DelayWindow::Limits kSharedWindowLimits{.target_delay = 30ms,
+                                                  .min_size = std::size_t{16} * 1024,
+                                                  .initial_size = std::size_t{256} * 1024};
+
+/// A data segment joins a control segment only if it can be at least this large.
+constexpr std::size_t kMinJoinedSegmentSize = 256;
+
 std::uint32_t to_timestamp_us(TimePoint time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
 }
@@ -32,8 +43,15 @@ std::uint32_t to_timestamp_us(TimePoint time) {
 
 ReliableLink::ReliableLink(std::size_t max_body_size)
     : max_segment_size_(max_body_size - sizeof(SegmentHeader)),
-      congestion_window_(kInitialCongestionWindow) {
+      congestion_window_(kInitialCongestionWindow),
+      delay_window_(kDirectWindowLimits) {
   advertised_offset_limits_.fill(kInitialStreamPosition + kStreamWindowSize);
+}
+
+void ReliableLink::set_batch_interval(Duration interval) {
+  if (!std::exchange(batch_interval_, interval)) {
+    delay_window_ = DelayWindow(kSharedWindowLimits);
+  }
 }
 
 bool ReliableLink::send_message(Channel channel, MessageParts parts) {
@@ -54,6 +72,8 @@ bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimeP
   const bool has_selective = (header.flags & SegmentHeader::kHasSelectiveAcknowledgements) != 0;
   if (header.channel_index >= kChannels.size() ||
       header.received_frame_number > sent_frame_number_ ||
+      (header.first_segment_size != 0 &&
+       header.first_segment_size + sizeof(header.sequence) > payload.size()) ||
       (has_selective && payload.size() != sizeof(SelectiveAcknowledgements))) {
     return false;
   }
@@ -72,33 +92,52 @@ bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimeP
     return true;
   }
   handle_acknowledgements(header, nullptr, now);
-  if (!payload.empty()) {
-    handle_segment(header, payload, now);
+  if (header.first_segment_size == 0) {
+    return handle_segment(header.channel_index, header.sequence, payload, now);
   }
-  return !receive_streams_[header.channel_index].is_corrupt();
+  const ByteSpan rest = payload.subspan(header.first_segment_size);
+  std::uint32_t data_sequence = 0;
+  std::memcpy(&data_sequence, rest.data(), sizeof(data_sequence));
+  return handle_segment(header.channel_index, header.sequence,
+                        payload.first(header.first_segment_size), now) &&
+         handle_segment(to_index(Channel::kData), data_sequence,
+                        rest.subspan(sizeof(data_sequence)), now);
 }
 
-void ReliableLink::handle_segment(const SegmentHeader& header, ByteSpan payload, TimePoint now) {
-  receive_streams_[header.channel_index].insert_segment(header.sequence, payload);
-  acknowledgement_deadline_ =
-      std::min(acknowledgement_deadline_, has_gap() ? now : now + get_acknowledgement_delay());
+/// Returns false if the stream cannot continue.
+bool ReliableLink::handle_segment(std::size_t channel_index, std::uint32_t sequence,
+                                  ByteSpan payload, TimePoint now) {
+  ReceiveStream& stream = receive_streams_[channel_index];
+  if (!payload.empty()) {
+    stream.insert_segment(sequence, payload);
+    acknowledgement_deadline_ =
+        std::min(acknowledgement_deadline_, has_gap() ? now : now + get_acknowledgement_delay());
+    if (channel_index == to_index(Channel::kData) && !stream.has_gap()) {
+      data_receive_time_ = now;
+    }
+  }
+  return !stream.is_corrupt();
 }
 
 void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
                                            const SelectiveAcknowledgements* selective,
                                            TimePoint now) {
-  std::size_t acknowledged_size = 0;
+  std::array<std::size_t, kChannels.size()> sizes{};
   for (std::size_t index = 0; index < kChannels.size(); ++index) {
-    acknowledged_size += send_streams_[index].apply_acknowledgement(
+    sizes[index] = send_streams_[index].apply_acknowledgement(
         header.acknowledgements[index], selective == nullptr ? nullptr : &(*selective)[index]);
   }
+  const std::size_t acknowledged_size = sizes[0] + sizes[1];
   if (acknowledged_size > 0) {
     const auto sample_us =
         static_cast<std::int32_t>(to_timestamp_us(now) - header.echoed_timestamp_us);
     const Duration sample = std::max(sample_us, 1) * 1us;
     update_round_trip_time(sample);
-    delay_window_.record_acknowledgement(sample, acknowledged_size,
-                                         get_in_flight_size() + acknowledged_size, now);
+    base_round_trip_ = {
+        std::min(sample, base_round_trip_.delay + (now - base_round_trip_.time) / 1000), now};
+    if (const std::size_t data_size = sizes[to_index(Channel::kData)]) {
+      record_data_acknowledgement(sample, data_size, now);
+    }
     congestion_window_ = std::min<std::size_t>(
         congestion_window_ + kCongestionWindowIncrement * acknowledged_size / congestion_window_,
         kStreamWindowSize);
@@ -109,6 +148,25 @@ void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
     loss_deadline_ = now;
     probe_deadline_ = TimePoint::max();  // prepare_frame() restarts the timer.
   }
+}
+
+void ReliableLink::record_data_acknowledgement(Duration round_trip, std::size_t size,
+                                               TimePoint now) {
+  const Duration path_delay = round_trip - base_round_trip_.delay;
+  delay_window_.record_acknowledgement(path_delay, size, get_in_flight_size() + size, now);
+  const std::size_t window_count =
+      send_streams_[to_index(Channel::kData)].get_unsent_size() / get_window_size(Channel::kData);
+  queueing_delay_ = {path_delay + static_cast<int>(window_count) * round_trip, now};
+}
+
+TimePoint ReliableLink::get_backlog_progress_time() const {
+  const SendStream& output = send_streams_[to_index(Channel::kData)];
+  if (!output.is_empty()) {
+    return output.get_unsent_size() != 0 || delay_window_.is_reduced() ? queueing_delay_.time
+                                                                       : TimePoint::min();
+  }
+  return receive_streams_[to_index(Channel::kData)].is_empty() ? TimePoint::min()
+                                                               : data_receive_time_;
 }
 
 void ReliableLink::update_round_trip_time(Duration sample) {
@@ -168,11 +226,15 @@ std::size_t ReliableLink::get_window_size(Channel channel) const {
                                    : congestion_window_;
 }
 
-std::optional<Channel> ReliableLink::find_sendable_channel() const {
+bool ReliableLink::is_sendable(Channel channel) const {
   // The congestion window applies to each channel separately, so data never blocks control.
+  const SendStream& stream = send_streams_[to_index(channel)];
+  return stream.get_in_flight_size() < get_window_size(channel) && stream.has_sendable_segment();
+}
+
+std::optional<Channel> ReliableLink::find_sendable_channel() const {
   for (const Channel channel : kChannels) {
-    const SendStream& stream = send_streams_[to_index(channel)];
-    if (stream.get_in_flight_size() < get_window_size(channel) && stream.has_sendable_segment()) {
+    if (is_sendable(channel)) {
       return channel;
     }
   }
@@ -181,7 +243,7 @@ std::optional<Channel> ReliableLink::find_sendable_channel() const {
 
 Duration ReliableLink::get_coalescing_interval() const {
   const Duration excess = round_trip_time_.value_or(Duration{}) - kMinCoalescingRoundTripTime;
-  return std::clamp(excess, Duration{}, kMaxCoalescingInterval);
+  return batch_interval_.value_or(std::clamp(excess, Duration{}, kMaxCoalescingInterval));
 }
 
 /// Outlasts the coalescing interval, so that the next segment carries the acknowledgement.
@@ -191,7 +253,8 @@ Duration ReliableLink::get_acknowledgement_delay() const {
 
 bool ReliableLink::should_coalesce_data(TimePoint now) const {
   const SendStream& stream = send_streams_[to_index(Channel::kData)];
-  return now != data_send_time_ && now < data_send_time_ + get_coalescing_interval() &&
+  return !batch_interval_ && now != data_send_time_ &&
+         now < data_send_time_ + get_coalescing_interval() &&
          stream.get_unsent_size() < kMaxCoalescedSize && !stream.has_lost_segment();
 }
 
@@ -228,6 +291,17 @@ SegmentHeader ReliableLink::make_header(TimePoint now) {
   return header;
 }
 
+SendStream::Transmission ReliableLink::take_segment(Channel channel, std::size_t max_size,
+                                                    SegmentHeader& header, TimePoint now) {
+  data_send_time_ = channel == Channel::kData ? now : data_send_time_;
+  const SendStream::Transmission transmission = send_streams_[to_index(channel)].take_segment(
+      std::min(max_size, get_window_size(channel)), sent_frame_number_, now);
+  if (transmission.is_retransmission || get_in_flight_size() >= get_window_size(channel) / 2) {
+    header.flags |= SegmentHeader::kRequestsAcknowledgement;
+  }
+  return transmission;
+}
+
 ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint now) {
   SegmentHeader header = make_header(now);
   OutboundFrame frame{.frame_number = ++sent_frame_number_, .body_size = sizeof(header)};
@@ -238,16 +312,20 @@ ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint
 
   const std::optional<Channel> channel = find_sendable_channel();
   if (channel) {
+    const SendStream::Transmission first = take_segment(*channel, max_segment_size_, header, now);
     header.channel_index = to_index(*channel);
-    data_send_time_ = channel == Channel::kData ? now : data_send_time_;
-    const SendStream::Transmission transmission = send_streams_[header.channel_index].take_segment(
-        std::min(max_segment_size_, get_window_size(*channel)), frame.frame_number, now);
-    header.sequence = transmission.sequence;
-    frame.is_retransmission = transmission.is_retransmission;
-    if (frame.is_retransmission || get_in_flight_size() >= get_window_size(*channel) / 2) {
-      header.flags |= SegmentHeader::kRequestsAcknowledgement;
+    header.sequence = first.sequence;
+    frame.is_retransmission = first.is_retransmission;
+    append_payload(first.payload);
+    const std::size_t used_size = first.payload.size() + sizeof(first.sequence);
+    if (channel == Channel::kControl && used_size + kMinJoinedSegmentSize <= max_segment_size_ &&
+        is_sendable(Channel::kData) &&
+        !send_streams_[to_index(Channel::kData)].has_lost_segment()) {
+      const auto second = take_segment(Channel::kData, max_segment_size_ - used_size, header, now);
+      header.first_segment_size = first.payload.size();
+      append_payload(to_bytes(second.sequence));
+      append_payload(second.payload);
     }
-    append_payload(transmission.payload);
   } else if (has_gap()) {
     header.flags |= SegmentHeader::kHasSelectiveAcknowledgements;
     for (const ReceiveStream& stream : receive_streams_) {

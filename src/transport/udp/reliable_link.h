@@ -26,7 +26,9 @@ struct SegmentHeader {
   std::uint32_t sequence = 0;
   std::uint8_t channel_index = 0;
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;
+  /// If not 0, the segment has only this size. A 32-bit sequence number and a segment of the data
+  /// channel follow it.
+  std::uint16_t first_segment_size = 0;
 };
 static_assert(sizeof(SegmentHeader) == 40);
 
@@ -47,6 +49,10 @@ class ReliableLink {
   };
 
   explicit ReliableLink(std::size_t max_body_size);
+
+  /// Declares that the caller carries the messages of many nodes, and batches them at `interval`.
+  /// The link then holds no data back, and starts with a larger window.
+  void set_batch_interval(Duration interval);
 
   /// Returns false, and queues nothing, if the channel is full.
   bool send_message(Channel channel, MessageParts parts);
@@ -69,24 +75,40 @@ class ReliableLink {
   TimePoint get_deadline() const;
 
   std::optional<Duration> get_round_trip_time() const { return round_trip_time_; }
+  /// Returns how much longer than on an idle path a new message on the data channel would take.
+  Duration get_queueing_delay(TimePoint now) const {
+    return queueing_delay_.get_current_delay(now);
+  }
+  /// Returns when a backlog of data last moved. While sent data is unacknowledged, only
+  /// acknowledgements count, because the peer's data still arrives across a one-way cut.
+  TimePoint get_backlog_progress_time() const;
+  /// Returns for how long the link has waited for any acknowledgement.
+  Duration get_silence(TimePoint now) const {
+    return probe_deadline_ == TimePoint::max() ? Duration{} : now - silence_start_time_;
+  }
 
  private:
   using SelectiveAcknowledgements = std::array<SelectiveAcknowledgement, kChannels.size()>;
 
   void handle_acknowledgements(const SegmentHeader& header,
                                const SelectiveAcknowledgements* selective, TimePoint now);
-  void handle_segment(const SegmentHeader& header, ByteSpan payload, TimePoint now);
+  bool handle_segment(std::size_t channel_index, std::uint32_t sequence, ByteSpan payload,
+                      TimePoint now);
+  void record_data_acknowledgement(Duration round_trip, std::size_t size, TimePoint now);
   void update_round_trip_time(Duration sample);
   void detect_losses(TimePoint now);
   Duration get_probe_timeout(TimePoint now) const;
   std::size_t get_in_flight_size() const;
   std::size_t get_window_size(Channel channel) const;
+  bool is_sendable(Channel channel) const;
   std::optional<Channel> find_sendable_channel() const;
   Duration get_coalescing_interval() const;
   Duration get_acknowledgement_delay() const;
   bool should_coalesce_data(TimePoint now) const;
   bool has_gap() const { return receive_streams_[0].has_gap() || receive_streams_[1].has_gap(); }
   SegmentHeader make_header(TimePoint now);
+  SendStream::Transmission take_segment(Channel channel, std::size_t max_size,
+                                        SegmentHeader& header, TimePoint now);
 
   std::size_t max_segment_size_;
   std::array<SendStream, kChannels.size()> send_streams_;
@@ -100,6 +122,10 @@ class ReliableLink {
   std::uint64_t recovery_frame_number_ = 0;
   std::size_t congestion_window_;
   DelayWindow delay_window_;
+  DelaySample queueing_delay_;
+  /// The minimum round trip. It rises by 1 ms per second, so that it follows a change of route.
+  DelaySample base_round_trip_{std::chrono::hours(1)};
+  std::optional<Duration> batch_interval_;
   std::optional<Duration> round_trip_time_;
   Duration round_trip_variation_{};
   TimePoint loss_deadline_ = TimePoint::max();
@@ -111,6 +137,7 @@ class ReliableLink {
 
   // Receiving.
   std::uint64_t received_frame_number_ = 0;
+  TimePoint data_receive_time_{};
   /// That frame's `timestamp_us` minus its arrival time on the local clock.
   std::uint32_t timestamp_offset_us_ = 0;
   std::array<std::uint32_t, kChannels.size()> advertised_offset_limits_{};

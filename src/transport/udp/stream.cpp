@@ -24,19 +24,23 @@ std::byte* ByteQueue::append(std::size_t size) {
   return bytes_.data() + bytes_.size() - size;
 }
 
-bool SendStream::append_message(MessageParts parts) {
-  const std::uint64_t message_size = get_message_size(parts);
-  const std::size_t record_size = get_record_size(message_size);
-  if (buffer_.get_size() + record_size > kStreamWindowSize) {
-    return false;
-  }
-  std::byte* output = buffer_.append(record_size);
-  std::memset(output + record_size - kWordSize, 0, kWordSize);  // The padding.
-  std::memcpy(output, &message_size, kWordSize);
-  output += kWordSize;
+ByteSpan ByteQueue::append_padded(ByteSpan header, MessageParts parts) {
+  const std::size_t padded_size = get_record_size(get_message_size(parts)) - kWordSize;
+  std::byte* output = append(header.size() + padded_size);
+  std::memset(output + header.size() + padded_size - kWordSize, 0, kWordSize);
+  output = std::copy(header.begin(), header.end(), output);
   for (const ByteSpan part : parts) {
     output = std::copy(part.begin(), part.end(), output);
   }
+  return get_bytes().last(padded_size);
+}
+
+bool SendStream::append_message(MessageParts parts) {
+  const std::uint64_t message_size = get_message_size(parts);
+  if (buffer_.get_size() + get_record_size(message_size) > kStreamWindowSize) {
+    return false;
+  }
+  buffer_.append_padded(to_bytes(message_size), parts);
   return true;
 }
 

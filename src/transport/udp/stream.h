@@ -47,6 +47,8 @@ class ByteQueue {
   std::size_t get_size() const { return bytes_.size() - begin_; }
   /// Adds `size` uninitialized bytes and returns their address.
   std::byte* append(std::size_t size);
+  /// Adds `header`, `parts` and zeros up to a multiple of 8 bytes. Returns what follows `header`.
+  ByteSpan append_padded(ByteSpan header, MessageParts parts);
   void remove_prefix(std::size_t size) { begin_ += size; }
 
  private:
@@ -122,11 +124,12 @@ class ReceiveStream {
   /// Ignores a duplicate, and a segment outside the window. Invalidates the messages read so far.
   void insert_segment(std::uint32_t sequence, ByteSpan payload);
 
+  bool is_empty() const { return buffer_.get_size() == 0; }
   bool has_message() const;
   /// Returns the next message, 8-byte aligned. Requires has_message().
   ByteSpan read_message();
   /// Returns whether the next record has an invalid size, so that the stream cannot continue.
-  bool is_corrupt() const { return get_next_message_size() > kMaxMessageSize; }
+  bool is_corrupt() const { return get_next_message_size() > kMaxLinkMessageSize; }
 
   bool has_gap() const { return !early_segments_.empty(); }
   SegmentAcknowledgement get_acknowledgement() const {

@@ -6,7 +6,6 @@
 #include <limits>
 
 #include "base/check.h"
-#include "transport/relay/relay_client.h"
 #include "transport/udp/reliable_link.h"
 
 namespace flowring {
@@ -17,25 +16,16 @@ constexpr Duration kActivityTimeout = std::chrono::milliseconds(40);
 /// not in the socket, where it would delay control messages.
 constexpr std::size_t kReceiveByteBudget = std::size_t{768} * 1024;
 constexpr std::size_t kMaxReceiveBatchCount = 8;
-/// Counts against the byte budget, which thereby also limits the number of messages.
-constexpr std::size_t kMessageOverhead = 32;
-
-std::size_t compute_max_frame_size(const UdpSocket& socket, bool is_relayed) {
-  const std::size_t size = socket.get_max_datagram_size();
-  return is_relayed ? std::min(size - sizeof(BundleItemHeader), kMaxRelayedFrameSize) : size;
-}
 
 }  // namespace
 
 struct UdpEndpoint::UdpLink final : Link {
-  UdpLink(UdpEndpoint& owner, const FrameHeader& first_header, const SocketAddress& peer_address,
-          bool uses_relay)
+  UdpLink(UdpEndpoint& owner, const FrameHeader& first_header, const SocketAddress& peer_address)
       : endpoint(owner),
-        is_relayed(uses_relay),
         header(first_header),
         address(peer_address),
         signer(owner.context_.config.cluster_key, first_header),
-        streams(compute_max_frame_size(owner.socket_, uses_relay) - kFrameOverhead) {}
+        streams(owner.socket_.get_max_datagram_size() - kFrameOverhead) {}
 
   bool send_message(Channel channel, MessageParts parts) override {
     if (!streams.send_message(channel, parts)) {
@@ -45,21 +35,14 @@ struct UdpEndpoint::UdpLink final : Link {
     return true;
   }
 
-  std::size_t read_messages(Channel channel, std::size_t byte_budget,
-                            std::vector<InboundMessage>& messages) {
-    std::size_t byte_count = 0;
-    while (byte_count < byte_budget && streams.has_message(channel)) {
-      messages.push_back({header.receiver, channel, streams.read_message(channel)});
-      byte_count += messages.back().bytes.size() + kMessageOverhead;
-    }
-    return byte_count;
-  }
+  NodeId get_peer() const { return header.receiver; }
+  bool has_message(Channel channel) const { return streams.has_message(channel); }
+  ByteSpan read_message(Channel channel) { return streams.read_message(channel); }
 
   UdpEndpoint& endpoint;
   TimePoint deadline = TimePoint::max();  ///< Finite exactly while in `scheduled_links_`.
   bool is_readable = false;               ///< True exactly while in `readable_links_`.
-  bool is_relayed;
-  FrameHeader header;  ///< Of the last frame sent.
+  FrameHeader header;                     ///< Of the last frame sent.
   SocketAddress address;
   FrameAuthenticator signer;
   std::optional<FrameAuthenticator> verifier;  ///< Set together with `header.receiver_epoch`.
@@ -67,8 +50,8 @@ struct UdpEndpoint::UdpLink final : Link {
   ReplayWindow replay_window;
 };
 
-UdpEndpoint::UdpEndpoint(LinkContext& context, RelayClient* relay)
-    : context_(context), relay_(relay), socket_(context) {}
+UdpEndpoint::UdpEndpoint(LinkContext& context, std::function<void(NodeId)> exit_handler)
+    : context_(context), exit_handler_(std::move(exit_handler)), socket_(context) {}
 
 UdpEndpoint::~UdpEndpoint() {
   for (const auto& [peer, link] : links_) {
@@ -97,19 +80,14 @@ std::optional<SocketAddress> UdpEndpoint::parse_peer_address(const NodeAddress& 
 
 Link* UdpEndpoint::open_link(NodeId peer, const NodeAddress& address) {
   const auto socket_address = parse_peer_address(address);
-  // Only a member's address has a `host`. A client is not attached to a relay.
-  const bool is_relayed = relay_ != nullptr && !address.host.empty() &&
-                          address.ip_address != context_.config.address.ip_address;
-  return socket_address ? &add_link(peer, *socket_address, is_relayed) : nullptr;
+  return socket_address ? &add_link(peer, *socket_address) : nullptr;
 }
 
-UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& address,
-                                            bool is_relayed) {
+UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& address) {
   FLOWRING_CHECK(last_epoch_ < std::numeric_limits<LinkEpoch>::max());  // A key must not repeat.
   const FrameHeader header{
       .sender = context_.config.node_id, .receiver = peer, .sender_epoch = ++last_epoch_};
-  return *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address, is_relayed))
-              .first->second;
+  return *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address)).first->second;
 }
 
 void UdpEndpoint::remove_peer(NodeId peer) {
@@ -151,6 +129,12 @@ void UdpEndpoint::discover_peer(const NodeAddress& address) {
     query = discovery_queries_.emplace(++last_query_id_, address).first;
   }
   send_unlinked_frame(FrameType::kDiscover, kNoNode, query->first, *socket_address);
+}
+
+void UdpEndpoint::announce_exit(NodeId peer, const NodeAddress& address) {
+  if (const auto socket_address = parse_peer_address(address)) {
+    send_unlinked_frame(FrameType::kExit, peer, kNoEpoch, *socket_address);
+  }
 }
 
 void UdpEndpoint::poll_socket() {
@@ -235,7 +219,7 @@ UdpEndpoint::UdpLink* UdpEndpoint::accept_epoch(const FrameHeader& header,
     return nullptr;
   }
   if (header.receiver_epoch == kNoEpoch) {
-    return link != nullptr ? link : &add_link(header.sender, *datagram.source, datagram.is_relayed);
+    return link != nullptr ? link : &add_link(header.sender, *datagram.source);
   }
   if (link != nullptr && header.receiver_epoch == link->header.sender_epoch) {
     return link;
@@ -269,6 +253,9 @@ void UdpEndpoint::handle_stream_frame(UdpLink& link, const ParsedFrame& frame) {
 
 void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source) {
   UdpLink* link = find_udp_link(header.sender);
+  if (header.type == FrameType::kExit && exit_handler_) {
+    exit_handler_(header.sender);
+  }
   if (header.type == FrameType::kDiscover) {
     send_unlinked_frame(FrameType::kAnnounce, header.sender, header.receiver_epoch, source);
   } else if (header.type == FrameType::kAnnounce) {
@@ -288,16 +275,10 @@ void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketA
 }
 
 void UdpEndpoint::read_messages(std::vector<InboundMessage>& messages) {
-  const std::size_t next_index = read_links(readable_links_, 0, messages);
-  std::rotate(readable_links_.begin(),
-              readable_links_.begin() + static_cast<std::ptrdiff_t>(next_index),
-              readable_links_.end());
-  std::erase_if(readable_links_, [this](UdpLink* link) {
+  for (UdpLink* link : readable_links_) {
     schedule_link(*link);  // Frames and reads change acknowledgements, windows and timers.
-    link->is_readable =
-        link->streams.has_message(Channel::kControl) || link->streams.has_message(Channel::kData);
-    return !link->is_readable;
-  });
+  }
+  read_links(readable_links_, messages);
 }
 
 void UdpEndpoint::schedule_link(UdpLink& link) {
@@ -305,9 +286,7 @@ void UdpEndpoint::schedule_link(UdpLink& link) {
     scheduled_links_.push_back(&link);
   }
   transmit_deadline_ = TimePoint::min();
-  if (!link.is_relayed) {
-    active_deadline_ = context_.now + kActivityTimeout;
-  }
+  active_deadline_ = context_.now + kActivityTimeout;
 }
 
 void UdpEndpoint::transmit_frames() {
@@ -331,11 +310,7 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
     const std::size_t size = frame.body_size + kFrameOverhead;
     link.header.frame_number = frame.frame_number;
     link.signer.sign_frame(link.header, {datagram, size});
-    if (link.is_relayed) {
-      relay_->send_frame(link.address, {datagram, size});
-    } else {
-      socket_.commit_datagram(link.address, size);
-    }
+    socket_.commit_datagram(link.address, size);
     context_.counters.udp_retransmissions += frame.is_retransmission ? 1 : 0;
   }
   link.deadline = link.streams.get_deadline();
@@ -356,6 +331,16 @@ void UdpEndpoint::send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch
 
 TimePoint UdpEndpoint::get_deadline() const {
   return readable_links_.empty() ? transmit_deadline_ : TimePoint::min();
+}
+
+ReliableLink* UdpEndpoint::find_streams(NodeId peer) const {
+  UdpLink* link = find_udp_link(peer);
+  return link == nullptr ? nullptr : &link->streams;
+}
+
+Duration UdpEndpoint::get_queueing_delay(NodeId peer) const {
+  const ReliableLink* streams = find_streams(peer);
+  return streams == nullptr ? Duration{} : streams->get_queueing_delay(context_.now);
 }
 
 std::optional<Duration> UdpEndpoint::get_round_trip_time(NodeId peer) const {

@@ -11,7 +11,7 @@
 
 namespace flowring {
 
-class RelayClient;
+class ReliableLink;
 
 /// Opens, authenticates and closes a node's UDP links, and answers discovery. Not thread-safe.
 ///
@@ -20,8 +20,8 @@ class RelayClient;
 /// only higher ones, so a closed link cannot be replayed.
 class UdpEndpoint {
  public:
-  /// `relay` is nullptr on a host without a relay. Throws as UdpSocket does.
-  UdpEndpoint(LinkContext& context, RelayClient* relay);
+  /// `exit_handler` is told of the exits that peers announce. Throws as UdpSocket does.
+  explicit UdpEndpoint(LinkContext& context, std::function<void(NodeId)> exit_handler = {});
   /// Tells the peers, unreliably, that this node has exited.
   ~UdpEndpoint();
 
@@ -31,13 +31,13 @@ class UdpEndpoint {
   Link* open_link(NodeId peer, const NodeAddress& address);
   void remove_peer(NodeId peer);
   void discover_peer(const NodeAddress& address);
+  /// Does for a peer without a link here what the destructor does for the others.
+  void announce_exit(NodeId peer, const NodeAddress& address);
 
   /// Frees closed links, which invalidates the messages received from them.
   void release_closed_links();
   /// Moves datagrams from the socket to the links, which invalidates the messages read so far.
   void poll_socket();
-  /// Moves one datagram to its link, with the same effect.
-  void handle_datagram(const ReceivedDatagram& datagram);
   void read_messages(std::vector<InboundMessage>& messages);
   void transmit_frames();
 
@@ -48,6 +48,10 @@ class UdpEndpoint {
   TimePoint get_deadline() const;
 
   std::size_t get_link_count() const { return links_.size(); }
+  /// Returns the protocol state of find_link(), or nullptr.
+  ReliableLink* find_streams(NodeId peer) const;
+  /// As MessageSink::get_queueing_delay().
+  Duration get_queueing_delay(NodeId peer) const;
   std::optional<Duration> get_round_trip_time(NodeId peer) const;
   Duration get_max_round_trip_time() const;
 
@@ -56,7 +60,7 @@ class UdpEndpoint {
 
   UdpLink* find_udp_link(NodeId peer) const;
   std::optional<SocketAddress> parse_peer_address(const NodeAddress& address);
-  UdpLink& add_link(NodeId peer, const SocketAddress& address, bool is_relayed);
+  UdpLink& add_link(NodeId peer, const SocketAddress& address);
   void close_link(UdpLink& link);
   void handle_link_end(UdpLink& link, PeerEvent::Kind kind);
   void schedule_link(UdpLink& link);
@@ -64,6 +68,7 @@ class UdpEndpoint {
   void send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch receiver_epoch,
                            const SocketAddress& address);
 
+  void handle_datagram(const ReceivedDatagram& datagram);
   bool verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
                        const ReceivedDatagram& datagram);
   UdpLink* accept_epoch(const FrameHeader& header, const ReceivedDatagram& datagram);
@@ -71,7 +76,7 @@ class UdpEndpoint {
   void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
 
   LinkContext& context_;
-  RelayClient* relay_;
+  std::function<void(NodeId)> exit_handler_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<UdpLink>> links_;
   std::vector<UdpLink*> readable_links_;
   /// The links that have output or a running timer.

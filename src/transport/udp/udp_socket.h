@@ -36,7 +36,6 @@ union SocketAddress {
 struct ReceivedDatagram {
   const SocketAddress* source = nullptr;
   ByteSpan bytes;
-  bool is_relayed = false;
 };
 
 /// A non-blocking UDP socket that batches with sendmmsg(), recvmmsg(), GSO and GRO.

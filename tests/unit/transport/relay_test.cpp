@@ -1,36 +1,14 @@
-#include "transport/relay/host_relay.h"
-#include "unit/transport/test_node.h"
+#include "unit/transport/test_hosts.h"
 
 namespace flowring {
 namespace {
 
-/// Two hosts with loopback addresses, each with a relay.
-class RelayTest : public testing::Test {
+class RelayTest : public testing::Test, protected TestHosts {
  protected:
-  RelayTest() {
-    start_relay(0);
-    start_relay(1);
-  }
-
-  TransportConfig make_config(int host_index) const {
-    TransportConfig config = make_test_config(true);
-    config.address.ip_address = config.address.host = "127.0.0." + std::to_string(host_index + 2);
-    config.relay_port = relay_port;
-    return config;
-  }
-
-  void start_relay(int host_index) {
-    TransportConfig config = make_config(host_index);
-    config.address.port = relay_port;
-    relays[host_index].emplace(config, kDefaultRelayDatagramRate);
-  }
-
   bool run_with_relays_until(std::initializer_list<TestNode*> nodes,
                              const std::function<bool()>& condition) {
     return run_until(nodes, [&] {
-      for (std::optional<HostRelay>& relay : relays) {
-        relay->run_once(Clock::now());
-      }
+      run_relays();
       return condition();
     });
   }
@@ -62,34 +40,73 @@ TEST_F(RelayTest, delivers_in_order_across_restarts_of_both_relays) {
   }
 }
 
-TEST_F(RelayTest, frames_for_different_nodes_share_a_datagram) {
+TEST_F(RelayTest, messages_for_different_nodes_share_a_datagram) {
   TestNode sender(make_config(0));
   TestNode first(make_config(1));
   TestNode second(make_config(1));
-  for (const TestNode* receiver : {&first, &second}) {
+  for (TestNode* receiver : {&first, &second}) {
+    receiver->duty_cycle.run_once();
     sender.add_peer(*receiver);
+    for (int count = 0; count < 100; ++count) {
     ASSERT_TRUE(sender.send_text(receiver->id, "text"));
+}
   }
   ASSERT_TRUE(run_with_relays_until({&sender, &first, &second}, [&] {
     return !first.data_messages.empty() && !second.data_messages.empty();
   }));
   const TransportCounters& counters = relays[0]->get_counters();
-  EXPECT_LT(counters.udp_datagrams_sent, counters.relay_frames_sent);
+  EXPECT_LT(counters.udp_datagrams_sent, counters.relay_frames_sent / 10);
 }
 
-TEST_F(RelayTest, counts_truncated_datagrams_and_unknown_ports) {
-  LinkContext context{make_test_config(false)};
-  UdpSocket socket(context);
-  const BundleItemHeader item{.source_port = 1, .destination_port = 2, .frame_size = 100};
-  for (const std::size_t size : {sizeof item - 1, sizeof item + 99, sizeof item + 100}) {
-    std::byte* datagram = socket.reserve_datagram();
-    std::memset(datagram, 0, size);
-    std::memcpy(datagram, &item, sizeof item);
-    socket.commit_datagram(SocketAddress::parse_address({"", "127.0.0.2", relay_port}).value(),
-                           size);
+TEST_F(RelayTest, a_node_that_reads_nothing_delays_no_other) {
+  TestNode sender(make_config(0));
+  TestNode paused(make_config(1));
+  TestNode running(make_config(1));
+  paused.duty_cycle.run_once();
+  sender.add_peer(paused);
+  sender.add_peer(running);
+  const std::string message(kMaxMessageSize, 'x');
+  std::size_t unread_count = 0;
+  ASSERT_TRUE(run_with_relays_until({&sender, &running}, [&] {
+    unread_count += sender.send_text(paused.id, message) ? 1 : 0;
+    sender.send_text(running.id, message);
+    return running.data_messages.size() >= 500;
+  }));
+  EXPECT_EQ(unread_count, kStreamWindowSize / kMaxMessageSize);
+  EXPECT_TRUE(run_with_relays_until({&sender, &paused},
+                                    [&] { return paused.data_messages.size() == unread_count; }));
+}
+
+TEST_F(RelayTest, finds_a_relay_whose_predecessor_announced_no_exit) {
+  // A plain node takes the relay's port. It has no link when it exits, so it tells nobody.
+  relays[1].reset();
+  TransportConfig config = make_config(1);
+  config.address.port = std::exchange(config.relay_port, 0);
+  std::optional<TestNode> predecessor(config);
+  TestNode sender(make_config(0));
+  TestNode receiver(make_config(1));
+  sender.add_peer(receiver);
+  ASSERT_TRUE(sender.send_text(receiver.id, "text"));
+  ASSERT_TRUE(run_with_relays_until({&sender, &*predecessor}, [&] {
+    return predecessor->get_counter("udp_datagrams_sent") != 0;
+  }));
+  predecessor.reset();
+  start_relay(1);
+  EXPECT_TRUE(
+      run_with_relays_until({&sender, &receiver}, [&] { return !receiver.data_messages.empty(); }));
+}
+
+TEST_F(RelayTest, counts_truncated_envelopes_and_unknown_receivers) {
+  TestNode sender(make_test_config(false));
+  sender.transport.discover_peer({"", "127.0.0.2", relay_port});
+  ASSERT_TRUE(run_with_relays_until({&sender}, [&] { return !sender.events.empty(); }));
+  const RelayMessageHeader source{SocketAddress::parse_address(sender.transport.get_address()).value()};
+  const std::string message = to_text(to_bytes(source)) +
+      to_text(to_bytes(EnvelopeHeader{.sender = 1, .receiver = 2, .message_size = 8})) + "12345678";
+  for (const std::size_t size : {sizeof source - 1, message.size() - 1, message.size()}) {
+    ASSERT_TRUE(sender.send_text(sender.events[0].peer, message.substr(0, size)));
   }
-  socket.flush_datagrams();
-  EXPECT_TRUE(run_with_relays_until({}, [&] {
+  EXPECT_TRUE(run_with_relays_until({&sender}, [&] {
     const TransportCounters& counters = relays[0]->get_counters();
     return counters.udp_dropped_malformed == 2 && counters.udp_dropped_wrong_receiver == 1;
   }));

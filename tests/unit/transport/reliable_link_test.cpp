@@ -68,6 +68,7 @@ class SimulatedNetwork {
         static_cast<std::size_t>(quantile * static_cast<double>(latencies.size() - 1)));
   }
 
+  TimePoint get_time() const { return now_; }
   const ReliableLink& get_link(std::size_t side_index) const { return sides_[side_index].link; }
 
   NetworkConditions conditions;
@@ -217,6 +218,31 @@ TEST(ReliableLinkTest, data_leaves_no_long_queue_ahead_of_control_messages) {
   EXPECT_LT(network.get_latency(1) / 1ms, 60);  // Twice the target delay.
 }
 
+TEST(ReliableLinkTest, one_frame_carries_both_channels) {
+  SimulatedNetwork network({}, 0);
+  network.make_message = make_small_message;
+  for (const Channel channel : kChannels) {
+    network.send_next_message(0, channel);
+  }
+  network.run_for(600us);
+  EXPECT_EQ(network.latencies.size(), 2U);
+  EXPECT_EQ(network.frame_count, 1U);
+}
+
+TEST(ReliableLinkTest, both_sides_tell_a_slow_path_from_a_cut_one) {
+  SimulatedNetwork network({.time_per_byte = 20us}, 0);  // One message takes 330 ms.
+  network.make_message = [](std::size_t) { return std::string(kMaxMessageSize, 'x'); };
+  network.fill_channel(0, Channel::kData);
+  for (const bool is_cut : {false, true}) {
+    network.conditions.loss_probability = is_cut ? 1 : 0;
+    network.run_for(2s);
+    for (const std::size_t side_index : {0, 1}) {
+      EXPECT_EQ(network.get_link(side_index).get_backlog_progress_time() < network.get_time() - 50ms, is_cut);
+    }
+    EXPECT_EQ(network.get_link(0).get_queueing_delay(network.get_time()) == Duration{}, is_cut);
+  }
+}
+
 TEST(ReliableLinkTest, a_loss_costs_a_few_round_trips) {
   // A lost message is revealed by the next one, or, if it is the last one, by a probe.
   for (const auto& [interval, limit] : {std::pair{50us, 2000us}, std::pair{20000us, 3500us}}) {
@@ -293,8 +319,9 @@ TEST(ReliableLinkTest, rejects_malformed_bodies) {
   };
   EXPECT_TRUE(is_accepted(to_bytes(Body{})));
   EXPECT_FALSE(is_accepted(to_bytes(Body{}).first(sizeof(SegmentHeader) - 1)));
-  EXPECT_FALSE(is_accepted(to_bytes(Body{.message_size = kMaxMessageSize + 1})));
+  EXPECT_FALSE(is_accepted(to_bytes(Body{.message_size = kMaxLinkMessageSize + 1})));
   EXPECT_FALSE(is_accepted(to_bytes(Body{{.channel_index = 2}})));
+  EXPECT_FALSE(is_accepted(to_bytes(Body{{.first_segment_size = 5}})));
   EXPECT_FALSE(is_accepted(to_bytes(Body{{.received_frame_number = 1}})));
   EXPECT_FALSE(
       is_accepted(to_bytes(Body{{.flags = SegmentHeader::kHasSelectiveAcknowledgements}})));

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "unit/transport/test_node.h"
+#include "unit/transport/test_hosts.h"
 
 namespace flowring {
 namespace {
@@ -10,10 +10,27 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-/// The behaviour that both kinds of link share. The parameter is `uses_shared_memory`.
-class LinkTest : public testing::TestWithParam<bool> {
+enum LinkKind { kSharedMemory, kUdp, kRelayed };
+
+/// The behaviour that all kinds of link share.
+class LinkTest : public testing::TestWithParam<LinkKind> {
  protected:
-  LinkTest() { first.add_peer(second); }
+  LinkTest() {
+    first.add_peer(second);
+    if (GetParam() == kRelayed) {
+      second.transport.transmit_output(Clock::now());  // Attaches it to its relay.
+      relay_thread = std::jthread([this](const std::stop_token& token) {
+        for (; !token.stop_requested(); std::this_thread::sleep_for(50us)) {
+          hosts.run_relays();
+        }
+      });
+    }
+  }
+
+  TransportConfig make_config(int host_index) const {
+    return GetParam() == kRelayed ? hosts.make_config(host_index)
+                                  : make_test_config(GetParam() == kSharedMemory);
+  }
 
   bool run_both_until(const std::function<bool()>& condition) {
     return run_until({&first, &second}, condition);
@@ -26,21 +43,25 @@ class LinkTest : public testing::TestWithParam<bool> {
     ASSERT_TRUE(run_both_until([&] { return !first.data_messages.empty(); }));
   }
 
-  TestNode first{make_test_config(GetParam())};
-  TestNode second{make_test_config(GetParam())};
+  TestHosts hosts;
+  TestNode first{make_config(0)};
+  TestNode second{make_config(1)};
+  std::jthread relay_thread;
 };
 
-INSTANTIATE_TEST_SUITE_P(Transport, LinkTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "shared_memory" : "udp"; });
+constexpr std::array kLinkKindNames{"shared_memory", "udp", "relayed"};
+INSTANTIATE_TEST_SUITE_P(Transport, LinkTest, testing::Values(kSharedMemory, kUdp, kRelayed),
+                         [](const auto& test) { return kLinkKindNames.at(test.param); });
 
 TEST_P(LinkTest, receiver_replies_without_an_address) {
   EXPECT_FALSE(second.send_text(first.id, "unknown peer"));
   exchange_messages();
   EXPECT_THAT(second.data_messages, ElementsAre("request"));
   EXPECT_THAT(first.data_messages, ElementsAre("reply"));
-  EXPECT_EQ(first.get_gauge("shared_memory_links"), GetParam() ? 1 : 0);
-  EXPECT_EQ(first.get_gauge("udp_links"), GetParam() ? 0 : 1);
-  EXPECT_EQ(first.transport.get_round_trip_time(second.id).has_value(), !GetParam());
+  EXPECT_EQ(first.get_gauge("shared_memory_links"), GetParam() == kUdp ? 0 : 1);
+  EXPECT_EQ(first.get_gauge("udp_links"), GetParam() == kUdp ? 1 : 0);
+  EXPECT_EQ(first.get_gauge("relayed_links"), GetParam() == kRelayed ? 1 : 0);
+  EXPECT_EQ(first.transport.get_round_trip_time(second.id).has_value(), GetParam() == kUdp);
 }
 
 TEST_P(LinkTest, simultaneous_open_keeps_order_on_both_channels) {
@@ -140,7 +161,7 @@ TEST_P(LinkTest, random_removals_never_duplicate_or_reorder) {
 }
 
 TEST_P(LinkTest, destruction_is_an_exit) {
-  auto third = std::make_unique<TestNode>(make_test_config(GetParam()));
+  auto third = std::make_unique<TestNode>(make_config(1));
   const NodeId third_id = third->id;
   third->add_peer(first);
   ASSERT_TRUE(third->send_text(first.id, "request"));

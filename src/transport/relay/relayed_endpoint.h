@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "transport/relay/relay_client.h"
+
+namespace flowring {
+
+/// Opens and closes a node's links through the relays, which authenticate them. Not thread-safe.
+///
+/// A link needs no handshake. Both nodes count the links between them that were closed, and each
+/// envelope carries that generation: a lower one is stale, and a higher one ends the open link.
+class RelayedEndpoint {
+ public:
+  /// Both arguments must outlive the endpoint. Requires `context.config.relay_port` != 0.
+  RelayedEndpoint(LinkContext& context, SharedMemoryEndpoint& shared_memory);
+  ~RelayedEndpoint();
+
+  /// A link stays valid until remove_peer() or a kReset or kExited event for its peer.
+  Link* find_link(NodeId peer) const;
+  /// Returns nullptr unless `address` is that of a member on another host.
+  Link* open_link(NodeId peer, const NodeAddress& address);
+  void remove_peer(NodeId peer);
+  void handle_peer_exit(NodeId peer);
+
+  /// As RelayClient::consume_events().
+  void consume_relay_events() { relay_.consume_events(); }
+  /// Moves the relay's `messages` to the links, which invalidates the messages read so far.
+  void take_envelopes(std::vector<InboundMessage>& messages);
+  void read_messages(std::vector<InboundMessage>& messages);
+  /// Sends acknowledgements and probes.
+  void flush_output();
+  /// Returns when read_messages() or flush_output() next has work.
+  TimePoint get_deadline() const;
+
+  std::size_t get_link_count() const { return links_.size(); }
+  /// As MessageSink::get_queueing_delay().
+  Duration get_queueing_delay(NodeId peer) const;
+
+ private:
+  struct RelayedLink;
+
+  RelayedLink* find_relayed_link(NodeId peer) const;
+  RelayedLink& add_link(NodeId peer, const SocketAddress& relay_address);
+  void close_link(RelayedLink& link);
+  void handle_link_end(RelayedLink& link, PeerEvent::Kind kind);
+  void handle_relay_message(const InboundMessage& message);
+  RelayedLink* accept_generation(const EnvelopeHeader& header, const SocketAddress& relay_address);
+  void send_reset(NodeId peer, const SocketAddress& relay_address);
+  void request_ticks(RelayedLink& link);
+
+  LinkContext& context_;
+  RelayClient relay_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<RelayedLink>> links_;
+  /// The generation of each peer's open or next link.
+  boost::unordered_flat_map<NodeId, std::uint32_t> generations_;
+  std::vector<RelayedLink*> readable_links_;
+  /// The links that had messages in this cycle.
+  std::vector<RelayedLink*> read_links_;
+  std::vector<RelayedLink*> ticking_links_;
+  /// Kept until the messages that were read from them are invalid.
+  std::vector<std::unique_ptr<RelayedLink>> closed_links_;
+  TimePoint next_tick_time_{};
+};
+
+}  // namespace flowring

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "transport/relay/relay_link.h"
+#include "transport/udp/delay_window.h"
+#include "transport/udp/udp_endpoint.h"
+
+namespace flowring {
+
+/// A relay's output to one other relay: the envelopes that wait for a datagram or for the link's
+/// window, and the search for that relay's incarnation. Not thread-safe.
+class RemoteHost {
+ public:
+  /// `context` and its `udp` must outlive the host. Both addresses are those of relays.
+  RemoteHost(LinkContext& context, UdpEndpoint& udp, const SocketAddress& local_address,
+             const SocketAddress& address);
+
+  /// Returns false if the queue is full.
+  bool add_envelope(Channel channel, const Envelope& envelope);
+  /// Call for each message from this host.
+  void record_sender(NodeId sender);
+  /// Ignores the events of other hosts.
+  void handle_peer_event(const PeerEvent& event);
+
+  /// Passes the envelopes to the link if they fill a datagram, or `min_interval` has passed since
+  /// the last time. Returns when that is next due.
+  TimePoint flush_envelopes(Duration min_interval);
+
+  /// Returns how long data lately waited in this queue and on the link.
+  Duration get_queueing_delay() const;
+  TimePoint get_flush_time() const { return flush_time_; }
+
+ private:
+  /// The envelopes of one message.
+  struct Batch {
+    std::vector<std::byte> bytes;
+    TimePoint start_time;
+  };
+
+  bool has_envelopes() const { return added_size_ != 0 || is_blocked_; }
+  void search_for_relay();
+  void send_batches(Duration min_interval);
+
+  /// The size of the envelopes that were added since the last flush.
+  std::size_t added_size_ = 0;
+  bool is_urgent_ = false;
+  /// The link refused a batch.
+  bool is_blocked_ = false;
+  TimePoint flush_time_{};
+  Duration flush_interval_{};
+  TimePoint next_search_time_ = TimePoint::max();
+  LinkContext& context_;
+  UdpEndpoint& udp_;
+  NodeId node_id_ = kNoNode;
+  DelaySample queueing_delay_;
+  std::array<std::deque<Batch>, kChannels.size()> queues_;
+  SocketAddress local_address_;
+  NodeAddress address_;
+  /// Since when the relay has been unknown or has acknowledged nothing.
+  TimePoint unreachable_time_ = TimePoint::max();
+};
+
+}  // namespace flowring
