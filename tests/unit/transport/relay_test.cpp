@@ -12,9 +12,6 @@ class RelayTest : public testing::Test, protected TestHosts {
       return condition();
     });
   }
-
-  std::uint16_t relay_port = Transport(make_test_config(false)).get_address().port;
-  std::array<std::optional<HostRelay>, 2> relays;
 };
 
 TEST_F(RelayTest, delivers_in_order_across_restarts_of_both_relays) {
@@ -48,8 +45,8 @@ TEST_F(RelayTest, messages_for_different_nodes_share_a_datagram) {
     receiver->duty_cycle.run_once();
     sender.add_peer(*receiver);
     for (int count = 0; count < 100; ++count) {
-    ASSERT_TRUE(sender.send_text(receiver->id, "text"));
-}
+      ASSERT_TRUE(sender.send_text(receiver->id, "text"));
+    }
   }
   ASSERT_TRUE(run_with_relays_until({&sender, &first, &second}, [&] {
     return !first.data_messages.empty() && !second.data_messages.empty();
@@ -100,8 +97,10 @@ TEST_F(RelayTest, counts_truncated_envelopes_and_unknown_receivers) {
   TestNode sender(make_test_config(false));
   sender.transport.discover_peer({"", "127.0.0.2", relay_port});
   ASSERT_TRUE(run_with_relays_until({&sender}, [&] { return !sender.events.empty(); }));
-  const RelayMessageHeader source{SocketAddress::parse_address(sender.transport.get_address()).value()};
-  const std::string message = to_text(to_bytes(source)) +
+  const RelayMessageHeader source{
+      SocketAddress::parse_address(sender.transport.get_address()).value()};
+  const std::string message =
+      to_text(to_bytes(source)) +
       to_text(to_bytes(EnvelopeHeader{.sender = 1, .receiver = 2, .message_size = 8})) + "12345678";
   for (const std::size_t size : {sizeof source - 1, message.size() - 1, message.size()}) {
     ASSERT_TRUE(sender.send_text(sender.events[0].peer, message.substr(0, size)));

@@ -237,7 +237,9 @@ TEST(ReliableLinkTest, both_sides_tell_a_slow_path_from_a_cut_one) {
     network.conditions.loss_probability = is_cut ? 1 : 0;
     network.run_for(2s);
     for (const std::size_t side_index : {0, 1}) {
-      EXPECT_EQ(network.get_link(side_index).get_backlog_progress_time() < network.get_time() - 50ms, is_cut);
+      EXPECT_EQ(
+          network.get_link(side_index).get_backlog_progress_time() < network.get_time() - 50ms,
+          is_cut);
     }
     EXPECT_EQ(network.get_link(0).get_queueing_delay(network.get_time()) == Duration{}, is_cut);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "transport/relay/host_relay.h"
 #include "unit/transport/test_node.h"
 
@@ -25,7 +27,9 @@ struct TestHosts {
     relays[host_index].emplace(config, kDefaultRelayDatagramRate);
   }
 
+  /// Thread-safe.
   void run_relays() {
+    const std::scoped_lock lock(mutex);
     for (std::optional<HostRelay>& relay : relays) {
       if (relay) {
         relay->run_once(Clock::now());
@@ -33,6 +37,7 @@ struct TestHosts {
     }
   }
 
+  std::mutex mutex;
   std::uint16_t relay_port = Transport(make_test_config(false)).get_address().port;
   std::array<std::optional<HostRelay>, 2> relays;
 };

@@ -142,6 +142,7 @@ TEST_P(LinkTest, random_removals_never_duplicate_or_reorder) {
       node.send_text(peer.id, std::to_string(step));
     } else {
       node.duty_cycle.run_once();
+      hosts.run_relays();
     }
   }
   ASSERT_TRUE(run_both_until([&] {
@@ -209,7 +210,7 @@ TEST_P(LinkTest, another_thread_stops_a_sleeping_cycle) {
   is_stopped = true;
   first.transport.interrupt_wait();
   thread.join();
-  EXPECT_LE(first.get_counter("sleeps"), 1U);
+  EXPECT_LE(first.get_counter("sleeps"), GetParam() == kRelayed ? 2U : 1U);  // The relay's hello.
   EXPECT_EQ(first.duty_cycle.get_busy_time(), Duration{});
 }
 
