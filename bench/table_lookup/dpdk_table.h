@@ -18,6 +18,14 @@
 
 namespace flowring {
 
+inline constexpr std::size_t kTracePrefetchDistance = 512;
+
+/// Both tables find their requests in the cache, as a card does after receiving them.
+template <typename Address>
+void prefetch_trace(const Request<Address>& current_request) {
+  prefetch_line(&current_request + kTracePrefetchDistance);
+}
+
 /// Starts DPDK without devices, and returns the socket id of a heap in transparent huge pages.
 inline int initialize_dpdk(Arena& arena, std::size_t heap_size) {
   std::array arguments = {"table_lookup", "--no-pci", "--no-telemetry", "--no-huge",
@@ -89,6 +97,7 @@ class DpdkTable {
       }
       for (std::size_t index = 0; start != 0 && index < kBurstSize; ++index) {
         const Request<Address>& request = trace[start - kBurstSize + index];
+        prefetch_trace(request);
         update_steady_record(*static_cast<RecordValue*>(found[1 - parity][index]),
                              request.is_reversed(), request.sequence, now_ms);
       }

@@ -63,6 +63,7 @@ class FlowringTable {
 
   std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
     const auto update_record = [now_ms](const Lookup<Address>& lookup) {
+      prefetch_trace(*lookup.request);
       RecordValue& value = lookup.slot->value;
       if (!value.is_live()) {
         return false;
@@ -118,7 +119,9 @@ double compare_tables(Arena& arena, int socket_id, std::size_t record_count) {
     request.key = std::bit_cast<FlowKey<Address>>(words);
     request.key.flags = 0;
   }
-  Requests<Address> trace(kTraceLength, &arena);
+  Requests<Address> trace(&arena);
+  trace.reserve(kTraceLength + kTracePrefetchDistance);
+  trace.resize(kTraceLength);
 
   // 225 M records in a chassis with a capacity of 350 M fill 56% of each card's record limit.
   FlowringTable<Address> typical(keys, 0.56);

@@ -43,11 +43,14 @@ inline bool is_same_flow(const FlowKey<Address>& left, const FlowKey<Address>& r
     std::memcpy(&right_block, reinterpret_cast<const char*>(&right) + offset, sizeof right_block);
     return left_block ^ right_block;
   };
-  __m128i difference = compute_difference(sizeof left - 16) & _mm_set_epi64x(kLastWordMask, -1);
-  if constexpr (sizeof left > 16) {
-    difference |= compute_difference(0) | compute_difference(16);
+  const __m128i last_block_mask = _mm_set_epi64x(kLastWordMask, -1);
+  if constexpr (sizeof left == 16) {
+    return _mm_testz_si128(compute_difference(0), last_block_mask) != 0;
+  } else {
+    const __m128i difference = compute_difference(0) | compute_difference(16) |
+                               (compute_difference(sizeof left - 16) & last_block_mask);
+    return _mm_testz_si128(difference, difference) != 0;
   }
-  return _mm_testz_si128(difference, difference) != 0;
 }
 
 /// A descriptor after the interface card has ordered its endpoints and hashed it.

@@ -40,6 +40,9 @@ class LookupBatch {
     lookups_.resize(first_index + requests.size(), boost::container::default_init);
     const std::span added(lookups_.data() + first_index, requests.size());
     const auto partition_count = static_cast<std::uint32_t>(tables.size());
+    for (const Request<Address>& request : requests) {
+      prefetch_line(&tables[get_partition(request.hash, partition_count)]);
+    }
     Lookup<Address>* lookup = added.data();
     for (const Request<Address>& request : requests) {
       const TableView<Address>& table = tables[get_partition(request.hash, partition_count)];
@@ -56,6 +59,7 @@ class LookupBatch {
   /// This and the following methods are the steps of run_lookups(). A prefetch retires only after
   /// its page walk, so the walks overlap only in a tight loop.
   void prefetch_group(std::size_t start) {
+#pragma GCC unroll 4
     for (const Lookup<Address>& lookup : get_group(start)) {
       prefetch_line(lookup.slot);
     }
@@ -131,19 +135,16 @@ class LookupBatch {
     static_assert(kSlotsPerBucket<Address> <= 2);
     const FlowKey<Address>& key = lookup.request->key;
     Slot<Address>* const first_slot = lookup.slot;
-    if constexpr (kSlotsPerBucket<Address> == 2) {
-      lookup.slot += static_cast<std::size_t>(!is_same_flow(first_slot->key, key));
-    }
+    Slot<Address>* const last_slot = first_slot + (kSlotsPerBucket<Address> - 1);
     // An empty slot has a key of zeros, and is the right result for that key too.
-    if (is_same_flow(lookup.slot->key, key)) [[likely]] {
+    const auto is_first = static_cast<unsigned>(is_same_flow(first_slot->key, key));
+    const auto is_last = static_cast<unsigned>(is_same_flow(last_slot->key, key));
+    if (is_first + is_last != 0) [[likely]] {
+      lookup.slot = last_slot - (last_slot - first_slot) * is_first;
       return true;
     }
-    if (lookup.slot->value.state != RecordState::kEmpty) {
-      return false;
-    }
-    lookup.slot =
-        first_slot + static_cast<std::size_t>(first_slot->value.state != RecordState::kEmpty);
-    return true;
+    lookup.slot = first_slot->value.state == RecordState::kEmpty ? first_slot : last_slot;
+    return last_slot->value.state == RecordState::kEmpty;
   }
 
   template <typename Visitor>
