@@ -25,12 +25,17 @@ Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& s
        (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
       request.get_kind() == PacketKind::kFragmentVerdict ||
       request.get_kind() == PacketKind::kDeleteRecord;
-  if (needs_write) {
+  // The last replica may have failed before it saved the record of an earlier attempt.
+  const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
+                              (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
+  if (needs_write || may_be_unsaved) {
     return make_refusal(request, Reason::kUnavailable);
   }
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
-    slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica has acknowledged it (rule 9).
+    if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
+      slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
+    }
   }
   return decision.verdict;
 }

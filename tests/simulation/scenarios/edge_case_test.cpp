@@ -72,6 +72,15 @@ TEST_F(EdgeCaseTest, last_reachable_card_refuses_new_connections) {
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
+TEST_F(EdgeCaseTest, last_reachable_card_admits_no_connection_whose_write_was_in_flight) {
+  cut_data(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  ASSERT_EQ(count_records(a_), 1);
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);
+  EXPECT_EQ(get_action(decide_packet(kSyn)), Action::kRefused);
+}
+
 TEST_F(EdgeCaseTest, last_reachable_card_accepts_no_handshake_step_that_it_would_forget) {
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
   commit_repair(b_, nullptr);
