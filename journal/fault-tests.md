@@ -83,6 +83,18 @@ check paid at once: seven tests filtered an address that the cluster did not use
   yet, so it was not restarted. A crash now waits for the exit, and convergence includes etcd. The soak
   was repeated with the same seed. `status` does not show a missing etcd member.
 
+## The etcd soak's one failure in 1,689 events
+
+Two etcd members and a service card crashed within 0.3 s, and the failover outlasted `max_hold_ms` of 1 s.
+
+- **The soak injected a second fault.** It counted a member as recovered once its process ran, and so did
+  `restart --crashed`. After that command returned, the member took up to 0.48 s more to pass a health
+  check (6 restarts; the check itself takes 0.1 s). Both now wait for the health of every member, so an
+  operator who restarts hosts in turn cannot lose the quorum either.
+- **One second was too short even with a quorum.** Failing etcd's leader together with a service card, by
+  SIGKILL or SIGSTOP, delayed packets by 459 to 992 ms in 16 events, with a suspicion timeout of 150 ms
+  and a load average of about 45. With etcd, `up` now sets 3 s, and none of these packets timed out.
+
 ## Soak runs on the loaded machine
 
 No run had a wrong verdict. The three that reached the final audit had no lost connection, duplicate

@@ -64,17 +64,19 @@ Each run stops at about 20 failed seeds or after 2,000.
 
 Random seeds missed five of the sixteen at this count, so a bug of that depth that has no scenario could also be missed.
 
-## Left as it is
+## Three failures of seeds 1 to 100,000 at 2a43fa6
 
-If the last reachable card dies, its partitions are declared lost, even when a suspected card still has a complete retired copy. The last card changed no state, so that copy could be merged once the death is confirmed.
+Later changes had moved the schedules. Each failure is now a scenario, which fails when its fix is removed.
 
-## Open failures
+| Seeds | Cause | Fix | Scenario |
+|---|---|---|---|
+| 64351 | A controller with an empty store started a second history with two new cards | [store-loss.md](store-loss.md) | `new_cards_start_no_second_history_on_an_empty_store` |
+| 42180, 97045 | Both interface cards restarted within a millisecond. No card was left to tell the clients, which waited one suspicion timeout for each: 56 to 57 ms | The second restart is refused. The exemption from the minimum count was meant for a sole interface card | `two_interface_cards_do_not_restart_together` |
 
-Seeds 1-100,000 passed at 2c1a873. Later changes moved the schedules, and the same range now has three
-failures, none a wrong verdict. They are not fixed, and CI's seeds do not include them.
+The symptom of the last two, a late packet that the client had re-sent, pointed at the client's failover. That worked as designed. Probing all sessions at once would have hidden the delay, and left a planned operation that stops every interface card.
 
-- 64351: the store loses its disk, the controller restarts, and two new service cards ask to join within
-  30 ms, before any old card's heartbeat. The controller starts a second history. It should wait for
-  heartbeats before it starts a cluster on an empty store, unless `up` has just asserted that nothing runs.
-- 42180 and 97045: a packet that the client re-sent takes 56-57 ms, over the checker's limit. The cause is
-  not established.
+## A scenario that passed without its fix
+
+Removing each new fix in turn left one scenario passing, and its trace showed bug 11. An owner created a record, its replica failed before saving it, and no card was left for another. The interface card re-sent the SYN, which found the record and was **accepted with one copy**. The check for two copies exempts the last reachable card, so no seed could fail. That card now refuses an `accept/new` from a dirty record. The flag is cleared lazily, so it also refuses a saved connection that has had only one packet. Refusing all unreplied connections would be exact, but would stop every one-way UDP flow. One case remains: an unacknowledged record that reaches the last card through a merge has no flag.
+
+[planned-stops.md](planned-stops.md) has the death of the last reachable card, which this entry had left unfixed.
