@@ -1,7 +1,7 @@
 """The targets that measure uneven load and twice the peak load."""
 
+import multiprocessing
 import os
-import subprocess
 import time
 
 from . import layout
@@ -12,14 +12,24 @@ from .status_recorder import StatusRecorder, fetch_status
 CONVERGENCE_LIMIT_S = 10
 
 
+def occupy_half_of_cpu(cpu: int, duration_s: float) -> None:
+    """Counts its own CPU time, so that its share does not depend on the scheduler's weights."""
+    os.sched_setaffinity(0, {cpu})
+    start_time, start_cpu_time = time.monotonic(), time.process_time()
+    while (elapsed_s := time.monotonic() - start_time) < duration_s:
+        if time.process_time() - start_cpu_time >= elapsed_s / 2:
+            time.sleep(0.0002)
+
+
 def halve_card_speed(cluster: LocalCluster, duration_s: float) -> None:
-    """Gives half of the first service card's CPU to a spinning process."""
+    """Takes half of the first service card's CPU."""
     pid = fetch_status(cluster)["service_cards"][0]["pid"]
     cpu = min(os.sched_getaffinity(pid))
     os.sched_setaffinity(pid, {cpu})
-    # A session of its own gives it the weight of a card if the scheduler groups by session.
-    subprocess.run(["timeout", str(duration_s), "taskset", "--cpu-list", str(cpu),
-                    "sh", "-c", "while :; do :; done"], start_new_session=True, check=False)
+    process = multiprocessing.get_context("spawn").Process(
+        target=occupy_half_of_cpu, args=(cpu, duration_s), daemon=True)
+    process.start()
+    process.join()
 
 
 def find_peak_rate(benchmark: Benchmark) -> float:

@@ -31,8 +31,10 @@ constexpr std::uint32_t kUnderloadIntervalCount = 20;
 constexpr double kCycleCostInPackets = 64;
 /// Keeps every utilization positive.
 constexpr double kMinPacketCostSeconds = 1e-12;
-/// A card is slow if its utilization per packet is this multiple of the median card's.
-constexpr double kMinSlowdown = 1.35;
+/// A card that is saturated, or has already shed records, is slow from this fraction of
+/// `min_slowdown` on.
+constexpr double kLikelySlowdownFraction = 0.65;
+constexpr double kSaturatedUtilization = 0.9;
 /// A slow card sheds this much more than its estimate, so that noise does not cause another shift.
 constexpr double kSlowdownMargin = 1.06;
 /// Limits one step, because the utilization of a saturated card is only an estimate.
@@ -48,6 +50,21 @@ double compute_median(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::nth_element(values.begin(), middle, values.end());
   return *middle;
+}
+
+std::vector<double> compute_record_factors(std::span<const LoadMonitor::CardReport> reports) {
+  double total_weight = 0;
+  double partition_count = 0;
+  for (const LoadMonitor::CardReport& report : reports) {
+    total_weight += report.weight;
+    partition_count += report.owned_partition_count;
+  }
+  std::vector<double> factors;
+  for (const LoadMonitor::CardReport& report : reports) {
+    factors.push_back(report.owned_partition_count * total_weight / report.weight /
+                      partition_count);
+  }
+  return factors;
 }
 
 }  // namespace
@@ -69,7 +86,7 @@ LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
 }
 
 void LoadMonitor::compute_loads(std::span<const CardReport> reports,
-                                std::span<Interval> intervals) {
+                                std::span<Interval> intervals) const {
   const bool is_idle = std::none_of(intervals.begin(), intervals.end(), [](const Interval& item) {
     return item.busy_fraction >= kMinBusyFraction && item.packet_rate >= kMinPacketRate;
   });
@@ -93,6 +110,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
   const double median_rate = compute_median(rates);
   const double median_utilization = compute_median(utilizations);
 
+  const std::vector<double> record_factors = compute_record_factors(reports);
   double total_rate = 0;
   double total_speed = 0;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
@@ -101,8 +119,15 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     // A card with a higher weight may be that much busier: the operator has asked for it.
     const double utilization_ratio =
         utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
-    interval.max_load = std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
-    interval.is_slow = interval.max_load > kMinSlowdown * rate_ratio;
+    interval.has_shed_records = record_factors[index] < kUnderloadRatio;
+    interval.max_load = min_slowdown_ == 0
+                            ? rate_ratio
+                            : std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
+    const bool is_likely_slow =
+        interval.has_shed_records || interval.utilization > kSaturatedUtilization;
+    interval.is_slow =
+        interval.max_load >
+        rate_ratio * (1 + min_slowdown_ * (is_likely_slow ? kLikelySlowdownFraction : 1));
     interval.load = interval.is_slow ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;
@@ -148,12 +173,6 @@ std::vector<CardTraffic> LoadMonitor::add_sample(std::span<const CardReport> rep
 bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
                                    std::vector<Interval> intervals) {
   compute_loads(reports, intervals);
-  double total_weight = 0;
-  double partition_count = 0;
-  for (const CardReport& report : reports) {
-    total_weight += report.weight;
-    partition_count += report.owned_partition_count;
-  }
   const bool has_settled = has_shifted_load_ && even_interval_count_ >= kOverloadIntervalCount;
   const double overload_ratio = has_settled ? kSettledOverloadRatio : kOverloadRatio;
   bool needs_plan = false;
@@ -163,9 +182,7 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     if (history.intervals.size() > kOverloadIntervalCount) {
       history.intervals.pop_front();
     }
-    const double fair_count = partition_count * reports[index].weight / total_weight;
-    const bool is_underloaded = interval.max_load < kUnderloadRatio &&
-                                reports[index].owned_partition_count < kUnderloadRatio * fair_count;
+    const bool is_underloaded = interval.max_load < kUnderloadRatio && interval.has_shed_records;
     const bool is_overloaded =
         interval.load > overload_ratio && interval.busy_fraction >= kMinBusyFraction;
     history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;

@@ -22,6 +22,8 @@ class LoadMonitor {
     const CardStatistics* statistics = nullptr;
   };
 
+  /// See the setting `min_slowdown_percent`.
+  void set_min_slowdown_percent(std::uint32_t percent) { min_slowdown_ = percent / 100.0; }
   bool is_sample_due(TimePoint now) const { return now >= next_sample_time_; }
 
   /// `reports` lists the same cards, in the same order, in every call since discard_samples().
@@ -44,6 +46,7 @@ class LoadMonitor {
     /// As `load`, but without ignoring small differences in speed.
     double max_load = 0;
     bool is_slow = false;
+    bool has_shed_records = false;
     std::vector<PartitionLoad> hot_partitions;
   };
   struct CardHistory {
@@ -55,11 +58,12 @@ class LoadMonitor {
   };
 
   static Interval measure_interval(const CardStatistics& start, const CardStatistics& end);
-  static void compute_loads(std::span<const CardReport> reports, std::span<Interval> intervals);
+  void compute_loads(std::span<const CardReport> reports, std::span<Interval> intervals) const;
   static CardTraffic summarize_history(const CardHistory& history);
   /// Returns whether a card has been overloaded, or underloaded, for long enough.
   bool record_intervals(std::span<const CardReport> reports, std::vector<Interval> intervals);
 
+  double min_slowdown_ = 0;
   std::vector<CardHistory> histories_;
   TimePoint next_sample_time_ = TimePoint::min();
   /// The shifts since the load was last even for a while. Each delays the next for longer.

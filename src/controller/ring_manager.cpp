@@ -103,6 +103,7 @@ void RingManager::shift_load(const PeerRecordTable& peers, const AssignmentSumma
     }
     load_monitor_.handle_plan_result(is_usable, now);
   } else if (load_monitor_.is_sample_due(now)) {
+    load_monitor_.set_min_slowdown_percent(state_.get_settings().min_slowdown_percent);
     std::vector<CardTraffic> traffic =
         load_monitor_.add_sample(collect_reports(peers, summary), now);
     if (!traffic.empty()) {

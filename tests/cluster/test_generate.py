@@ -63,6 +63,16 @@ def test_invalid_option_is_named(create_cluster, option, value):
     assert option in create_cluster().run_failing("generate", option, value)
 
 
+def test_flood_stages_divide_the_measurement(cluster):
+    report = cluster.run_json("generate", *SMALL_LOAD[:4], "--flood-stage=0.5,0,spoofed,0",
+                              "--flood-stage=1,2k,udp,1")
+    stages = report["flood_stages"]
+    assert [stage["duration_s"] for stage in stages] == [0.5, 1]
+    assert [stage["accepted_flood_count"] for stage in stages] == [
+        0, report["phases"]["measuring"]["accepted_flood_count"]]
+    assert report["accepted_flood_count"] > 0
+
+
 def test_benchmark_prints_its_figure_last():
     output = subprocess.check_output(
         [sys.executable, REPOSITORY_DIRECTORY / "bench/run.py", "T2", "--service-cards=3",

@@ -122,6 +122,23 @@ def test_flood_spares_other_connections_while_cards_change(start_cluster, change
     finish_flood(cluster, generator)
 
 
+def test_flood_records_expire_while_a_card_keeps_failing(start_cluster):
+    cluster = start_cluster("--capacity", FLOOD_CAPACITY, *SETTINGS)
+    cluster.run("generate", "--connections=0", "--packet-rate=0", "--syn-flood-rate=10k",
+                "--duration=1")
+    assert cluster.get_member(1)["owned_record_count"] > 0
+    cluster.run("settings", "set", "tcp_half_open_timeout_ms=8000")
+
+    def count_records_after_failover():
+        os.kill(cluster.get_member(1)["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.get_member(1)["state"] == "dead")
+        cluster.run("restart", "--crashed")
+        return cluster.wait_until_balanced()["connection_count"]
+
+    wait_until(lambda: count_records_after_failover() == 0)
+    assert cluster.get_status()["lost_partition_count"] == 0
+
+
 @pytest.fixture
 def small_card_cluster(start_cluster):
     """Card 1 holds 200 records. It fills as the owner of some flows and the replica of others."""

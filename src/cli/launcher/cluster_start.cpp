@@ -162,10 +162,10 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
   // The busy time of cards that share a core follows their neighbours, and balancing it moved
-  // records without end (journal/chassis-stalls.md).
+  // records without end, so only their packets are balanced (journal/load-aware-ring.md).
   const std::size_t service_core_count = state.cpu_layout.service_cpus.size();
   if (service_core_count != 0 && service_core_count < plan.counts.service) {
-    controller.initial_settings["max_load_shift_percent"] = "0";
+    controller.initial_settings["min_slowdown_percent"] = "0";
   }
   controller.settings = options.settings;
   if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);

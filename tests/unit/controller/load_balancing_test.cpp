@@ -26,6 +26,7 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
     for (CardId id = 0; id < card_count; ++id) {
       cards_.push_back({id, "host" + std::to_string(GetParam() % 2 == 0 ? 0 : id % 4)});
     }
+    monitor_.set_min_slowdown_percent(Settings().min_slowdown_percent);
     slowdowns_.assign(card_count, 1);
     statistics_.resize(card_count);
     set_tokens(plan_tokens(cards_, {}));
@@ -173,6 +174,27 @@ TEST_P(LoadBalancingTest, even_load_and_noise_move_nothing) {
   mean_utilization_ = 0.3;
   slowdowns_.assign(16, 2.5);  // Every card shares its core.
   EXPECT_EQ(run_for(300s), 0);
+}
+
+TEST_P(LoadBalancingTest, drifting_speeds_within_a_factor_of_one_and_a_half_move_nothing) {
+  start_cluster(16);
+  int shift_count = 0;
+  for (int round = 0; round < 60; ++round) {
+    std::generate(slowdowns_.begin(), slowdowns_.end(),
+                  [&] { return std::uniform_real_distribution(1.0, 1.5)(random_); });
+    shift_count += run_for(5s);
+  }
+  EXPECT_EQ(shift_count, 0);
+}
+
+TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
+  start_cluster(16);
+  monitor_.set_min_slowdown_percent(0);
+  slowdowns_[3] = 2;
+  EXPECT_EQ(run_for(30s), 0);
+  slowdowns_[3] = 1;
+  draw_hot_partitions(20);
+  expect_convergence();
 }
 
 TEST_P(LoadBalancingTest, weights_are_kept_on_equal_hardware) {
