@@ -19,7 +19,11 @@ from .measurement import Measurement
 
 LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED}
 FAILURE_KINDS = ("crash", "pause", "isolation")
+PEAK_LOAD = Load(duration_s=4, warm_up_s=6)
 PEAK_FRACTION = 0.7
+# A connection's first packet after its handshake takes the slow path, and the generator opens all
+# of them at once. After this many packets, nine in ten have had one.
+WARM_UP_PACKETS_PER_CONNECTION = 6
 MAX_TIMELINE_LENGTH = 8000
 # Bounds the mean time of an event with its recovery. The load ends after the last event.
 EVENT_BUDGET_S = 10
@@ -135,13 +139,14 @@ def measure_events(options: Options, default_layout_name: str,
                    actions: list[Callable[[EventRecorder], None]]) -> Result:
     benchmark = Benchmark(options, LAYOUTS[options.layout_name or default_layout_name],
                           [f"--transport={options.transport}"])
-    rate = options.rate or PEAK_FRACTION * benchmark.measure_load(Load()).packet_rate
+    rate = options.rate or PEAK_FRACTION * benchmark.measure_load(PEAK_LOAD).packet_rate
     duration_s = options.duration_s or max(EVENT_BUDGET_S * options.event_count * len(actions),
                                            MIN_INTERVAL_S * MAX_TIMELINE_LENGTH)
     interval_s = max(MIN_INTERVAL_S, duration_s / MAX_TIMELINE_LENGTH)
+    warm_up_s = options.warm_up_s or max(
+        Load.warm_up_s, WARM_UP_PACKETS_PER_CONNECTION * benchmark.layout.connection_count / rate)
     arguments = [f"--packet-rate={rate:.0f}".replace("inf", "max"), f"--duration={duration_s}",
-                 f"--warm-up={options.warm_up_s or Load.warm_up_s}",
-                 f"--timeline-interval={interval_s}"]
+                 f"--warm-up={warm_up_s}", f"--timeline-interval={interval_s}"]
     with start_loaded_cluster(benchmark, arguments) as (deployment, traffic):
         recorder = EventRecorder(deployment, options.seed, interval_s)
         for index in range(options.event_count):

@@ -12,6 +12,9 @@ constexpr std::uint32_t kPacingPartitionCount = 2048;
 /// The records in one card's open transfers, as the old owner or as the new one. Their packets wait
 /// while all their idle ages pass between the two cards.
 constexpr std::uint64_t kMaxTransferRecordCount = 16384;
+/// The same for a new owner that has long been the replica. It lacks the age of every record,
+/// whereas one with a recent backfill lacks few.
+constexpr std::uint64_t kMaxPromotionRecordCount = 4096;
 /// The records in one card's planned backfills. Until its turn, an incomplete replica only adds to
 /// the cost of each write.
 constexpr std::uint64_t kMaxBackfillRecordCount = 262144;
@@ -49,7 +52,7 @@ class MovePlanner {
       if (builder_.has_step(partition)) {
         continue;
       }
-      if (!reserve_capacity(step, assignment.owner.holder)) {
+      if (!reserve_capacity(step, assignment)) {
         return;
       }
       step.range = {partition, partition + 1};
@@ -83,23 +86,24 @@ class MovePlanner {
     return get_rank(first) < get_rank(second) ? first.holder : second.holder;
   }
 
-  /// Returns false if a pacing limit forbids `step` for one more partition of `owner`.
-  bool reserve_capacity(const PartitionStep& step, NodeId owner) {
+  /// Returns false if a pacing limit forbids `step` for one more partition.
+  bool reserve_capacity(const PartitionStep& step, const Assignment& assignment) {
     if (step.kind == StepKind::kRemoveReplica) {
       return true;
     }
     CardUsage& receiver = summary_.usage_by_node[step.node];
-    CardUsage& sender = summary_.usage_by_node.at(owner);
-    return step.kind == StepKind::kTransfer ? reserve_transfer(sender, receiver)
-                                            : reserve_backfill(sender, receiver);
+    CardUsage& sender = summary_.usage_by_node.at(assignment.owner.holder);
+    return step.kind == StepKind::kTransfer
+               ? reserve_transfer(sender, receiver, assignment.replicas.size() == 1)
+               : reserve_backfill(sender, receiver);
   }
 
-  bool reserve_transfer(CardUsage& sender, CardUsage& receiver) const {
+  bool reserve_transfer(CardUsage& sender, CardUsage& receiver, bool is_promotion) const {
     if (sender.open_transfer_count >=
             scale_limit(state_.get_settings().max_open_transfers, sender) ||
-        estimate_record_count(
-            std::max(sender.open_transfer_count, receiver.incoming_transfer_count)) >=
-            kMaxTransferRecordCount) {
+        estimate_record_count(sender.open_transfer_count) >= kMaxTransferRecordCount ||
+        estimate_record_count(receiver.incoming_transfer_count) >=
+            (is_promotion ? kMaxPromotionRecordCount : kMaxTransferRecordCount)) {
       return false;
     }
     ++sender.open_transfer_count;

@@ -53,9 +53,12 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_del
       queue.window = std::min(queue.window + 2, kMaxWindow);
     }
   }
+  // The long cycles of a busy card would keep writes waiting behind a full window.
+  const std::size_t window =
+      are_packets_delayed ? (queue.window + kMinWindow - 1) / kMinWindow : queue.window;
   queue.pacer.advance_time(are_packets_delayed, now);
-  for (; !queue.unrequested.empty() && queue.requested.size() < queue.window &&
-         queue.pacer.may_copy() && store_.get_resident_headroom() >= kMinHeadroomForBackfill;
+  for (; !queue.unrequested.empty() && queue.requested.size() < window && queue.pacer.may_copy() &&
+         store_.get_resident_headroom() >= kMinHeadroomForBackfill;
        queue.unrequested.pop_front()) {
     if (const Partition* partition = find_incomplete_partition(queue.unrequested.front())) {
       request_entries(*partition);

@@ -3,7 +3,7 @@
 namespace flowring {
 
 bool PartitionReleaser::release_partitions(TimePoint now) {
-  std::int64_t entry_budget = 16384;
+  std::int64_t entry_budget = 8192;
   std::erase_if(releasing_partitions_, [&](PartitionId id) {
     Partition* partition = store_.find_partition(id);
     if (partition == nullptr || partition->role != PartitionRole::kReleasing) {

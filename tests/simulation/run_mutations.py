@@ -55,6 +55,13 @@ MUTATIONS = {
     "dirty_after_repair": Edit(
         "service/assignment_applier.cpp", "partition.is_repairing = role",
         "partition.is_repairing = false && role"),
+    "dirty_after_promotion": Edit(
+        "service/assignment_applier.cpp", "return state_.is_confirmed_dead(retired.copy.holder);",
+        "return retired.copy.holder != kNoNode;"),
+    "dirty_during_backfill": Edit(
+        "service/request_executor.cpp",
+        "is_written = false; slot.value.local_flags |= RecordValue::kDirtyFlag;",
+        "is_written = false;"),
     "late_merge_data": Edit(
         "service/stream_receiver.cpp", "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(

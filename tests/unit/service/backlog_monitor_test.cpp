@@ -39,6 +39,16 @@ TEST_F(BacklogMonitorTest, network_delay_without_a_queue_is_not_overload) {
   EXPECT_EQ(run_cycles(5s, 20, 300ms), OverloadLevel::kNone);
 }
 
+TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
+  run_cycles(10s, 20, 3ms);
+  EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
+  run_cycles(5ms, 20, 20ms);
+  EXPECT_TRUE(monitor_.are_packets_delayed(now_ - 1ms));
+  EXPECT_FALSE(monitor_.are_packets_delayed(now_ + 10ms));
+  run_cycles(20ms, 20, 5ms);
+  EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
+}
+
 TEST_F(BacklogMonitorTest, closed_loop_refuses_only_heavy_addresses) {
   EXPECT_EQ(run_cycles(60s, 8000, 20ms), OverloadLevel::kRefuseHeavy);
 }

@@ -1,0 +1,85 @@
+// Rule 9: which verdicts wait for the new replica after a repair.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class RepairTest : public Scenario {
+ protected:
+  /// The last packet finds the handshake's write acknowledged, and clears the dirty flag.
+  void open_clean_connection() {
+    open_connection();
+    EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  }
+
+  void crash_and_repair(ServiceProcess& card, const Process& new_replica) {
+    card.crash_process(false);
+    commit_entry([&](EntryBuilder& builder) {
+      Member member = *builder.get_members().find_member(card.node_id);
+      member.state = MemberState::kDead;
+      builder.update_member(member);
+      builder.add_step({StepKind::kRepair, get_range(), card.node_id, new_replica.node_id});
+    });
+  }
+};
+
+TEST_F(RepairTest, surviving_owner_answers_a_steady_record_but_no_change_of_it) {
+  open_clean_connection();
+  cut_data(c_, a_);
+  commit_repair(b_, c_);
+  EXPECT_FALSE(stays_pending(submit_packet(kData)));
+  EXPECT_TRUE(stays_pending(submit_packet(kFin)));
+}
+
+TEST_F(RepairTest, surviving_owner_does_not_answer_a_record_that_the_old_replica_lacks) {
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+  cut_data(a_, b_);
+  cut_data(c_, a_);
+  const auto handshake_ack = submit_packet(kData);
+  commit_repair(b_, c_);
+  EXPECT_TRUE(stays_pending(submit_packet(kData, kSecondIngress)));
+  EXPECT_TRUE(stays_pending(handshake_ack));
+}
+
+TEST_F(RepairTest, successor_of_a_dead_owner_answers_a_steady_record) {
+  open_clean_connection();
+  cut_data(c_, b_);
+  crash_and_repair(a_, c_);
+  EXPECT_FALSE(stays_pending(submit_packet(kData)));
+}
+
+TEST_F(RepairTest, successor_of_a_dead_owner_admits_no_connection_alone) {
+  EXPECT_NE(decide_packet(kLookup), kTimeout);  // A gets its lease.
+  cut_data(b_, a_);
+  cut_data(c_, b_);
+  const auto syn = submit_packet(kSyn);
+  ASSERT_EQ(count_records(b_), 1);
+  crash_and_repair(a_, c_);
+  EXPECT_TRUE(stays_pending(syn));
+}
+
+TEST_F(RepairTest, successor_of_a_suspected_owner_awaits_a_backfill_in_transit) {
+  open_clean_connection();
+  cut_data(b_, c_);
+  commit_repair(a_, c_);
+  environment_.run_for(2 * cluster_.config.settings.lease_duration);
+  const auto first_data = submit_packet(kData);
+  EXPECT_TRUE(stays_pending(submit_packet(kData, kSecondIngress)));
+  EXPECT_TRUE(stays_pending(first_data));
+}
+
+TEST_F(RepairTest, record_that_the_last_card_answered_awaits_its_next_replica) {
+  open_clean_connection();
+  commit_repair(a_, nullptr);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  cut_data(c_, b_);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
+  });
+  EXPECT_TRUE(stays_pending(submit_packet(kData)));
+}
+
+}  // namespace
+}  // namespace flowring::simulation
