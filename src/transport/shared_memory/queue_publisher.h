@@ -31,7 +31,8 @@ struct QueueReservation {
 };
 
 /// Copies messages into their queues. Small ones are collected first, so that the page walks and
-/// cache misses of many queues overlap. Not thread-safe.
+/// cache misses of many queues overlap. A large one is written with streaming stores, except for
+/// its first line. Not thread-safe.
 class QueuePublisher {
  public:
   /// The queue must stay mapped until publish_messages().
@@ -43,6 +44,7 @@ class QueuePublisher {
  private:
   boost::container::static_vector<QueueReservation, 128> reservations_;
   std::size_t buffer_size_ = 0;
+  bool has_streamed_lines_ = false;
   alignas(kQueueLineSize) std::array<std::byte, 12288> buffer_;
 };
 
