@@ -138,7 +138,7 @@ class RoutingCard final : public StateMachine {
   TimePoint process_timeouts(TimePoint now) override {
     router_.expire_packets(now);
     router_.send_requests(now);
-    router_.flush_verdicts();
+    router_.flush_verdicts(now);
     sessions_.send_output(now);
     return TimePoint::max();
   }

@@ -98,7 +98,7 @@ class PacketPath {
     const TimePoint reply_time = Clock::now();
     replies_.drain_messages(
         [&](const InboundMessage& message) { router_.handle_replies(message, now_); });
-    router_.flush_verdicts();
+    router_.flush_verdicts(now_);
     sessions_.send_output(now_);
     const TimePoint verdict_time = Clock::now();
     client_input_.drain_messages([&](const InboundMessage& message) {

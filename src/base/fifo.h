@@ -51,6 +51,12 @@ class Fifo {
 
   void pop_back(std::size_t count) { tail_ -= count; }
 
+  /// Calls `predicate` once for each value, in order.
+  template <typename Predicate>
+  void erase_if(const Predicate& predicate) {
+    tail_ = std::remove_if(head_, tail_, predicate);
+  }
+
  private:
   /// Keeps the branch in pop_front() predictable when few values are popped at a time.
   static constexpr std::size_t kMinMoveDistance = 512 / sizeof(Value);

@@ -24,4 +24,12 @@ inline void prefetch_line_for_write(const void* address) {
   asm volatile("prefetchw (%0)" : : "r"(address));
 }
 
+/// Prefetches one line for each 64 of the `size` bytes at `address`.
+inline void prefetch_bytes(const std::byte* address, std::size_t size) {
+#pragma GCC unroll 4
+  for (std::size_t offset = 0; offset < size; offset += 64) {
+    prefetch_line(address + offset);
+  }
+}
+
 }  // namespace flowring

@@ -137,6 +137,7 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
       return false;
     }
     std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
+    pool_.compact_if_sparse(batch);
     ingress.queued_batches.pop_front(1);
     ingress.session = session;
     ++ingress.sent_batch_count;
@@ -219,6 +220,8 @@ void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask
       --ingresses_[batch.ingress_index].sent_batch_count;
       session.end_batch();
       pool_.release_batch(batch_index);
+    } else {
+      pool_.compact_if_sparse(batch);
     }
   }
 }

@@ -14,7 +14,8 @@ std::uint8_t& PacketBatch::get_flags(std::uint32_t offset) const {
 
 void PacketBatch::list_pending_ids() {
   std::vector<std::uint64_t> pending_ids;
-  pending_ids.reserve(can_compact() ? std::popcount(pending_mask) : kCapacity);
+  // A queued batch may take further packets.
+  pending_ids.reserve(session != nullptr ? std::popcount(pending_mask) : kCapacity);
   for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1) {
     pending_ids.push_back(get_packet_id(std::countr_zero(mask)));
   }

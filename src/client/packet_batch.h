@@ -13,9 +13,6 @@ class CardSession;
 
 /// Descriptors of one ingress and address family that travel in one message.
 struct PacketBatch : StoredBatch {
-  /// A queued batch may take further packets.
-  bool can_compact() const { return session != nullptr; }
-
   ByteSpan get_descriptor_bytes() const {
     return {storage.get(), std::size_t{count} * packet_size};
   }

@@ -41,13 +41,13 @@ class ClientSessions {
   std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
                                            TimePoint now);
 
-  /// The statistics omit the packets in `uncounted_mask`.
-  void add_verdicts(std::uint32_t session_index, VerdictGroup group, std::uint64_t uncounted_mask) {
+  /// The statistics include only the packets in `counted_mask`.
+  void add_verdicts(std::uint32_t session_index, VerdictGroup group, std::uint64_t counted_mask) {
     Session& session = sessions_[session_index];
     session.verdicts.push_back(group);
     session.pending_count -= std::popcount(group.packet_mask);
     verdict_counts_[static_cast<std::uint8_t>(group.verdict)] +=
-        std::popcount(group.packet_mask & ~uncounted_mask);
+        std::popcount(counted_mask);
   }
 
   /// Returns whether a session has pending packets or unsent output.

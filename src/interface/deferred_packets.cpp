@@ -1,52 +1,27 @@
 #include "interface/deferred_packets.h"
 
 #include <algorithm>
-#include <bit>
-#include <utility>
-
-#include "base/check.h"
 
 namespace flowring {
 
-void DeferredPackets::evict_entry(const Entry& entry) {
-  FLOWRING_CHECK(evicted_packets_.try_emplace(entry.attempt_number, entry.packet).second);
-}
-
-const PendingPacket* DeferredPackets::take_evicted_packet(std::uint32_t attempt_number) {
-  const auto found = evicted_packets_.find(attempt_number);
-  if (found == evicted_packets_.end()) {
-    return nullptr;
-  }
-  taken_packet_ = found->second;
-  evicted_packets_.erase(found);
-  --count_;
-  return &taken_packet_;
-}
-
-void DeferredPackets::resize_array() {
-  const std::size_t entry_count =
-      std::clamp(std::bit_ceil(count_ * kEntriesPerPacket), kMinEntryCount, kMaxEntryCount);
-  if (entry_count == entries_.size()) {
-    return;
-  }
-  index_mask_ = entry_count - 1;
-  for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(entry_count))) {
-    if (entry.is_used) {
-      store_entry(entry.attempt_number, entry.packet);
-    }
+void DeferredPackets::remove_answered_entries() {
+  const std::span<Entry> entries = entries_.get_values();
+  const auto is_answered = [](const Entry& entry) { return entry.packet.is_cancelled(); };
+  if (count_ == 0) {
+    entries_.pop_front(entries.size());
+  } else if (is_answered(entries.front())) {
+    entries_.pop_front(std::find_if_not(entries.begin(), entries.end(), is_answered) -
+                       entries.begin());
+  } else if (entries.size() > 8 * count_ + 256) {
+    // The first packet is slow, such as a fragment that waits for its datagram.
+    take_packets([](PendingPacket /*packet*/) { return false; });
   }
 }
 
 void DeferredPackets::take_packets(const std::function<bool(PendingPacket)>& filter) {
-  for (Entry& entry : entries_) {
-    if (entry.is_used && filter(entry.packet)) {
-      entry.is_used = false;
-      --count_;
-    }
-  }
-  count_ -= boost::unordered::erase_if(evicted_packets_,
-                                       [&](const auto& entry) { return filter(entry.second); });
-  resize_array();
+  entries_.erase_if(
+      [&](const Entry& entry) { return entry.packet.is_cancelled() || filter(entry.packet); });
+  count_ = entries_.get_size();
 }
 
 }  // namespace flowring

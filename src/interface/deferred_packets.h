@@ -1,75 +1,72 @@
 #pragma once
 
 #include <functional>
-#include <vector>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
+#include "base/fifo.h"
 #include "interface/pending_packet.h"
 
 namespace flowring {
 
-/// The packets of one link whose reply is deferred, by attempt number.
-///
-/// Attempts are numbered consecutively and most replies follow within microseconds, so the packets
-/// are in a direct-mapped array. One that is still there when its entry is needed moves to a map.
+/// The packets of one link whose reply is deferred, in the order of their attempt numbers. An
+/// answered entry stays, cancelled, until remove_answered_entries(). Not thread-safe.
 class DeferredPackets {
  public:
   std::size_t get_count() const { return count_; }
 
+  /// `attempt_number` must follow all earlier ones, modulo 2^32.
   void insert_packet(std::uint32_t attempt_number, PendingPacket packet) {
-    if (++count_ * kEntriesPerPacket > entries_.size() && entries_.size() < kMaxEntryCount)
-        [[unlikely]] {
-      resize_array();
-    }
-    store_entry(attempt_number, packet);
+    Entry* entry = entries_.extend_back(1);
+    entry->packet = packet;
+    entry->attempt_number = attempt_number;
+    ++count_;
   }
 
-  /// Returns nullptr if there is no such packet. The next call invalidates the result. GCC would
-  /// assemble a std::optional in memory, and stall on loading it.
-  const PendingPacket* take_packet(std::uint32_t attempt_number) {
-    Entry& entry = entries_[attempt_number & index_mask_];
-    if (!entry.is_used || entry.attempt_number != attempt_number) [[unlikely]] {
-      return take_evicted_packet(attempt_number);
+  /// Returns a cancelled handle if there is no such packet.
+  PendingPacket take_packet(std::uint32_t attempt_number) {
+    if (count_ == 0) [[unlikely]] {
+      return PendingPacket::make_cancelled();
     }
-    entry.is_used = false;
+    Entry& entry = find_entry(attempt_number);
+    const PendingPacket packet = entry.packet;
+    if (entry.attempt_number != attempt_number || packet.is_cancelled()) [[unlikely]] {
+      return PendingPacket::make_cancelled();
+    }
+    entry.packet.cancel_attempt();
     --count_;
-    return &entry.packet;
+    return packet;
   }
 
-  /// Removes the packets for which `filter` returns true, and shrinks the array after a burst.
+  /// Bounds the memory. Call it after each message of replies.
+  void remove_answered_entries();
+
+  /// Removes the packets for which `filter` returns true.
   void take_packets(const std::function<bool(PendingPacket)>& filter);
 
  private:
-  static constexpr std::size_t kEntriesPerPacket = 4;
-  static constexpr std::size_t kMinEntryCount = 64;
-  static constexpr std::size_t kMaxEntryCount = 8192;
-
   struct Entry {
     PendingPacket packet;
     std::uint32_t attempt_number;
-    bool is_used;
   };
 
-  void store_entry(std::uint32_t attempt_number, PendingPacket packet) {
-    Entry& entry = entries_[attempt_number & index_mask_];
-    if (entry.is_used) [[unlikely]] {
-      evict_entry(entry);
+  /// Returns the entry of `attempt_number`, or any other if it has none.
+  Entry& find_entry(std::uint32_t attempt_number) {
+    const std::span<Entry> entries = entries_.get_values();
+    const std::uint32_t last_number = entries.back().attempt_number;
+    // The entry is at most this far from the last, and exactly so if every attempt is deferred.
+    const std::uint32_t distance = last_number - attempt_number;
+    std::size_t length = std::min<std::size_t>(distance, entries.size() - 1) + 1;
+    Entry* entry = entries.last(length).data();
+    if (entry->attempt_number != attempt_number) {
+      // A binary search without branches, which would be mispredicted.
+      for (; length > 1; length -= length / 2) {
+        entry += last_number - entry[length / 2].attempt_number >= distance ? length / 2 : 0;
+      }
     }
-    entry.packet = packet;
-    entry.attempt_number = attempt_number;
-    entry.is_used = true;
+    return *entry;
   }
-  void evict_entry(const Entry& entry);
-  const PendingPacket* take_evicted_packet(std::uint32_t attempt_number);
-  void resize_array();
 
+  Fifo<Entry> entries_;
   std::size_t count_ = 0;
-  std::size_t index_mask_ = 0;
-  std::vector<Entry> entries_{1};
-  boost::unordered_flat_map<std::uint32_t, PendingPacket> evicted_packets_;
-  /// The result of take_evicted_packet().
-  PendingPacket taken_packet_{};
 };
 
 }  // namespace flowring

@@ -24,15 +24,6 @@ constexpr unsigned kFirstUncountedKind = [] {
   return kind;
 }();
 
-template <typename Address>
-std::uint64_t find_uncounted_packets(std::span<const Request<Address>> requests) {
-  std::uint64_t mask = 0;
-  for (std::size_t offset = 0; offset < requests.size(); ++offset) {
-    mask |= static_cast<std::uint64_t>(!is_counted_packet(requests[offset].get_kind())) << offset;
-  }
-  return mask;
-}
-
 /// Rule 14: only a packet that had no effect is `refused`.
 Verdict make_failure_verdict(bool may_be_applied, Reason reason) {
   return make_verdict(may_be_applied ? Action::kTimeout : Action::kRefused, reason);
@@ -67,31 +58,42 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   const std::span requests(reinterpret_cast<Request<Address>*>(batch.storage.get()), packet_count);
   hasher_.make_requests(descriptors, requests.data());
 
-  const auto partition_count = static_cast<std::uint32_t>(steering_table_.size());
+  const std::span narrow_indexes = steering_table_.get_narrow_indexes();
   // A loop of its own overlaps the cache misses in the steering table.
   std::array<LinkIndex, StoredBatch::kCapacity> link_indexes;
   LinkIndex max_link_index = 0;
   std::uint8_t combined_flags = 0;
-  for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
-    link_indexes[offset] = steering_table_[get_partition(requests[offset].hash, partition_count)];
+  for (std::size_t offset = 0; offset < packet_count; ++offset) {
+    link_indexes[offset] = narrow_indexes[get_partition(requests[offset].hash, narrow_indexes.size())];
     max_link_index = std::max(max_link_index, link_indexes[offset]);
     combined_flags |= requests[offset].key.flags;
   }
-  if ((combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind) [[unlikely]] {
-    batch.uncounted_mask = find_uncounted_packets<Address>(requests);
+  if (max_link_index == SteeringTable::kWideIndex) {
+    for (std::size_t offset = 0; offset < packet_count; ++offset) {
+      link_indexes[offset] = steering_table_.get_link(get_partition(requests[offset].hash, narrow_indexes.size()));
+      max_link_index = std::max(max_link_index, link_indexes[offset]);
+    }
   }
+  batch.may_have_uncounted_packets = (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
   if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
     admit_each_packet<Address>(requests, first_packet);
-    return;
+  } else {
+    admit_all_packets<Address>(requests, first_packet, link_indexes.data());
   }
+  context_.pool.compact_if_sparse(first_packet);
+}
 
-  context_.pool.admit_packets(packet_count);
+template <typename Address>
+void PacketRouter::admit_all_packets(std::span<const Request<Address>> requests,
+                                     PendingPacket first_packet, const LinkIndex* link_indexes) {
+  context_.pool.admit_packets(requests.size());
   has_unsent_packets_ = true;
   const std::span links(links_);
   const std::span unsent_flags(unsent_flags_);
-  for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
+  for (std::size_t offset = 0; offset < requests.size(); ++offset) {
     const LinkIndex link_index = link_indexes[offset];
-    links[link_index].enqueue_packet(first_packet + offset, requests[offset]);
+    links[link_index].enqueue_packet(first_packet.select_packet(offset, requests[offset].hash),
+                                     std::is_same_v<Address, Ipv6Address>);
     unsent_flags[link_index] = 1;
   }
 }
@@ -100,7 +102,7 @@ template <typename Address>
 void PacketRouter::admit_each_packet(std::span<const Request<Address>> requests,
                                      PendingPacket first_packet) {
   for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
-    const PendingPacket packet = first_packet + offset;
+    const PendingPacket packet = first_packet.select_packet(offset, requests[offset].hash);
     if (has_room(get_packet_partition(packet), requests[offset].get_kind())) {
       context_.pool.admit_packets(1);
       steer_packet(packet);
@@ -128,23 +130,23 @@ bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
   const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
   const std::size_t limit =
       context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
-  if (steering_table_[partition] == kNoLink) {
+  if (steering_table_.get_link(partition) == kNoLink) {
     return held_count_ < limit && holds_.contains(partition);
   }
-  const ServiceLink& link = links_[steering_table_[partition]];
+  const ServiceLink& link = links_[steering_table_.get_link(partition)];
   const auto refusing_level =
       is_opening ? ServiceLink::Congestion::kRefuseOpening : ServiceLink::Congestion::kRefuseAll;
   return link.get_pending_count() < limit && link.get_congestion() < refusing_level;
 }
 
-void PacketRouter::steer_packet(PendingPacket packet) {
+[[gnu::noinline]] void PacketRouter::steer_packet(PendingPacket packet) {
   const PartitionId partition = get_packet_partition(packet);
-  if (steering_table_[partition] == kNoLink) {
+  if (steering_table_.get_link(partition) == kNoLink) {
     holds_.at(partition).packets.push_back(packet);
     ++held_count_;
   } else {
-    links_[steering_table_[partition]].enqueue_stored_packet(packet, context_.pool);
-    unsent_flags_[steering_table_[partition]] = 1;
+    links_[steering_table_.get_link(partition)].enqueue_stored_packet(packet);
+    unsent_flags_[steering_table_.get_link(partition)] = 1;
     has_unsent_packets_ = true;
   }
 }
@@ -176,7 +178,7 @@ void PacketRouter::send_requests(TimePoint now) {
   }
 }
 
-bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) {
+[[gnu::flatten]] bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) {
   ByteReader reader(message.bytes);
   const auto* header = reader.read_value<RepliesHeader>();
   const auto found = link_indexes_.find(message.sender);
@@ -197,20 +199,20 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   };
   // One packet's latency represents all the packets that this message answers.
   const std::size_t pending_count = link.get_pending_count();
-  TimePoint sampled_arrival_time = link.get_first_arrival_time(context_.pool).value_or(now);
+  TimePoint sampled_arrival_time = now;
   bool is_expected = true;
   if (header->header.type == MessageType::kReplies) {
+    sampled_arrival_time = link.get_first_arrival_time(context_.pool).value_or(now);
     const auto verdicts = reader.read_array<Verdict>(header->count);
     is_expected = !reader.is_truncated() &&
-                  link.apply_replies(*header, verdicts, holds_.empty() ? &context_.pool : nullptr,
-                                     handle_reply);
+                  link.apply_replies(*header, verdicts, context_.pool, holds_.empty(), handle_reply);
+    coalescing_limit_.record_reply_time(now - sampled_arrival_time);
   } else {
-    for (const DeferredReply& reply : reader.read_array<DeferredReply>(header->count)) {
-      if (const PendingPacket* packet = link.take_deferred_packet(reply)) {
-        sampled_arrival_time = context_.pool.get_arrival_time(*packet);
-        handle_reply(*packet, reply.verdict);
-      }
-    }
+    link.apply_deferred_replies(reader.read_array<DeferredReply>(header->count),
+                                [&](PendingPacket packet, Verdict verdict) {
+      sampled_arrival_time = context_.pool.get_arrival_time(packet);
+      handle_reply(packet, verdict);
+    });
   }
   verdict_latency_.record_duration(now - sampled_arrival_time,
                                    pending_count - link.get_pending_count());
@@ -218,7 +220,7 @@ bool PacketRouter::handle_replies(const InboundMessage& message, TimePoint now) 
   return is_expected && !reader.is_truncated();
 }
 
-void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdict) {
+[[gnu::noinline]] void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdict) {
   if (verdict < kDeferredReply) {
     end_outstanding_attempt(packet);
     context_.pool.finish_packet(packet, verdict);
@@ -227,7 +229,7 @@ void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdic
   ++redirected_count_;
   // By rule 1 this card has applied the version of the redirect. If the partition is still steered
   // to the same link, the ownership has not changed: the batch missed its deadline.
-  const LinkIndex link_index = steering_table_[get_packet_partition(packet)];
+  const LinkIndex link_index = steering_table_.get_link(get_packet_partition(packet));
   if (link_index != kNoLink) {
     links_[link_index].suspend_sending();
   }

@@ -8,7 +8,9 @@
 
 #include "cluster/assignment.h"
 #include "interface/client_sessions.h"
+#include "interface/coalescing_limit.h"
 #include "interface/service_link.h"
+#include "interface/steering_table.h"
 #include "packet/flow_hasher.h"
 
 namespace flowring {
@@ -58,14 +60,15 @@ class PacketRouter {
   std::vector<NodeId> process_tick(TimePoint now);
 
   void send_requests(TimePoint now);
-  /// Passes the verdicts since the previous call to ClientSessions.
-  void flush_verdicts() { context_.pool.flush_verdicts(); }
+  /// Passes verdicts to ClientSessions. Returns the latest time for the next call.
+  TimePoint flush_verdicts(TimePoint now) {
+    return context_.pool.flush_verdicts(coalescing_limit_.get_max_age(), now);
+  }
   void fill_statistics(CardStatistics& statistics) const;
 
  private:
-  using LinkIndex = std::uint16_t;
-  /// In the steering table: the partition has a Hold, or no owner yet.
-  static constexpr LinkIndex kNoLink = 0xFFFF;
+  using LinkIndex = SteeringTable::LinkIndex;
+  static constexpr LinkIndex kNoLink = SteeringTable::kNoLink;
 
   /// A transferred partition whose old owner has yet to reply to `outstanding_count` packets.
   struct Hold {
@@ -81,6 +84,9 @@ class PacketRouter {
   // packet_router.cpp: the path of a packet.
   template <typename Address>
   void admit_each_packet(std::span<const Request<Address>> requests, PendingPacket first_packet);
+  template <typename Address>
+  void admit_all_packets(std::span<const Request<Address>> requests, PendingPacket first_packet,
+                         const LinkIndex* link_indexes);
   bool has_room(PartitionId partition, PacketKind kind) const;
   bool has_room_for_batch() const;
   void handle_exceptional_reply(PendingPacket packet, Verdict verdict);
@@ -88,8 +94,7 @@ class PacketRouter {
   void reroute_packets();
   bool expire_packet(PendingPacket packet, bool is_sent, TimePoint now);
   PartitionId get_packet_partition(PendingPacket packet) const {
-    return get_partition(context_.pool.get_hash(packet),
-                         static_cast<std::uint32_t>(steering_table_.size()));
+    return get_partition(packet.get_hash(), steering_table_.get_partition_count());
   }
 
   // packet_router_handoff.cpp: changes of ownership.
@@ -103,7 +108,7 @@ class PacketRouter {
   FlowHasher hasher_;
   ClientSessions& sessions_;
   ServiceLink::Context context_;
-  std::vector<LinkIndex> steering_table_{kNoLink};
+  SteeringTable steering_table_;
   std::vector<ServiceLink> links_;
   boost::unordered_flat_map<NodeId, LinkIndex> link_indexes_;
   /// By link index: 1 if the link has unsent packets.
@@ -114,6 +119,7 @@ class PacketRouter {
   /// Advances by at least 1 ns per packet.
   TimePoint last_arrival_time_ = TimePoint::min();
   TimePoint next_expiry_time_ = TimePoint::min();
+  CoalescingLimit coalescing_limit_;
 
   boost::unordered_flat_map<PartitionId, Hold> holds_;
   std::size_t held_count_ = 0;

@@ -21,7 +21,7 @@ bool holds_live_copy(const Assignment& assignment, NodeId card) {
 void PacketRouter::apply_assignments(RingVersion ring_version, std::uint32_t partition_count,
                                      std::span<const PartitionRange> ranges,
                                      const AssignmentLookup& get_assignment) {
-  steering_table_.resize(partition_count, kNoLink);
+  steering_table_.set_partition_count(partition_count);
   handoffs_.resize(partition_count, Handoff::kNone);
 
   boost::container::flat_set<LinkIndex> affected_indexes;
@@ -54,8 +54,12 @@ PacketRouter::LinkIndex PacketRouter::reassign_partition(PartitionId partition,
   const auto hold = holds_.find(partition);
   const bool is_held = hold != holds_.end();
   const LinkIndex previous_index =
-      is_held ? hold->second.awaited_index : steering_table_[partition];
-  (is_held ? hold->second.owner_index : steering_table_[partition]) = owner_index;
+      is_held ? hold->second.awaited_index : steering_table_.get_link(partition);
+  if (is_held) {
+    hold->second.owner_index = owner_index;
+  } else {
+    steering_table_.set_link(partition, owner_index);
+  }
   if (previous_index == kNoLink) {
     return kNoLink;
   }
@@ -87,7 +91,8 @@ bool PacketRouter::hand_off_packet(LinkIndex link_index, PendingPacket packet, b
   Hold& hold = holds_[partition];
   if (hold.outstanding_count++ == 0) {
     hold.awaited_index = link_index;
-    hold.owner_index = std::exchange(steering_table_[partition], kNoLink);
+    hold.owner_index = steering_table_.get_link(partition);
+    steering_table_.set_link(partition, kNoLink);
   }
   return false;
 }
@@ -102,14 +107,14 @@ void PacketRouter::withdraw_packet(PendingPacket packet, bool may_be_applied) {
 
 void PacketRouter::end_outstanding_attempt(PendingPacket packet) {
   const PartitionId partition = get_packet_partition(packet);
-  if (steering_table_[partition] == kNoLink && --holds_.at(partition).outstanding_count == 0) {
+  if (steering_table_.get_link(partition) == kNoLink && --holds_.at(partition).outstanding_count == 0) {
     release_hold(partition);
   }
 }
 
 void PacketRouter::release_hold(PartitionId partition) {
   const Hold& hold = holds_.at(partition);
-  steering_table_[partition] = hold.owner_index;
+  steering_table_.set_link(partition, hold.owner_index);
   withdrawn_packets_.insert(withdrawn_packets_.end(), hold.packets.begin(), hold.packets.end());
   held_count_ -= hold.packets.size();
   holds_.erase(partition);

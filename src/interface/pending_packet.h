@@ -2,11 +2,12 @@
 
 #include <cstdint>
 
+#include "base/partition.h"
 #include "packet/batch_pool.h"
 
 namespace flowring {
 
-/// The handle of a packet without a verdict. Queues move these 4 bytes, while the request stays in
+/// The handle of a packet without a verdict. Queues move these 8 bytes, while the request stays in
 /// its batch in the RequestPool.
 class PendingPacket {
  public:
@@ -17,15 +18,23 @@ class PendingPacket {
   PendingPacket(std::uint32_t batch_index, bool is_ipv6)
       : bits_(batch_index * StoredBatch::kCapacity | (is_ipv6 ? kIpv6Bit : 0)) {}
 
-  /// Returns the handle of a later packet of the same batch.
-  PendingPacket operator+(std::uint32_t distance) const {
-    PendingPacket packet = *this;
-    packet.bits_ += distance;
+  static PendingPacket make_cancelled() {
+    PendingPacket packet(0, false);
+    packet.cancel_attempt();
     return packet;
   }
 
-  std::uint32_t get_batch_index() const { return bits_ / StoredBatch::kCapacity % kMaxBatchCount; }
+  /// Returns the handle of a packet of the same batch. Requires a newly constructed handle.
+  PendingPacket select_packet(std::uint32_t offset, FlowHash hash) const {
+    PendingPacket packet = *this;
+    packet.bits_ += std::uint64_t{hash} << 32U | offset;
+    return packet;
+  }
+
+  std::size_t get_batch_index() const { return bits_ / StoredBatch::kCapacity % kMaxBatchCount; }
   std::uint32_t get_offset() const { return bits_ % StoredBatch::kCapacity; }
+  /// A copy of the request's, so that a change of ownership reads no request.
+  FlowHash get_hash() const { return bits_ >> 32U; }
   bool is_ipv6() const { return (bits_ & kIpv6Bit) != 0; }
 
   /// A cancelled handle only keeps the position of an attempt whose reply is to be ignored. Its
@@ -37,7 +46,7 @@ class PendingPacket {
   static constexpr std::uint32_t kCancelledBit = 1U << 30U;
   static constexpr std::uint32_t kIpv6Bit = 1U << 31U;
 
-  std::uint32_t bits_;
+  std::uint64_t bits_;
 };
 
 }  // namespace flowring

@@ -3,7 +3,22 @@
 #include <algorithm>
 #include <utility>
 
+#include "packet/packet_kind.h"
+
 namespace flowring {
+namespace {
+
+/// The verdicts of a smaller batch are never delayed: its client is not short of time.
+constexpr int kMinCoalescedCount = StoredBatch::kCapacity / 4;
+
+/// A deferred reply takes about twice as long, so a batch waits for those only if it has many.
+bool awaits_replies(const RequestBatch& batch) {
+  const int ignored_count = batch.deferred_count < kMinCoalescedCount ? batch.deferred_count : 0;
+  return std::popcount(batch.pending_mask) >= kMinCoalescedCount &&
+         std::popcount(batch.pending_mask ^ batch.decided_mask) > ignored_count;
+}
+
+}  // namespace
 
 static_assert(sizeof(RequestBatch) == 64);
 
@@ -20,31 +35,67 @@ PendingPacket RequestPool::allocate_batch(std::size_t packet_count, bool is_ipv6
   return first_packet;
 }
 
-void RequestPool::flush_batch(std::uint32_t batch_index) {
-  RequestBatch& batch = batches_.get_batch(batch_index);
-  const std::uint64_t packet_mask = std::exchange(batch.decided_mask, 0);
-  if (packet_mask == 0) {
-    return;
+std::uint64_t RequestPool::find_counted_packets(PendingPacket packet,
+                                                std::uint64_t packet_mask) const {
+  const PendingPacket first_packet(packet.get_batch_index(), packet.is_ipv6());
+  std::uint64_t counted_mask = 0;
+  for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
+    const std::uint32_t offset = std::countr_zero(packet_mask);
+    const auto kind = static_cast<PacketKind>(get_flags(first_packet.select_packet(offset, 0)) &
+                                              FlowKey<Ipv4Address>::kKindMask);
+    counted_mask |= static_cast<std::uint64_t>(is_counted_packet(kind)) << offset;
   }
-  sessions_.add_verdicts(batch.session_index, {packet_mask, batch.batch_id, batch.verdict, {}},
-                         batch.uncounted_mask);
-  batch.pending_mask ^= packet_mask;
+  return counted_mask;
+}
+
+void RequestPool::flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict) {
+  RequestBatch& batch = get_batch(packet);
+  sessions_.add_verdicts(
+      batch.session_index, {packet_mask, batch.batch_id, verdict, {}},
+      batch.may_have_uncounted_packets ? find_counted_packets(packet, packet_mask) : packet_mask);
+  batch.pending_mask &= ~packet_mask;
+  batch.decided_mask &= ~packet_mask;
+  batch.other_mask &= ~packet_mask;
+}
+
+void RequestPool::flush_batch(PendingPacket packet) {
+  RequestBatch& batch = get_batch(packet);
+  if (batch.other_mask != 0) {
+    flush_group(packet, batch.other_mask, batch.other_verdict);
+  }
+  if (batch.decided_mask != 0) {
+    flush_group(packet, batch.decided_mask, RequestBatch::kCommonVerdict);
+  }
   if (batch.pending_mask == 0) {
-    batches_.release_batch(batch_index);
+    batches_.release_batch(packet.get_batch_index());
+  } else {
+    batches_.compact_if_sparse(batch);
   }
 }
 
-[[gnu::flatten]] void RequestPool::flush_verdicts() {
-  for (const PendingPacket packet : decided_packets_.get_values()) {
-    flush_batch(packet.get_batch_index());
-  }
-  decided_packets_.pop_back(decided_packets_.get_size());
+[[gnu::flatten]] TimePoint RequestPool::flush_verdicts(Duration max_age, TimePoint now) {
+  TimePoint next_time = TimePoint::max();
+  decided_packets_.erase_if([&](PendingPacket packet) {
+    const TimePoint flush_time = get_batch(packet).arrival_time + max_age;
+    if (now < flush_time && awaits_replies(get_batch(packet))) {
+      next_time = std::min(next_time, flush_time);
+      return false;
+    }
+    flush_batch(packet);
+    return true;
+  });
+  return next_time;
 }
 
 void RequestPool::sort_by_arrival_time(std::span<PendingPacket> packets) const {
-  std::stable_sort(packets.begin(), packets.end(), [&](PendingPacket left, PendingPacket right) {
-    return get_arrival_time(left) < get_arrival_time(right);
-  });
+  // The batches of a backlog are not in the cache, so each is read once.
+  std::vector<std::pair<TimePoint, PendingPacket>> entries(packets.size());
+  std::transform(packets.begin(), packets.end(), entries.begin(),
+                 [&](PendingPacket packet) { return std::pair(get_arrival_time(packet), packet); });
+  std::stable_sort(entries.begin(), entries.end(),
+                   [](const auto& left, const auto& right) { return left.first < right.first; });
+  std::transform(entries.begin(), entries.end(), packets.begin(),
+                 [](const auto& entry) { return entry.second; });
 }
 
 }  // namespace flowring

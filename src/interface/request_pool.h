@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <span>
 
 #include "base/clock.h"
@@ -10,16 +11,21 @@
 
 namespace flowring {
 
-/// The requests of one kClientPackets message.
+/// The requests of one batch of a client.
 struct alignas(64) RequestBatch : StoredBatch {
-  bool can_compact() const { return pending_mask != 0; }
+  /// Of the decided packets that are not in `other_mask`.
+  static constexpr Verdict kCommonVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 
-  /// Of the packets in `decided_mask`.
-  Verdict verdict = make_verdict(Action::kAccept, Reason::kEstablished);
+  /// Of the packets in `other_mask`.
+  Verdict other_verdict{};
+  /// If false, is_counted_packet() holds for every packet.
+  bool may_have_uncounted_packets = false;
+  /// How many replies were deferred. It only affects when verdicts are flushed.
+  std::uint8_t deferred_count = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
   std::uint64_t decided_mask = 0;
-  /// The packets for which is_counted_packet() is false.
-  std::uint64_t uncounted_mask = 0;
+  /// A subset of `decided_mask`.
+  std::uint64_t other_mask = 0;
   /// Of the packet at offset 0. Each further packet is 1 ns younger.
   TimePoint arrival_time;
   std::uint32_t session_index = 0;
@@ -38,6 +44,8 @@ class RequestPool {
   /// Returns the first packet of a batch that the caller fills, and invalidates all references to
   /// batches and requests. Each packet must then be admitted or refused.
   PendingPacket allocate_batch(std::size_t packet_count, bool is_ipv6);
+  /// Call it once the batch is filled. Invalidates the references to its requests.
+  void compact_if_sparse(PendingPacket packet) { batches_.compact_if_sparse(get_batch(packet)); }
   /// Requires get_free_count() >= `packet_count`.
   void admit_packets(std::uint32_t packet_count) { used_count_ += packet_count; }
   void refuse_packet(PendingPacket packet, Verdict verdict) {
@@ -46,21 +54,23 @@ class RequestPool {
   }
 
   /// Ends an admitted packet.
-  void finish_packet(PendingPacket packet, Verdict verdict) {
-    if (get_batch(packet).verdict != verdict) {
-      flush_batch(packet.get_batch_index());
-      get_batch(packet).verdict = verdict;
-    }
-    finish_common_packets({&packet, 1}, &verdict);
-  }
+  void finish_packet(PendingPacket packet, Verdict verdict);
 
-  /// Ends the leading `packets` whose verdict repeats the previous one of their batch, and returns
-  /// their count. It stops at any reply that is not a verdict. No packet may be cancelled.
+  /// Ends the leading `packets` whose reply is kCommonVerdict, and returns their count. No packet
+  /// may be cancelled.
   std::size_t finish_common_packets(std::span<const PendingPacket> packets,
                                     const Verdict* verdicts);
 
-  /// Passes all verdicts to their sessions, and frees the finished batches.
-  void flush_verdicts();
+  void record_deferral(PendingPacket packet) { ++get_batch(packet).deferred_count; }
+
+  /// Passes verdicts to their sessions, and frees the finished batches. A large batch that awaits
+  /// further replies keeps its verdicts until `max_age`, so that they form few groups.
+  /// Returns the latest time for the next call.
+  TimePoint flush_verdicts(Duration max_age, TimePoint now);
+
+  /// Copies the requests of `packets` to `output`, and returns its end.
+  template <typename Address>
+  std::byte* copy_requests(std::span<const PendingPacket> packets, std::byte* output);
 
   RequestBatch& get_batch(PendingPacket packet) {
     return batches_.get_batch(packet.get_batch_index());
@@ -79,10 +89,6 @@ class RequestPool {
   }
   void sort_by_arrival_time(std::span<PendingPacket> packets) const;
 
-  FlowHash get_hash(PendingPacket packet) const {
-    return packet.is_ipv6() ? get_request<Ipv6Address>(packet).hash
-                            : get_request<Ipv4Address>(packet).hash;
-  }
   bool is_resent(PendingPacket packet) const { return (get_flags(packet) & kResentFlag) != 0; }
   void mark_resent(PendingPacket packet) { get_flags(packet) |= kResentFlag; }
 
@@ -94,15 +100,35 @@ class RequestPool {
                             : get_request<Ipv4Address>(packet).key.flags;
   }
 
-  void flush_batch(std::uint32_t batch_index);
+  std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask) const;
+  /// These act on the batch of `packet`.
+  void flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict);
+  void flush_batch(PendingPacket packet);
 
   ClientSessions& sessions_;
   std::uint32_t capacity_;
   std::uint32_t used_count_ = 0;
   BatchPool<RequestBatch> batches_;
-  /// Includes a packet of every batch whose `decided_mask` is not 0.
+  /// One packet of each batch whose `decided_mask` is not 0.
   Fifo<PendingPacket> decided_packets_;
 };
+
+inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
+  RequestBatch& batch = get_batch(packet);
+  if (batch.decided_mask == 0) {
+    decided_packets_.push_back(packet);
+  }
+  const std::uint64_t packet_bit = std::uint64_t{1} << packet.get_offset();
+  if (verdict != RequestBatch::kCommonVerdict) {
+    if (verdict != batch.other_verdict && batch.other_mask != 0) [[unlikely]] {
+      flush_group(packet, batch.other_mask, batch.other_verdict);
+    }
+    batch.other_verdict = verdict;
+    batch.other_mask |= packet_bit;
+  }
+  batch.decided_mask |= packet_bit;
+  --used_count_;
+}
 
 inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPacket> packets,
                                                       const Verdict* verdicts) {
@@ -113,7 +139,7 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
   for (; count < packets.size(); ++count) {
     const PendingPacket packet = packets[count];
     RequestBatch& batch = batches[packet.get_batch_index()];
-    if (batch.verdict != verdicts[count]) [[unlikely]] {
+    if (verdicts[count] != RequestBatch::kCommonVerdict) [[unlikely]] {
       break;
     }
     const std::uint64_t decided_mask = batch.decided_mask;
@@ -125,6 +151,17 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
   decided_packets_.pop_back(packets.size() - decided_count);
   used_count_ -= count;
   return count;
+}
+
+template <typename Address>
+std::byte* RequestPool::copy_requests(std::span<const PendingPacket> packets, std::byte* output) {
+  const std::span<RequestBatch> batches = batches_.get_batches();
+  for (const PendingPacket packet : packets) {
+    std::memcpy(output, batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()),
+                sizeof(Request<Address>));
+    output += sizeof(Request<Address>);
+  }
+  return output;
 }
 
 }  // namespace flowring

@@ -49,40 +49,32 @@ std::size_t count_ipv6_share(PacketSpan ipv6_packets, PacketSpan ipv4_packets,
 
 }  // namespace
 
-void ServiceLink::enqueue_stored_packet(PendingPacket packet, const RequestPool& pool) {
-  is_ordered_ = false;
-  if (packet.is_ipv6()) {
-    enqueue_packet(packet, pool.get_request<Ipv6Address>(packet));
-  } else {
-    enqueue_packet(packet, pool.get_request<Ipv4Address>(packet));
-  }
-}
-
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
   // A service card that has yet to answer would not read another small batch any sooner.
   const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;
-  if ((is_suspended_ || is_blocked_ || is_paced) && !batch_sizes_.is_empty()) {
+  if ((is_suspended_ || is_paced) && !batch_sizes_.is_empty()) {
     return false;
   }
   if (is_suspended_) [[unlikely]] {
     is_suspended_ = false;
-    ipv6_queue_.sort_by_arrival_time(context.pool);
-    ipv4_queue_.sort_by_arrival_time(context.pool);
+    context.pool.sort_by_arrival_time(ipv6_queue_.get_values());
+    context.pool.sort_by_arrival_time(ipv4_queue_.get_values());
   }
   while (has_unsent_packets()) {
-    if (!send_batch(context, now)) {
+    if (is_blocked() || !send_batch(context, now)) {
       return false;
     }
   }
   backlog_start_time_ = TimePoint::max();
   congestion_ = Congestion::kNone;
   is_ordered_ = true;
+  max_sent_count_ = UINT32_MAX;
   return true;
 }
 
 bool ServiceLink::send_batch(Context& context, TimePoint now) {
-  PacketSpan ipv6_packets = ipv6_queue_.get_packets();
-  PacketSpan ipv4_packets = ipv4_queue_.get_packets();
+  PacketSpan ipv6_packets = ipv6_queue_.get_values();
+  PacketSpan ipv4_packets = ipv4_queue_.get_values();
   if (get_unsent_count() > kMaxBatchPacketCount) {
     ipv6_packets = ipv6_packets.first(count_ipv6_share(ipv6_packets, ipv4_packets, context.pool));
     ipv4_packets = ipv4_packets.first(kMaxBatchPacketCount - ipv6_packets.size());
@@ -96,11 +88,12 @@ bool ServiceLink::send_batch(Context& context, TimePoint now) {
       .ipv6_count = static_cast<std::uint16_t>(ipv6_packets.size()),
       .ipv4_count = static_cast<std::uint16_t>(ipv4_packets.size()),
       .deadline_ns = clock_.compute_deadline(oldest_arrival_time + context.max_hold, now)};
-  is_blocked_ = !context.sink.send_message(
-      node_id_, Channel::kData,
-      {to_bytes(header), ipv6_queue_.get_request_bytes(header.ipv6_count),
-       ipv4_queue_.get_request_bytes(header.ipv4_count)});
-  if (is_blocked_) {
+  alignas(64) std::array<std::byte, kMaxMessageSize> message;
+  std::memcpy(message.data(), &header, sizeof header);
+  std::byte* end = context.pool.copy_requests<Ipv6Address>(ipv6_packets, &message[sizeof header]);
+  end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, end);
+  if (!context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
+    max_sent_count_ = sent_packets_.get_size();
     return false;
   }
 
@@ -108,8 +101,8 @@ bool ServiceLink::send_batch(Context& context, TimePoint now) {
   PendingPacket* sent_packets = sent_packets_.extend_back(packet_count);
   sent_packets = std::copy(ipv6_packets.begin(), ipv6_packets.end(), sent_packets);
   std::copy(ipv4_packets.begin(), ipv4_packets.end(), sent_packets);
-  ipv6_queue_.pop_packets(ipv6_packets.size());
-  ipv4_queue_.pop_packets(ipv4_packets.size());
+  ipv6_queue_.pop_front(ipv6_packets.size());
+  ipv4_queue_.pop_front(ipv4_packets.size());
   batch_sizes_.push_back(static_cast<std::uint16_t>(packet_count));
   round_trip_.record_request(next_batch_id_, now);
   next_send_time_ = now + round_trip_.get_estimate() / kBatchesPerRoundTrip;
@@ -126,8 +119,8 @@ void ServiceLink::take_packets(const PacketFilter& filter) {
     }
   }
   const auto unsent_filter = [&](PendingPacket packet) { return filter(packet, false); };
-  ipv6_queue_.take_packets(unsent_filter);
-  ipv4_queue_.take_packets(unsent_filter);
+  ipv6_queue_.erase_if(unsent_filter);
+  ipv4_queue_.erase_if(unsent_filter);
 }
 
 void ServiceLink::discard_batches() {
@@ -139,7 +132,7 @@ void ServiceLink::discard_batches() {
 
 bool ServiceLink::process_tick(Context& context, TimePoint now) {
   update_congestion(context, now);
-  is_blocked_ = false;
+  max_sent_count_ = UINT32_MAX;
   if (get_pending_count() == 0) {
     silent_tick_count_ = 0;
     return false;
@@ -168,8 +161,8 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   }
   const Duration max_hold = context.max_hold;
   const TimePoint oldest_arrival_time =
-      std::min(get_front_arrival_time(ipv6_queue_.get_packets(), context.pool),
-               get_front_arrival_time(ipv4_queue_.get_packets(), context.pool));
+      std::min(get_front_arrival_time(ipv6_queue_.get_values(), context.pool),
+               get_front_arrival_time(ipv4_queue_.get_values(), context.pool));
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
   // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 
 #include "base/fifo.h"
 #include "interface/deferred_packets.h"
-#include "interface/request_queue.h"
+#include "interface/request_pool.h"
 #include "interface/round_trip_estimator.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
@@ -46,18 +47,15 @@ class alignas(64) ServiceLink {
   }
 
   /// Queues a packet that is younger than all others.
-  template <typename Address>
-  [[gnu::always_inline]] void enqueue_packet(PendingPacket packet,
-                                             const Request<Address>& request) {
-    if constexpr (std::is_same_v<Address, Ipv6Address>) {
-      ipv6_queue_.push_packet(packet, request);
-    } else {
-      ipv4_queue_.push_packet(packet, request);
-    }
+  [[gnu::always_inline]] void enqueue_packet(PendingPacket packet, bool is_ipv6) {
+    (is_ipv6 ? ipv6_queue_ : ipv4_queue_).push_back(packet);
   }
 
   /// Queues a packet of any age.
-  void enqueue_stored_packet(PendingPacket packet, const RequestPool& pool);
+  void enqueue_stored_packet(PendingPacket packet) {
+    is_ordered_ = false;
+    enqueue_packet(packet, packet.is_ipv6());
+  }
 
   /// Sends the queued packets. Returns false if some remain.
   bool send_requests(Context& context, TimePoint now);
@@ -68,15 +66,22 @@ class alignas(64) ServiceLink {
 
   /// Matches a kReplies message with the oldest batch, and calls `handle_reply(packet, verdict)`
   /// for each packet that it does not defer. That function must not modify this link.
-  /// Unless `pool` is nullptr, most verdicts go directly to it instead.
+  /// If `can_bypass_handler`, most verdicts go directly to `pool` instead.
   /// Returns false if the message does not match.
   template <typename Handler>
   bool apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                     RequestPool* pool, const Handler& handle_reply);
+                     RequestPool& pool, bool can_bypass_handler, const Handler& handle_reply);
 
-  /// Removes and returns the packet of `reply`, or returns nullptr if its attempt was cancelled.
-  const PendingPacket* take_deferred_packet(const DeferredReply& reply) {
-    return deferred_packets_.take_packet(reply.batch_id + reply.index);
+  /// Calls `handle_reply(packet, verdict)` for each of `replies` whose attempt is not cancelled.
+  template <typename Handler>
+  void apply_deferred_replies(std::span<const DeferredReply> replies, const Handler& handle_reply) {
+    for (const DeferredReply& reply : replies) {
+      const PendingPacket packet = deferred_packets_.take_packet(reply.batch_id + reply.index);
+      if (!packet.is_cancelled()) [[likely]] {
+        handle_reply(packet, reply.verdict);
+      }
+    }
+    deferred_packets_.remove_answered_entries();
   }
 
   /// Removes the packets that `filter` takes; replies to them are ignored from then on.
@@ -104,12 +109,15 @@ class alignas(64) ServiceLink {
 
   std::size_t get_unsent_count() const { return ipv6_queue_.get_size() + ipv4_queue_.get_size(); }
   bool has_unsent_packets() const { return get_unsent_count() != 0; }
+  bool is_blocked() const {
+    return sent_packets_.get_size() >= max_sent_count_ && !batch_sizes_.is_empty();
+  }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
   Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
-  RequestQueue<Ipv6Address> ipv6_queue_;
-  RequestQueue<Ipv4Address> ipv4_queue_;
+  Fifo<PendingPacket> ipv6_queue_;
+  Fifo<PendingPacket> ipv4_queue_;
   /// They await a kReplies, and are in the order of their requests.
   Fifo<PendingPacket> sent_packets_;
   std::uint32_t cancelled_count_ = 0;
@@ -117,8 +125,9 @@ class alignas(64) ServiceLink {
   /// Both queues are certainly in arrival order.
   bool is_ordered_ = true;
   bool is_suspended_ = false;
-  /// The sink refused a batch. The next attempt follows a reply or a tick.
-  bool is_blocked_ = false;
+  /// The size of `sent_packets_` when the sink refused a batch. No attempt is made at this size
+  /// until the next tick, because a refused message is assembled in vain.
+  std::uint32_t max_sent_count_ = UINT32_MAX;
   std::uint32_t silent_tick_count_ = 0;
   Fifo<std::uint16_t> batch_sizes_;
   std::uint32_t oldest_batch_id_ = 0;
@@ -135,15 +144,15 @@ class alignas(64) ServiceLink {
 
 template <typename Handler>
 bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                                RequestPool* pool, const Handler& handle_reply) {
+                                RequestPool& pool, bool can_bypass_handler, const Handler& handle_reply) {
   if (batch_sizes_.is_empty() || header.batch_id != oldest_batch_id_ ||
       verdicts.size() != batch_sizes_.get_values().front()) {
     return false;
   }
   const auto packets = sent_packets_.get_values().first(verdicts.size());
   for (std::size_t index = 0; index < packets.size(); ++index) {
-    if (pool != nullptr && cancelled_count_ == 0 && verdicts[index] != kDeferredReply) [[likely]] {
-      index += pool->finish_common_packets(packets.subspan(index), &verdicts[index]);
+    if (can_bypass_handler && cancelled_count_ == 0 && verdicts[index] == RequestBatch::kCommonVerdict) [[likely]] {
+      index += pool.finish_common_packets(packets.subspan(index), &verdicts[index]);
       if (index == packets.size()) {
         break;
       }
@@ -154,6 +163,7 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
       --cancelled_count_;
     } else if (verdict == kDeferredReply) [[unlikely]] {
       deferred_packets_.insert_packet(oldest_batch_id_ + index, packet);
+      pool.record_deferral(packet);
     } else {
       handle_reply(packet, verdict);
     }
@@ -161,7 +171,6 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
   sent_packets_.pop_front(packets.size());
   batch_sizes_.pop_front(1);
   oldest_batch_id_ += get_id_count(packets.size());
-  is_blocked_ = false;
   return true;
 }
 

@@ -23,7 +23,6 @@ constexpr std::uint64_t make_prefix_mask(std::size_t count) {
 /// verdicts arrive. Bit i of a mask is the packet at offset i.
 struct StoredBatch {
   static constexpr std::uint32_t kCapacity = 64;
-  /// This many bytes can be read at the start of any packet.
   static constexpr std::size_t kMaxPacketSize = sizeof(Ipv6Descriptor);
 
   struct StorageDeleter {
@@ -55,9 +54,8 @@ struct StoredBatch {
   bool is_compacted = false;
 };
 
-/// Owns batches, which derive from StoredBatch and say whether they `can_compact()`. Storage is
-/// allocated on demand and reused last in, first out, so it is usually in the cache.
-/// Not thread-safe.
+/// Owns batches, which derive from StoredBatch. Storage is allocated on demand and reused last in,
+/// first out, so it is usually in the cache. Not thread-safe.
 template <typename Batch>
 class BatchPool {
  public:
@@ -67,10 +65,10 @@ class BatchPool {
   const Batch& get_batch(std::uint32_t batch_index) const { return batches_[batch_index]; }
   std::size_t get_used_count() const { return batches_.size() - free_indexes_.size(); }
 
-  /// Returns the index of an empty batch. May compact the others.
+  /// Returns the index of an empty batch.
   std::uint32_t allocate_batch() {
     if (free_storage_.empty()) [[unlikely]] {
-      add_storage();
+      free_storage_.push_back(StoredBatch::allocate_storage());
     }
     if (free_indexes_.empty()) [[unlikely]] {
       free_indexes_.push_back(static_cast<std::uint32_t>(batches_.size()));
@@ -92,37 +90,23 @@ class BatchPool {
     free_indexes_.push_back(batch_index);
   }
 
- private:
-  /// A healthy cluster rarely needs more storage than this (3 MiB), so it pays for no compaction.
-  static constexpr std::size_t kMinCompactionThreshold = 1024;
-  static constexpr int kSparsePacketCount = StoredBatch::kCapacity / 3;
-
-  /// While one service card is down, nearly every batch keeps a few pending packets.
-  [[gnu::noinline]] void add_storage() {
-    if (storage_count_ >= compaction_threshold_) {
-      for (Batch& batch : batches_) {
-        if (batch.can_compact() && !batch.is_compacted &&
-            std::popcount(batch.pending_mask) <= kSparsePacketCount) {
-          free_storage_.push_back(batch.compact_storage());
-        }
-      }
-      // At least this many allocations separate two scans, so the cost per allocation is constant.
-      const std::size_t scan_interval = std::max<std::size_t>(256, batches_.size() / 16);
-      compaction_threshold_ =
-          storage_count_ + scan_interval - std::min(scan_interval, free_storage_.size());
-    }
-    if (free_storage_.empty()) {
-      free_storage_.push_back(StoredBatch::allocate_storage());
-      ++storage_count_;
+  /// Frees the storage of a batch with few pending packets if there is a backlog: while one service
+  /// card is down, nearly every batch keeps a few. The batch can then take no further packet.
+  void compact_if_sparse(Batch& batch) {
+    if (get_used_count() > kBacklogBatchCount && !batch.is_compacted &&
+        std::popcount(batch.pending_mask) <= kSparsePacketCount) [[unlikely]] {
+      free_storage_.push_back(batch.compact_storage());
     }
   }
+
+ private:
+  /// A healthy cluster rarely needs more batches (3 MiB), so it pays for no compaction.
+  static constexpr std::size_t kBacklogBatchCount = 1024;
+  static constexpr int kSparsePacketCount = StoredBatch::kCapacity / 3;
 
   std::vector<Batch> batches_;
   std::vector<std::uint32_t> free_indexes_;
   std::vector<StoredBatch::Storage> free_storage_;
-  std::size_t storage_count_ = 0;
-  /// The `storage_count_` at which sparse batches are compacted before more is allocated.
-  std::size_t compaction_threshold_ = kMinCompactionThreshold;
 };
 
 }  // namespace flowring

@@ -81,7 +81,7 @@ class RouterTest : public testing::Test {
   void run_duty_cycle() {
     router.expire_packets(now);
     router.send_requests(now);
-    router.flush_verdicts();
+    router.flush_verdicts(now);
     sessions.send_output(now);
     for (const MessageBytes& message : sink.take_messages(kClient)) {
       ByteReader reader(message);
