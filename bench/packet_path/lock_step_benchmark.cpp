@@ -148,18 +148,15 @@ class RoutingCard final : public StateMachine {
 
  private:
   void handle_client_message(const InboundMessage& message, TimePoint now) {
-    ByteReader reader(message.bytes);
-    const ClientHeader& header = *reader.read_value<ClientHeader>();
-    const auto route_batch = [&](auto descriptors) {
-      router_.route_packets(descriptors, sessions_.admit_batch(message.sender, header, now).value(),
-                            header.batch_id, now);
+    const auto route_batch = [&](const ClientHeader& batch, auto descriptors) {
+      router_.route_packets(descriptors, sessions_.admit_batch(message.sender, batch, now).value(),
+                            batch.batch_id, now);
     };
+    const ClientHeader& header = *ByteReader(message.bytes).read_value<ClientHeader>();
     if (header.header.type == MessageType::kClientHello) {
       sessions_.open_session(message.sender, header.session_id, now);
-    } else if (header.header.flags == ClientHeader::kIpv6Flag) {
-      route_batch(reader.read_array<Ipv6Descriptor>(header.count));
     } else {
-      route_batch(reader.read_array<Ipv4Descriptor>(header.count));
+      visit_client_batches(message.bytes, route_batch);
     }
   }
 

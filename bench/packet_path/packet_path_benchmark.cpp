@@ -117,20 +117,15 @@ class PacketPath {
 
  private:
   void route_batch(const InboundMessage& message) {
-    ByteReader reader(message.bytes);
-    const ClientHeader& header = *reader.read_value<ClientHeader>();
+    const ClientHeader& header = *ByteReader(message.bytes).read_value<ClientHeader>();
     if (header.header.type == MessageType::kClientHello) {
       sessions_.open_session(kPeerId, header.session_id, now_);
       return;
     }
-    const std::uint32_t session_index = sessions_.admit_batch(kPeerId, header, now_).value();
-    if (header.header.flags == ClientHeader::kIpv6Flag) {
-      router_.route_packets(reader.read_array<Ipv6Descriptor>(header.count), session_index,
-                            header.batch_id, now_);
-    } else {
-      router_.route_packets(reader.read_array<Ipv4Descriptor>(header.count), session_index,
-                            header.batch_id, now_);
-    }
+    visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
+      router_.route_packets(descriptors, sessions_.admit_batch(kPeerId, batch, now_).value(),
+                            batch.batch_id, now_);
+    });
   }
 
   void answer_requests(const InboundMessage& message) {

@@ -3,6 +3,15 @@
 #include <utility>
 
 namespace flowring {
+namespace {
+
+template <typename PartLookup, std::size_t... PartIndexes>
+bool send_parts(MessageSink& sink, NodeId peer, const PartLookup& get_part,
+                std::index_sequence<PartIndexes...> /*indexes*/) {
+  return sink.send_message(peer, Channel::kData, {get_part(PartIndexes)...});
+}
+
+}  // namespace
 
 bool CardSession::send_hello() {
   if (state_.phase == Phase::kNeedsHello) {
@@ -16,25 +25,42 @@ bool CardSession::send_hello() {
   return true;
 }
 
-bool CardSession::send_batch(PacketBatch& batch, std::uint32_t batch_id, TimePoint now) {
-  // After one suspicion timeout the client may have sent the batch to another card.
-  const TimePoint deadline = now + view_.suspicion_timeout + state_.deadline_extension;
-  ClientHeader header{.header = {.type = MessageType::kClientPackets},
-                      .session_id = state_.session_id,
-                      .batch_sequence = state_.next_batch_sequence,
-                      .deadline_ns = clock_.compute_deadline(deadline, now),
-                      .count = batch.count,
-                      .batch_id = batch_id};
-  header.header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
-  state_.is_blocked = !sink_.send_message(node_id_, Channel::kData,
-                                          {to_bytes(header), batch.get_descriptor_bytes()});
-  if (state_.is_blocked) {
-    return false;
+[[gnu::flatten]] std::size_t CardSession::send_batches(std::span<const std::uint32_t> batch_indexes,
+                                                       std::span<PacketBatch> batches,
+                                                       TimePoint now) {
+  const std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
+  // After one suspicion timeout the client may have sent the batches to another card.
+  const std::int64_t deadline_ns =
+      clock_.compute_deadline(now + view_.suspicion_timeout + state_.deadline_extension, now);
+  for (std::uint32_t index = 0; index < batch_count; ++index) {
+    const PacketBatch& batch = batches[batch_indexes[index]];
+    headers_[index] = {.header = {.type = MessageType::kClientPackets},
+                       .session_id = state_.session_id,
+                       .batch_sequence = state_.next_batch_sequence + index,
+                       .deadline_ns = deadline_ns,
+                       .count = batch.count,
+                       .batch_id = batch_indexes[index]};
+    headers_[index].header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
   }
-  batch.session = this;
-  batch.batch_sequence = state_.next_batch_sequence++;
-  ++state_.batch_count;
-  return true;
+  const auto get_part = [&](std::size_t part_index) {
+    const std::size_t index = part_index / 2;
+    if (index >= batch_count) {
+      return ByteSpan();
+    }
+    return part_index % 2 == 0 ? to_bytes(headers_[index])
+                               : batches[batch_indexes[index]].get_descriptor_bytes();
+  };
+  state_.is_blocked =
+      !send_parts(sink_, node_id_, get_part, std::make_index_sequence<2 * kMaxBatchCount>());
+  if (state_.is_blocked) {
+    return 0;
+  }
+  for (const std::uint32_t batch_index : batch_indexes.first(batch_count)) {
+    batches[batch_index].session = this;
+    batches[batch_index].batch_sequence = state_.next_batch_sequence++;
+  }
+  state_.batch_count += batch_count;
+  return batch_count;
 }
 
 bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {

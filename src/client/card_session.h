@@ -33,8 +33,10 @@ class CardSession {
   /// Sends kClientHello if it is due. Returns false if the sink refused it.
   bool send_hello();
 
-  /// Returns false, and leaves `batch` unchanged, if the sink refused it.
-  bool send_batch(PacketBatch& batch, std::uint32_t batch_id, TimePoint now);
+  /// Sends the first few of `batch_indexes` in one message. Returns their count, or 0 if the sink
+  /// refused it. A batch's index is its id.
+  std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,
+                           std::span<PacketBatch> batches, TimePoint now);
 
   /// Notes that a sent batch got its last verdict, or was rejected.
   void end_batch() { --state_.batch_count; }
@@ -46,6 +48,9 @@ class CardSession {
   void process_tick(Duration elapsed);
 
  private:
+  /// Batches share messages, because a reader of shared memory waits for a cache miss per message.
+  static constexpr std::size_t kMaxBatchCount = kMaxMessageSize / kMaxClientBatchSize;
+
   enum class Phase : std::uint8_t { kNeedsHello, kAwaitsView, kOpen, kExited };
 
   struct State {
@@ -68,6 +73,8 @@ class CardSession {
   ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
   State state_;
   PeerClock clock_;
+  /// Used only by send_batches(), which would otherwise initialize all of them.
+  std::array<ClientHeader, kMaxBatchCount> headers_;
 };
 
 }  // namespace flowring

@@ -131,16 +131,19 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
       session != nullptr &&
       (session == ingress.session || ingress.session == nullptr || ingress.sent_batch_count == 0);
   while (!ingress.queued_batches.is_empty()) {
-    const std::uint32_t batch_index = ingress.queued_batches.get_values().front();
-    PacketBatch& batch = pool_.get_batch(batch_index);
-    if (!can_send || !session->send_batch(batch, batch_index, now)) {
+    const std::span batch_indexes = ingress.queued_batches.get_values();
+    const std::size_t sent_count =
+        can_send ? session->send_batches(batch_indexes, pool_.get_batches(), now) : 0;
+    if (sent_count == 0) {
       return false;
     }
-    std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
-    pool_.compact_if_sparse(batch);
-    ingress.queued_batches.pop_front(1);
+    for (const std::uint32_t batch_index : batch_indexes.first(sent_count)) {
+      std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
+      pool_.compact_if_sparse(pool_.get_batch(batch_index));
+    }
+    ingress.queued_batches.pop_front(sent_count);
     ingress.session = session;
-    ++ingress.sent_batch_count;
+    ingress.sent_batch_count += sent_count;
   }
   ingress.is_active = false;
   return true;

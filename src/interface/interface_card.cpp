@@ -59,8 +59,7 @@ void InterfaceCard::handle_message(const InboundMessage& message, TimePoint now)
 }
 
 bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoint now) {
-  ByteReader reader(message.bytes);
-  const auto* header = reader.read_value<ClientHeader>();
+  const auto* header = ByteReader(message.bytes).read_value<ClientHeader>();
   if (header == nullptr) {
     return false;
   }
@@ -69,27 +68,16 @@ bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoi
       sessions_.open_session(message.sender, header->session_id, now);
       return true;
     case MessageType::kClientPackets:
-      return (header->header.flags & ClientHeader::kIpv6Flag) != 0
-                 ? handle_packets<Ipv6Address>(message.sender, *header, reader, now)
-                 : handle_packets<Ipv4Address>(message.sender, *header, reader, now);
+      return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
+        if (const auto session_index = sessions_.admit_batch(message.sender, batch, now)) {
+          router_.route_packets(descriptors, *session_index, batch.batch_id, now);
+        }
+      });
     case MessageType::kCardListRequest:
       return card_list_server_.handle_request(message, now);
     default:
       return false;
   }
-}
-
-template <typename Address>
-bool InterfaceCard::handle_packets(NodeId client, const ClientHeader& header, ByteReader reader,
-                                   TimePoint now) {
-  const auto descriptors = reader.read_array<Descriptor<Address>>(header.count);
-  if (reader.is_truncated() || header.count == 0 || header.count > StoredBatch::kCapacity) {
-    return false;
-  }
-  if (const auto session_index = sessions_.admit_batch(client, header, now)) {
-    router_.route_packets(descriptors, *session_index, header.batch_id, now);
-  }
-  return true;
 }
 
 void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {

@@ -39,10 +39,8 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   void handle_link_reset(NodeId peer) override { router_.reset_link(peer); }
 
   void handle_message(const InboundMessage& message, TimePoint now);
-  /// These return false if the message is malformed.
+  /// Returns false if the message is malformed.
   bool handle_client_message(const InboundMessage& message, TimePoint now);
-  template <typename Address>
-  bool handle_packets(NodeId client, const ClientHeader& header, ByteReader reader, TimePoint now);
 
   MemberAgent agent_;
   ClientSessions sessions_;

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
+#include "flowring/descriptor.h"
 #include "flowring/verdict.h"
 #include "wire/message.h"
 
@@ -17,10 +19,11 @@
 namespace flowring {
 
 /// kClientHello: only `session_id` is used.
-/// kClientPackets: followed by `count` descriptors, from 1 to 64.
+/// kClientPackets: one or more batches, each this header and `count` descriptors, from 1 to 64.
 struct ClientHeader {
   /// In `header.flags`: the descriptors are Ipv6Descriptor, not Ipv4Descriptor.
   static constexpr std::uint8_t kIpv6Flag = 1;
+  static constexpr std::uint32_t kMaxCount = 64;
 
   MessageHeader header;
   std::uint32_t session_id = 0;
@@ -32,6 +35,35 @@ struct ClientHeader {
   /// Opaque to the card, which returns it with the verdicts.
   std::uint32_t batch_id = 0;
 };
+
+inline constexpr std::size_t kMaxClientBatchSize =
+    sizeof(ClientHeader) + ClientHeader::kMaxCount * sizeof(Ipv6Descriptor);
+
+/// Calls `handle_batch(header, descriptors)` for each batch of a kClientPackets message. Returns
+/// false at the first malformed one.
+template <typename Handler>
+bool visit_client_batches(ByteSpan message, const Handler& handle_batch) {
+  ByteReader reader(message);
+  while (!reader.get_remaining_bytes().empty()) {
+    const auto* header = reader.read_value<ClientHeader>();
+    const auto visit_batch = [&](auto descriptors) {
+      if (descriptors.empty() || descriptors.size() > ClientHeader::kMaxCount) {
+        return false;
+      }
+      const ByteSpan next_bytes = reader.get_remaining_bytes();
+      prefetch_bytes(next_bytes.data(), std::min(next_bytes.size(), kMaxClientBatchSize));
+      handle_batch(*header, descriptors);
+      return true;
+    };
+    if (header == nullptr ||
+        !((header->header.flags & ClientHeader::kIpv6Flag) != 0
+              ? visit_batch(reader.read_array<Ipv6Descriptor>(header->count))
+              : visit_batch(reader.read_array<Ipv4Descriptor>(header->count)))) {
+      return false;
+    }
+  }
+  return true;
+}
 
 /// kClusterView: followed by the result of encode_cluster_view().
 /// kClientVerdicts: followed by `count` VerdictGroup. An empty one is a keep-alive.

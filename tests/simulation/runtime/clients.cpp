@@ -135,17 +135,11 @@ void Clients::find_resent_packets(ByteSpan message) {
     record_requests(reader.read_array<Ipv6Request>(header->ipv6_count));
     record_requests(reader.read_array<Ipv4Request>(header->ipv4_count));
   } else if (type == MessageType::kClientPackets) {
-    const auto record_descriptors = [&](auto descriptors) {
+    visit_client_batches(message, [&](const ClientHeader& /*header*/, auto descriptors) {
       for (const auto& descriptor : descriptors) {
         record_attempt(descriptor.zone, static_cast<std::uint8_t>(descriptor.kind), true);
       }
-    };
-    const auto* header = reader.read_value<ClientHeader>();
-    if ((header->header.flags & ClientHeader::kIpv6Flag) != 0) {
-      record_descriptors(reader.read_array<Ipv6Descriptor>(header->count));
-    } else {
-      record_descriptors(reader.read_array<Ipv4Descriptor>(header->count));
-    }
+    });
   }
 }
 

@@ -79,15 +79,16 @@ class ClientCoreTest : public testing::Test {
     run_for(0s);
     std::vector<Ipv4Descriptor> packets;
     for (const MessageBytes& message : sink.take_messages(card)) {
-      ByteReader reader(message);
-      const ClientHeader& header = *reader.read_value<ClientHeader>();
+      const ClientHeader& header = *ByteReader(message).read_value<ClientHeader>();
       if (header.header.type == MessageType::kClientHello) {
         sessions[card] = {{}, header.session_id};
         send_view(card);
-      } else {
-        EXPECT_EQ(header.batch_sequence, sessions[card].next_batch_sequence++);
-        std::uint32_t position = header.batch_id * 64;
-        for (const Ipv4Descriptor& descriptor : reader.read_array<Ipv4Descriptor>(header.count)) {
+        continue;
+      }
+      for (ByteReader reader(message); const auto* batch = reader.read_value<ClientHeader>();) {
+        EXPECT_EQ(batch->batch_sequence, sessions[card].next_batch_sequence++);
+        std::uint32_t position = batch->batch_id * 64;
+        for (const Ipv4Descriptor& descriptor : reader.read_array<Ipv4Descriptor>(batch->count)) {
           packets.emplace_back(descriptor).reserved = position++;
         }
       }
@@ -146,6 +147,21 @@ TEST_F(ClientCoreTest, submit_takes_a_prefix_at_the_pending_limit) {
   answer_packets(kCardA, {receive_packets(kCardA).at(5000)}, kAccept);
   EXPECT_THAT(results, ElementsAre(Pair(5000, kAccept)));
   EXPECT_EQ(core.submit(0, std::span(descriptors), 0), 1);
+}
+
+TEST_F(ClientCoreTest, batches_of_both_families_share_messages_of_limited_size) {
+  core.submit<Ipv6Address>(0, std::vector<Ipv6Descriptor>(400), 0);
+  core.submit<Ipv4Address>(0, std::vector<Ipv4Descriptor>(3), 400);
+  run_for(0s);
+  std::vector<std::vector<std::size_t>> batch_sizes;
+  for (const MessageBytes& message : sink.take_messages(kCardA)) {
+    EXPECT_LE(message.size(), kMaxMessageSize);
+    batch_sizes.emplace_back();
+    EXPECT_TRUE(visit_client_batches(message, [&](const ClientHeader&, auto descriptors) {
+      batch_sizes.back().push_back(descriptors.size_bytes());
+    }));
+  }
+  EXPECT_THAT(batch_sizes, ElementsAre(SizeIs(5), ElementsAre(64 * 48, 16 * 48, 3 * 24)));
 }
 
 TEST_F(ClientCoreTest, duplicate_foreign_and_truncated_input_is_counted_and_dropped) {
