@@ -4,19 +4,24 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 // GCC 12 warns about the deliberately undefined operands inside its own AVX-512 intrinsics.
 #pragma GCC diagnostic ignored "-Wuninitialized"
 #ifndef __clang__
 #pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
 #endif
 
-#define FLOWRING_AVX512_AES __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,vaes")))
+#define FLOWRING_AVX512_AES \
+  __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,vaes,vpclmulqdq")))
 
 namespace flowring {
 namespace {
 
 /// The descriptors that one 512-bit vector processes, one in each 128-bit lane.
 constexpr std::size_t kLaneCount = 4;
+/// Descriptors usually come from another core, and the next batch follows them in memory.
+constexpr std::size_t kPrefetchDistance = 64 * sizeof(Ipv6Descriptor);
 
 template <int RoundConstant>
 __m128i expand_round_key(__m128i key) {
@@ -32,9 +37,9 @@ void expand_key(__m128i key, __m128i* round_keys) {
   ((*++round_keys = key = expand_round_key<RoundConstants>(key)), ...);
 }
 
-Aes128 derive_cipher(const HashKey& key, std::uint64_t ip_version) {
+__m128i derive_secret(const HashKey& key, std::uint64_t ip_version, std::uint64_t index) {
   const Aes128 cipher(_mm_loadu_si128(reinterpret_cast<const __m128i*>(key.data())));
-  return Aes128(cipher.encrypt_block(FlowHasher::make_block(ip_version, 0)));
+  return cipher.encrypt_block(FlowHasher::make_block(ip_version, index));
 }
 
 bool has_avx512_aes() {
@@ -45,8 +50,9 @@ bool has_avx512_aes() {
     unsigned ecx = 0;
     unsigned edx = 0;
     __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx);
-    return (ecx & bit_VAES) != 0 && __builtin_cpu_supports("avx512bw") &&
-           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
+    return (ecx & bit_VAES) != 0 && (ecx & bit_VPCLMULQDQ) != 0 &&
+           __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
+           __builtin_cpu_supports("avx512vl");
   }();
   return is_supported;
 }
@@ -90,7 +96,14 @@ class WideAes128 {
   __m512i round_keys_[Aes128::kRoundCount + 1];
 };
 
-FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
+/// The secrets of one address family, in every lane. Only IPv6 uses the last two.
+struct WideSecrets {
+  WideAes128 cipher;
+  __m512i low_secret;
+  __m512i high_secret;
+};
+
+FLOWRING_AVX512_AES inline void make_four_requests(const WideSecrets& secrets,
                                                    const Ipv4Descriptor* input,
                                                    Ipv4Request* output) {
   // The 96 input bytes are 12 words. The tuples are words 0-1, 3-4, 6-7 and 9-10.
@@ -109,7 +122,7 @@ FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
       _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_swap_shuffle()));
   const __m512i keys = _mm512_mask_or_epi64(tuples, is_reversed, swapped, reversed_bit);
   __m512i hashes = keys & broadcast_words(UINT64_MAX, FlowHasher::kTailKeyMask);
-  cipher.encrypt_blocks(hashes);
+  secrets.cipher.encrypt_blocks(hashes);
 
   // Indexes from 16 select hashes. The blends keep each descriptor's `sequence`.
   const __m512i front_indexes =
@@ -155,7 +168,13 @@ struct Ipv6Group {
   __m512i hashes;
 };
 
-FLOWRING_AVX512_AES inline Ipv6Group order_endpoints(const Ipv6Descriptor* input) {
+FLOWRING_AVX512_AES inline __m512i multiply_halves(__m512i blocks) {
+  return _mm512_clmulepi64_epi128(blocks, blocks, 1);
+}
+
+/// Orders the endpoints, and sets `hashes` to the blocks that are to be encrypted.
+FLOWRING_AVX512_AES inline Ipv6Group load_group(const WideSecrets& secrets,
+                                                const Ipv6Descriptor* input) {
   const auto* input_vectors = reinterpret_cast<const __m512i*>(input);
   const __m512i first = _mm512_loadu_si512(input_vectors);
   const __m512i second = _mm512_loadu_si512(input_vectors + 1);
@@ -171,7 +190,10 @@ FLOWRING_AVX512_AES inline Ipv6Group order_endpoints(const Ipv6Descriptor* input
   const __m512i highs = _mm512_mask_blend_epi64(is_reversed, destinations, sources);
   const __m512i swapped_tails = _mm512_rolv_epi32(tails, broadcast_words(16, 0));
   tails = _mm512_mask_or_epi64(tails, is_reversed, swapped_tails, reversed_bit);
-  return {lows, highs, tails, lows};
+  return {lows, highs, tails,
+          multiply_halves(lows ^ secrets.low_secret) ^
+              multiply_halves(highs ^ secrets.high_secret) ^
+              (tails & broadcast_words(FlowHasher::kTailKeyMask, 0))};
 }
 
 FLOWRING_AVX512_AES inline void store_requests(const Ipv6Group& group, Ipv6Request* output) {
@@ -182,38 +204,38 @@ FLOWRING_AVX512_AES inline void store_requests(const Ipv6Group& group, Ipv6Reque
   _mm512_storeu_si512(vectors + 2, select_blocks<10, 3, 7, 11>(group.lows, group.highs, tails));
 }
 
-/// The 30 rounds of one group depend on each other, so only several groups fill the AES units.
+/// The rounds of one group depend on each other, so only several groups fill the AES units.
 template <std::size_t... Indexes>
-FLOWRING_AVX512_AES inline void make_ipv6_groups(const WideAes128& cipher,
+FLOWRING_AVX512_AES inline void make_ipv6_groups(const WideSecrets& secrets,
                                                  const Ipv6Descriptor* input, Ipv6Request* output) {
-  const __m512i tail_mask = broadcast_words(FlowHasher::kTailKeyMask, 0);
-  std::array groups{order_endpoints(input + Indexes * kLaneCount)...};
-  cipher.encrypt_blocks(groups[Indexes].hashes...);
-  cipher.encrypt_blocks((groups[Indexes].hashes ^= groups[Indexes].highs)...);
-  cipher.encrypt_blocks((groups[Indexes].hashes ^= groups[Indexes].tails & tail_mask)...);
+  std::array groups{load_group(secrets, input + Indexes * kLaneCount)...};
+  secrets.cipher.encrypt_blocks(groups[Indexes].hashes...);
   (store_requests(groups[Indexes], output + Indexes * kLaneCount), ...);
 }
 
-FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
+FLOWRING_AVX512_AES inline void make_four_requests(const WideSecrets& secrets,
                                                    const Ipv6Descriptor* input,
                                                    Ipv6Request* output) {
-  make_ipv6_groups<0>(cipher, input, output);
+  make_ipv6_groups<0>(secrets, input, output);
 }
 
 /// Converts whole groups of kLaneCount descriptors. Returns the number converted.
 template <typename Address>
 [[gnu::flatten]] FLOWRING_AVX512_AES std::size_t make_wide_requests(
-    const Aes128& cipher, std::span<const Descriptor<Address>> descriptors,
-    Request<Address>* output) {
-  const WideAes128 wide_cipher(cipher);
+    const Aes128& cipher, __m128i low_secret, __m128i high_secret,
+    std::span<const Descriptor<Address>> descriptors, Request<Address>* output) {
+  const WideSecrets secrets{WideAes128(cipher), broadcast_block(low_secret),
+                            broadcast_block(high_secret)};
   std::size_t index = 0;
   if constexpr (std::is_same_v<Address, Ipv6Address>) {
     for (; index + 4 * kLaneCount <= descriptors.size(); index += 4 * kLaneCount) {
-      make_ipv6_groups<0, 1, 2, 3>(wide_cipher, &descriptors[index], output + index);
+      prefetch_bytes(reinterpret_cast<const std::byte*>(&descriptors[index]) + kPrefetchDistance,
+                     4 * kLaneCount * sizeof(Ipv6Descriptor));
+      make_ipv6_groups<0, 1, 2, 3>(secrets, &descriptors[index], output + index);
     }
   }
   for (; index + kLaneCount <= descriptors.size(); index += kLaneCount) {
-    make_four_requests(wide_cipher, &descriptors[index], output + index);
+    make_four_requests(secrets, &descriptors[index], output + index);
   }
   return index;
 }
@@ -225,8 +247,10 @@ Aes128::Aes128(__m128i key) {
 }
 
 FlowHasher::FlowHasher(const HashKey& key)
-    : ipv4_cipher_(derive_cipher(key, 4)),
-      ipv6_cipher_(derive_cipher(key, 6)),
+    : ipv4_cipher_(derive_secret(key, 4, 0)),
+      ipv6_cipher_(derive_secret(key, 6, 0)),
+      low_secret_(derive_secret(key, 6, 1)),
+      high_secret_(derive_secret(key, 6, 2)),
       has_avx512_aes_(has_avx512_aes()) {}
 
 template <typename Address>
@@ -234,8 +258,8 @@ void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
                                Request<Address>* output) const {
   std::size_t index = 0;
   if (has_avx512_aes_ && descriptors.size() >= kLaneCount) {
-    index =
-        make_wide_requests(sizeof(Address) == 4 ? ipv4_cipher_ : ipv6_cipher_, descriptors, output);
+    index = make_wide_requests(sizeof(Address) == 4 ? ipv4_cipher_ : ipv6_cipher_, low_secret_,
+                               high_secret_, descriptors, output);
   }
   for (; index < descriptors.size(); ++index) {
     output[index].hash = make_key(descriptors[index], output[index].key);

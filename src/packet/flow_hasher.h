@@ -38,9 +38,11 @@ class Aes128 {
 
 /// Orders the endpoints of descriptors and hashes the resulting keys. Immutable and thread-safe.
 ///
-/// The hash is the first 32 bits of the AES-128 CBC-MAC of the zero-padded key: one block for IPv4,
-/// three for IPv6. CBC-MAC is a pseudorandom function only for messages of one length, so each
-/// family has its own derived AES key. See journal/keyed-hash.md.
+/// The hash is the first 32 bits of one AES-128 block, under a derived key for each family. An IPv4
+/// key is that block. An IPv6 key is first compressed to it by carry-less NH, a keyed universal hash:
+/// each address is masked with a secret, its halves are multiplied, and the two products and the
+/// rest of the key are XORed. Two keys collide there with a probability of at most 2^-64, so the
+/// result is a pseudorandom function. See journal/keyed-hash.md.
 ///
 /// Endpoints are ordered by their address as a little-endian integer, then by their port.
 class FlowHasher {
@@ -109,10 +111,11 @@ class FlowHasher {
   }
 
   FlowHash hash_ipv6_key(__m128i low_address, __m128i high_address, std::uint64_t tail) const {
-    __m128i state = ipv6_cipher_.encrypt_block(low_address);
-    state = ipv6_cipher_.encrypt_block(state ^ high_address);
-    state = ipv6_cipher_.encrypt_block(state ^ make_block(tail & kTailKeyMask, 0));
-    return static_cast<FlowHash>(_mm_cvtsi128_si32(state));
+    const auto multiply_halves = [](__m128i block) { return _mm_clmulepi64_si128(block, block, 1); };
+    const __m128i block = multiply_halves(low_address ^ low_secret_) ^
+                          multiply_halves(high_address ^ high_secret_) ^
+                          make_block(tail & kTailKeyMask, 0);
+    return static_cast<FlowHash>(_mm_cvtsi128_si32(ipv6_cipher_.encrypt_block(block)));
   }
 
   FlowHash make_key(const Ipv4Descriptor& descriptor, FlowKey<Ipv4Address>& key) const {
@@ -155,6 +158,8 @@ class FlowHasher {
 
   Aes128 ipv4_cipher_;
   Aes128 ipv6_cipher_;
+  __m128i low_secret_;
+  __m128i high_secret_;
   bool has_avx512_aes_;
 };
 

@@ -65,11 +65,11 @@ bool is_uniform(const std::vector<FlowHash>& hashes) {
   return true;
 }
 
-// Computed with `openssl enc -aes-128-ecb` (derived keys) and `-aes-128-cbc` (hashes).
-TEST(FlowHashValueTest, matches_openssl_cbc_mac) {
+// Computed with `openssl enc -aes-128-ecb` and a carry-less multiplication by shifts.
+TEST(FlowHashValueTest, matches_independently_computed_values) {
   const FlowHasher hasher(HashKey{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
   EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv4Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0xB9BD106BU);
-  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv6Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0xBC48E4FAU);
+  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv6Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0x04BDF6EAU);
 }
 
 TYPED_TEST(FlowHasherTest, both_directions_have_one_key_and_hash) {
