@@ -89,7 +89,7 @@ class ServiceCards {
     }
     verdicts_.resize(header.ipv6_count + header.ipv4_count, kEstablishedVerdict);
     const RepliesHeader reply{
-        {MessageType::kReplies}, header.batch_id, static_cast<std::uint32_t>(verdicts_.size())};
+        {MessageType::kReplies}, header.batch_id, static_cast<std::uint16_t>(verdicts_.size())};
     transport.send_message(message.sender, Channel::kData,
                            {to_bytes(reply), std::as_bytes(std::span(verdicts_))});
   }

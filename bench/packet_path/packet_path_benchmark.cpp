@@ -139,8 +139,8 @@ class PacketPath {
       }
     }
     const auto send_replies = [&](MessageType type, const auto& replies) {
-      const RepliesHeader header{
-          {type}, request.batch_id, static_cast<std::uint32_t>(replies.size())};
+      RepliesHeader header{{type}, request.batch_id};
+      (type == MessageType::kReplies ? header.count : header.deferred_count) = replies.size();
       replies_.send_message(message.sender, Channel::kData,
                             {to_bytes(header), std::as_bytes(std::span(replies))});
     };

@@ -64,17 +64,20 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   LinkIndex max_link_index = 0;
   std::uint8_t combined_flags = 0;
   for (std::size_t offset = 0; offset < packet_count; ++offset) {
-    link_indexes[offset] = narrow_indexes[get_partition(requests[offset].hash, narrow_indexes.size())];
+    link_indexes[offset] =
+        narrow_indexes[get_partition(requests[offset].hash, narrow_indexes.size())];
     max_link_index = std::max(max_link_index, link_indexes[offset]);
     combined_flags |= requests[offset].key.flags;
   }
   if (max_link_index == SteeringTable::kWideIndex) {
     for (std::size_t offset = 0; offset < packet_count; ++offset) {
-      link_indexes[offset] = steering_table_.get_link(get_partition(requests[offset].hash, narrow_indexes.size()));
+      link_indexes[offset] =
+          steering_table_.get_link(get_partition(requests[offset].hash, narrow_indexes.size()));
       max_link_index = std::max(max_link_index, link_indexes[offset]);
     }
   }
-  batch.may_have_uncounted_packets = (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
+  batch.may_have_uncounted_packets =
+      (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
   if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
     admit_each_packet<Address>(requests, first_packet);
   } else {
@@ -139,7 +142,7 @@ bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
   return link.get_pending_count() < limit && link.get_congestion() < refusing_level;
 }
 
-[[gnu::noinline]] void PacketRouter::steer_packet(PendingPacket packet) {
+void PacketRouter::steer_packet(PendingPacket packet) {
   const PartitionId partition = get_packet_partition(packet);
   if (steering_table_.get_link(partition) == kNoLink) {
     holds_.at(partition).packets.push_back(packet);
@@ -151,10 +154,7 @@ bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
   }
 }
 
-void PacketRouter::reroute_packets() {
-  if (withdrawn_packets_.empty()) [[likely]] {
-    return;
-  }
+[[gnu::noinline]] void PacketRouter::reroute_packets() {
   context_.pool.sort_by_arrival_time(withdrawn_packets_);
   for (const PendingPacket packet : withdrawn_packets_) {
     steer_packet(packet);
@@ -185,6 +185,11 @@ void PacketRouter::send_requests(TimePoint now) {
   if (header == nullptr || found == link_indexes_.end()) {
     return false;
   }
+  const auto deferred_replies = reader.read_array<DeferredReply>(header->deferred_count);
+  const auto verdicts = reader.read_array<Verdict>(header->count);
+  if (reader.is_truncated()) {
+    return false;
+  }
   ServiceLink& link = links_[found->second];
   link.record_activity();
   link.record_timing(*header, now);
@@ -197,30 +202,34 @@ void PacketRouter::send_requests(TimePoint now) {
       handle_exceptional_reply(packet, verdict);
     }
   };
-  // One packet's latency represents all the packets that this message answers.
-  const std::size_t pending_count = link.get_pending_count();
-  TimePoint sampled_arrival_time = now;
-  bool is_expected = true;
-  if (header->header.type == MessageType::kReplies) {
-    sampled_arrival_time = link.get_first_arrival_time(context_.pool).value_or(now);
-    const auto verdicts = reader.read_array<Verdict>(header->count);
-    is_expected = !reader.is_truncated() &&
-                  link.apply_replies(*header, verdicts, context_.pool, holds_.empty(), handle_reply);
-    coalescing_limit_.record_reply_time(now - sampled_arrival_time);
-  } else {
-    link.apply_deferred_replies(reader.read_array<DeferredReply>(header->count),
-                                [&](PendingPacket packet, Verdict verdict) {
-      sampled_arrival_time = context_.pool.get_arrival_time(packet);
+  // In each part of the message, one packet's latency represents all that it answers.
+  if (!deferred_replies.empty()) {
+    std::uint32_t packet_count = 0;
+    TimePoint arrival_time = now;
+    link.apply_deferred_replies(deferred_replies, [&](PendingPacket packet, Verdict verdict) {
+      arrival_time = context_.pool.get_batch(packet).arrival_time;
+      ++packet_count;
       handle_reply(packet, verdict);
     });
+    verdict_latency_.record_duration(now - arrival_time, packet_count);
   }
-  verdict_latency_.record_duration(now - sampled_arrival_time,
-                                   pending_count - link.get_pending_count());
-  reroute_packets();
-  return is_expected && !reader.is_truncated();
+  bool is_expected = true;
+  if (header->header.type == MessageType::kReplies) {
+    const std::size_t pending_count = link.get_pending_count();
+    const Duration latency = now - link.get_first_arrival_time(context_.pool).value_or(now);
+    is_expected =
+        link.apply_replies(*header, verdicts, context_.pool, holds_.empty(), handle_reply);
+    coalescing_limit_.record_reply_time(latency);
+    verdict_latency_.record_duration(latency, pending_count - link.get_pending_count());
+  }
+  if (!withdrawn_packets_.empty()) [[unlikely]] {
+    reroute_packets();
+  }
+  return is_expected;
 }
 
-[[gnu::noinline]] void PacketRouter::handle_exceptional_reply(PendingPacket packet, Verdict verdict) {
+[[gnu::noinline]] void PacketRouter::handle_exceptional_reply(PendingPacket packet,
+                                                              Verdict verdict) {
   if (verdict < kDeferredReply) {
     end_outstanding_attempt(packet);
     context_.pool.finish_packet(packet, verdict);

@@ -3,15 +3,38 @@
 #include <algorithm>
 
 namespace flowring {
+namespace {
+
+/// Leaves room in a message for the verdicts of any batch.
+constexpr std::ptrdiff_t kMaxDeferredCount = 1024;
+
+}  // namespace
 
 void ReplyWriter::send_replies(NodeId interface_card, std::uint32_t batch_id,
                                std::span<const Verdict> verdicts, TimePoint now) {
-  const RepliesHeader header = make_header(MessageType::kReplies, batch_id, verdicts.size(), now);
-  const std::initializer_list<ByteSpan> parts = {to_bytes(header), std::as_bytes(verdicts)};
   const auto found = outputs_.find(interface_card);
-  const bool has_backlog = found != outputs_.end() && !found->second->backlog.empty();
+  Output* output = found == outputs_.end() ? nullptr : found->second.get();
+  std::span<const DeferredReply> replies;
+  if (output != nullptr) {
+    const auto is_early = [&](const DeferredReply& reply) {
+      return static_cast<std::int32_t>(reply.batch_id - batch_id) >= 0;
+    };
+    replies = output->deferred_replies;
+    replies = replies.first(
+        std::min(std::find_if(replies.begin(), replies.end(), is_early) - replies.begin(),
+                 kMaxDeferredCount));
+  }
+  const RepliesHeader header =
+      make_header(MessageType::kReplies, batch_id, verdicts.size(), replies.size(), now);
+  const std::initializer_list<ByteSpan> parts = {to_bytes(header), std::as_bytes(replies),
+                                                 std::as_bytes(verdicts)};
+  const bool has_backlog = output != nullptr && !output->backlog.empty();
   if (has_backlog || !sink_.send_message(interface_card, Channel::kData, parts)) {
     prepare_output(interface_card).backlog.push_back(concatenate_bytes(parts));
+  }
+  if (output != nullptr) {
+    output->deferred_replies.erase(output->deferred_replies.begin(),
+                                   output->deferred_replies.begin() + std::ssize(replies));
   }
 }
 
@@ -27,7 +50,7 @@ ReplyWriter::Output& ReplyWriter::prepare_output(NodeId interface_card) {
     output = std::make_unique<Output>();
     output->interface_card = interface_card;
   }
-  if (output->is_empty()) {
+  if (!std::exchange(output->is_pending, true)) {
     pending_outputs_.push_back(output.get());
   }
   return *output;
@@ -36,7 +59,8 @@ ReplyWriter::Output& ReplyWriter::prepare_output(NodeId interface_card) {
 bool ReplyWriter::flush_output(TimePoint now) {
   std::erase_if(pending_outputs_, [&](Output* output) {
     const NodeId interface_card = output->interface_card;
-    return flush_interface_card(*output, now) ||
+    output->is_pending = !flush_interface_card(*output, now);
+    return !output->is_pending ||
            (state_.is_confirmed_dead(interface_card) && outputs_.erase(interface_card) != 0);
   });
   return pending_outputs_.empty();
@@ -44,8 +68,6 @@ bool ReplyWriter::flush_output(TimePoint now) {
 
 /// Returns true if nothing remains to be sent.
 bool ReplyWriter::flush_interface_card(Output& output, TimePoint now) {
-  constexpr std::size_t kMaxCount =
-      (kMaxMessageSize - sizeof(RepliesHeader)) / sizeof(DeferredReply);
   for (; !output.backlog.empty(); output.backlog.pop_front()) {
     if (!sink_.send_message(output.interface_card, Channel::kData, {output.backlog.front()})) {
       return false;
@@ -53,8 +75,9 @@ bool ReplyWriter::flush_interface_card(Output& output, TimePoint now) {
   }
   std::span<const DeferredReply> unsent = output.deferred_replies;
   while (!unsent.empty()) {
-    const std::span replies = unsent.first(std::min(unsent.size(), kMaxCount));
-    const RepliesHeader header = make_header(MessageType::kDeferredReplies, 0, replies.size(), now);
+    const std::span replies = unsent.first(std::min(std::ssize(unsent), kMaxDeferredCount));
+    const RepliesHeader header =
+        make_header(MessageType::kDeferredReplies, 0, 0, replies.size(), now);
     if (!sink_.send_message(output.interface_card, Channel::kData,
                             {to_bytes(header), std::as_bytes(replies)})) {
       break;
@@ -67,17 +90,18 @@ bool ReplyWriter::flush_interface_card(Output& output, TimePoint now) {
 }
 
 RepliesHeader ReplyWriter::make_header(MessageType type, std::uint32_t batch_id, std::size_t count,
-                                       TimePoint now) const {
+                                       std::size_t deferred_count, TimePoint now) const {
   return {{.type = type, .ring_version = state_.get_version()},
           batch_id,
-          static_cast<std::uint32_t>(count),
+          static_cast<std::uint16_t>(count),
+          static_cast<std::uint16_t>(deferred_count),
           now.time_since_epoch() / std::chrono::nanoseconds(1)};
 }
 
 void ReplyWriter::remove_dead_members() {
   // flush_output() removes those that are not empty.
   boost::unordered::erase_if(outputs_, [&](const auto& output) {
-    return output.second->is_empty() && state_.is_confirmed_dead(output.first);
+    return !output.second->is_pending && state_.is_confirmed_dead(output.first);
   });
 }
 

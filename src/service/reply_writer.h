@@ -33,7 +33,8 @@ class ReplyWriter {
     verdict_counts_[static_cast<std::size_t>(verdict)] += count;
   }
 
-  /// Answers one kRequests message. The caller counts these verdicts.
+  /// Answers one kRequests message. The caller counts these verdicts. Queued replies to earlier
+  /// batches share the message.
   void send_replies(NodeId interface_card, std::uint32_t batch_id,
                     std::span<const Verdict> verdicts, TimePoint now);
 
@@ -52,6 +53,8 @@ class ReplyWriter {
     std::vector<DeferredReply> deferred_replies;
     /// Messages for which the link had no room. The interface card's window bounds them.
     std::deque<std::vector<std::byte>> backlog;
+    /// It is in `pending_outputs_`.
+    bool is_pending = false;
 
     bool is_empty() const { return deferred_replies.empty() && backlog.empty(); }
   };
@@ -60,12 +63,12 @@ class ReplyWriter {
   Output& prepare_output(NodeId interface_card);
   bool flush_interface_card(Output& output, TimePoint now);
   RepliesHeader make_header(MessageType type, std::uint32_t batch_id, std::size_t count,
-                            TimePoint now) const;
+                            std::size_t deferred_count, TimePoint now) const;
 
   MessageSink& sink_;
   const ClusterState& state_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Output>> outputs_;
-  /// The outputs that are not empty.
+  /// Includes all outputs that are not empty.
   std::vector<Output*> pending_outputs_;
   std::array<std::uint64_t, 256> verdict_counts_{};
 };

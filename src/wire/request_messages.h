@@ -10,7 +10,7 @@
 
 namespace flowring {
 
-/// The verdict follows in a kDeferredReplies message.
+/// The verdict follows in a DeferredReply.
 inline constexpr Verdict kDeferredReply{0xF0};
 /// The card does not answer this attempt. Steer again under the reply's ring version.
 inline constexpr Verdict kRedirectReply{0xF1};
@@ -21,7 +21,7 @@ inline constexpr Verdict kRedirectAppliedReply{0xF2};
 /// index is its position in that order.
 struct RequestsHeader {
   MessageHeader header;
-  /// Opaque to the service card. With an index, it identifies one attempt.
+  /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
   std::uint16_t ipv6_count = 0;
   std::uint16_t ipv4_count = 0;
@@ -29,12 +29,14 @@ struct RequestsHeader {
   std::int64_t deadline_ns = 0;
 };
 
-/// kReplies: one per kRequests, in the same order, followed by `count` Verdict.
-/// kDeferredReplies: followed by `count` DeferredReply; `batch_id` is unused.
+/// Followed by `deferred_count` DeferredReply, then `count` Verdict.
+/// kReplies: one per kRequests, in the same order.
+/// kDeferredReplies: answers no batch, so `count` is 0 and `batch_id` is unused.
 struct RepliesHeader {
   MessageHeader header;
   std::uint32_t batch_id = 0;
-  std::uint32_t count = 0;
+  std::uint16_t count = 0;
+  std::uint16_t deferred_count = 0;
   /// The service card's clock, from which the interface card derives deadlines.
   std::int64_t clock_ns = 0;
 };

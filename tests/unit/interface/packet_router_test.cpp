@@ -48,6 +48,16 @@ TEST_F(RouterTest, deferred_reply_delays_no_other_packet_and_counts_once) {
   EXPECT_THAT(verdicts, ElementsAre(Pair(0, kDrop), Pair(1, kAccept)));
 }
 
+TEST_F(RouterTest, one_message_answers_a_batch_and_earlier_deferred_packets) {
+  submit_packet(0);
+  const Batch first_batch = receive_batch(kCardA);
+  answer_all(first_batch, kDeferredReply);
+  submit_packet(0);
+  EXPECT_TRUE(deliver_replies(receive_batch(kCardA), MessageType::kReplies, {kAccept},
+                              {{first_batch.header.batch_id, 0, kDrop}}));
+  EXPECT_THAT(verdicts, ElementsAre(Pair(0, kDrop), Pair(1, kAccept)));
+}
+
 TEST_F(RouterTest, latency_counts_each_packet_when_its_verdict_arrives) {
   for (int index = 0; index < 3; ++index) submit_packet(0);
   const Batch batch = receive_batch(kCardA);

@@ -119,13 +119,16 @@ class RouterTest : public testing::Test {
     return batches.at(0);
   }
 
-  template <typename Reply>
-  bool deliver_replies(const Batch& batch, MessageType type, const std::vector<Reply>& replies) {
+  bool deliver_replies(const Batch& batch, MessageType type, const std::vector<Verdict>& replies,
+                       const std::vector<DeferredReply>& deferred_replies = {}) {
     const RepliesHeader header{{type},
                                batch.header.batch_id,
-                               static_cast<std::uint32_t>(replies.size()),
+                               static_cast<std::uint16_t>(replies.size()),
+                               static_cast<std::uint16_t>(deferred_replies.size()),
                                service_clock_ns};
-    const MessageBytes bytes = join_parts({to_bytes(header), std::as_bytes(std::span(replies))});
+    const MessageBytes bytes =
+        join_parts({to_bytes(header), std::as_bytes(std::span(deferred_replies)),
+                    std::as_bytes(std::span(replies))});
     const bool is_valid = router.handle_replies({batch.card, Channel::kData, bytes}, now);
     run_duty_cycle();
     return is_valid;
@@ -138,8 +141,8 @@ class RouterTest : public testing::Test {
     return answer_batch(batch, std::vector(batch.packet_numbers.size(), verdict));
   }
   void answer_deferred(const Batch& batch, std::uint16_t index, Verdict verdict) {
-    deliver_replies<DeferredReply>(batch, MessageType::kDeferredReplies,
-                                   {{batch.header.batch_id, index, verdict}});
+    deliver_replies(batch, MessageType::kDeferredReplies, {},
+                    {{batch.header.batch_id, index, verdict}});
   }
 
   TimePoint now{std::chrono::hours(1)};
