@@ -18,8 +18,9 @@ class Histogram {
     max_value_ = std::max(max_value_, value);
   }
 
-  static bool is_same_bucket(std::uint64_t left, std::uint64_t right) {
-    return get_bucket_index(left) == get_bucket_index(right);
+  /// Returns the smallest value in the bucket of `value`.
+  static std::uint64_t get_bucket_min(std::uint64_t value) {
+    return value >> get_shift(value) << get_shift(value);
   }
 
   void merge_from(const Histogram& other);
@@ -34,9 +35,11 @@ class Histogram {
   static constexpr unsigned kPrecisionBits = 6;
   static constexpr std::size_t kBucketCount = std::size_t{65 - kPrecisionBits} << kPrecisionBits;
 
+  static std::size_t get_shift(std::uint64_t value) {
+    return 63 - kPrecisionBits - std::countl_zero(value | 1U << kPrecisionBits);
+  }
   static std::size_t get_bucket_index(std::uint64_t value) {
-    const std::size_t shift = 63 - kPrecisionBits - std::countl_zero(value | 1U << kPrecisionBits);
-    return (shift << kPrecisionBits) + (value >> shift);
+    return (get_shift(value) << kPrecisionBits) + (value >> get_shift(value));
   }
   static std::uint64_t get_bucket_max(std::size_t bucket_index);
 

@@ -20,6 +20,14 @@ struct alignas(64) PendingBatch {
     return first_due_time + Duration(due_interval * offset >> kIntervalFractionBits);
   }
 
+  /// Returns a mask of the packets that are due at or before `time`, which the first one must be.
+  std::uint64_t get_due_mask(TimePoint time) const {
+    const std::int64_t limit = ((time - first_due_time).count() + 1) << kIntervalFractionBits;
+    return due_interval * (PacketBatch::kCapacity - 1) < limit
+               ? UINT64_MAX
+               : (std::uint64_t{2} << (limit - 1) / due_interval) - 1;
+  }
+
   /// Spaces the due times of the packets evenly from `first` to `last`.
   void set_due_times(TimePoint first, TimePoint last) {
     first_due_time = first;

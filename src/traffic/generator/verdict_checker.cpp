@@ -58,20 +58,16 @@ inline void VerdictChecker::finish_packets(PendingBatch& batch, std::uint64_t pa
 
 inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
                                                   std::uint64_t packet_mask, TimePoint now) {
-  const auto get_latency_ns = [&](std::uint32_t offset) -> std::uint64_t {
-    return (now - batch.get_due_time(offset)).count();
-  };
-  Histogram& histogram = statistics_.saved_latency_ns;
-  const std::uint64_t max_latency_ns = get_latency_ns(std::countr_zero(packet_mask));
-  latest_results_.max_saved_latency_ns =
-      std::max(latest_results_.max_saved_latency_ns, max_latency_ns);
-  if (batch.due_interval == 0 ||
-      Histogram::is_same_bucket(max_latency_ns, get_latency_ns(std::bit_width(packet_mask) - 1))) {
-    histogram.record_value(max_latency_ns, std::popcount(packet_mask));
-    return;
-  }
-  for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
-    histogram.record_value(get_latency_ns(std::countr_zero(packet_mask)));
+  // Each iteration records the remaining packets that share the earliest one's bucket.
+  while (packet_mask != 0) {
+    const std::uint64_t latency_ns =
+        (now - batch.get_due_time(std::countr_zero(packet_mask))).count();
+    const std::uint64_t bucket_mask =
+        packet_mask & batch.get_due_mask(now - Duration(Histogram::get_bucket_min(latency_ns)));
+    statistics_.saved_latency_ns.record_value(latency_ns, std::popcount(bucket_mask));
+    latest_results_.max_saved_latency_ns =
+        std::max(latest_results_.max_saved_latency_ns, latency_ns);
+    packet_mask ^= bucket_mask;
   }
 }
 

@@ -67,9 +67,12 @@ void Workload::fill_batch(PacketBatch& batch, unsigned side, std::uint32_t due_c
   batch.packet_count = 0;
   batch.control_count = 0;
   batch.side = static_cast<std::uint8_t>(side);
-  for (auto& queue = queues_[side]; !queue.empty() && !batch.is_full(); queue.pop_front()) {
-    batch.append_control_packet(queue.front());
+  Fifo<Packet>& queue = queues_[side];
+  const std::size_t queued_count = std::min<std::size_t>(queue.get_size(), PacketBatch::kCapacity);
+  for (const Packet packet : queue.get_values().first(queued_count)) {
+    batch.append_control_packet(packet);
   }
+  queue.pop_front(queued_count);
   for (KeepaliveSweep& sweep : sweeps_) {
     // The last verdicts of a phase could otherwise be awaited forever.
     if (phase_ < Phase::kDraining || has_remaining_work()) {
@@ -141,7 +144,7 @@ std::uint64_t Workload::get_new_connection_count() const {
 }
 
 bool Workload::has_room(const PacketBatch& batch, std::uint32_t due_count) const {
-  return batch.packet_count < due_count && queues_[batch.side ^ 1U].size() < kMaxQueueLength;
+  return batch.packet_count < due_count && queues_[batch.side ^ 1U].get_size() < kMaxQueueLength;
 }
 
 void Workload::route_packet(Packet packet, PacketBatch& batch) {

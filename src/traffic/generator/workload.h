@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <span>
 
+#include "base/fifo.h"
 #include "traffic/generator/keepalive_sweep.h"
 #include "traffic/generator/random.h"
 #include "traffic/generator/rank_sampler.h"
@@ -37,7 +37,7 @@ class Workload {
   /// abandoned.
   bool abandon_connection(Packet packet);
 
-  bool has_queued_packets() const { return !queues_[0].empty() || !queues_[1].empty(); }
+  bool has_queued_packets() const { return !queues_[0].is_empty() || !queues_[1].is_empty(); }
   /// Returns whether the opening, draining or probing phase has packets left to send.
   bool has_remaining_work() const;
   bool has_exceeded_idle_limit() const;
@@ -62,7 +62,7 @@ class Workload {
   SessionWindow sessions_;
   std::array<KeepaliveSweep, 2> sweeps_;
   /// Control packets that wait for a batch of their side.
-  std::array<std::deque<Packet>, 2> queues_;
+  std::array<Fifo<Packet>, 2> queues_;
   std::array<std::uint32_t, kConnectionClassCount> next_indices_{};
   Phase phase_ = Phase::kOpening;
   TimePoint load_start_;
