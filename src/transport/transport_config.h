@@ -28,6 +28,9 @@ struct TransportConfig {
   std::uint16_t relay_port = 0;
   /// If true, the relay sends this node's messages at once, without combining them with later ones.
   bool sends_urgent_messages = false;
+  /// If true, a backlogged cycle reads twice as much from shared memory, even from one link. An
+  /// interface card then sends larger messages (journal/packet-path-speed.md).
+  bool has_long_cycles = false;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
 };

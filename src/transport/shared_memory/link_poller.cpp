@@ -53,9 +53,9 @@ void LinkPoller::read_data_messages(std::span<SharedMemoryLink* const> links,
     for (const auto [link, link_byte_count] : ready_links) {
       const std::size_t size = link->get_reader(Channel::kData).get_entry_size();
       const std::size_t link_budget =
-          byte_count < kCycleByteBudget ? kChannelByteBudget : kMinLinkByteBudget;
+          byte_count < cycle_byte_budget_ ? link_byte_budget_ : kMinLinkByteBudget;
       if (link_byte_count + size > std::max(link_budget, link->get_min_read_budget())) {
-        if (first_deferred_link_ == nullptr && byte_count >= kCycleByteBudget) {
+        if (first_deferred_link_ == nullptr && byte_count >= cycle_byte_budget_) {
           first_deferred_link_ = link;
         }
         continue;

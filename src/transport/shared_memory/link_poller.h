@@ -14,6 +14,11 @@ namespace flowring {
 /// the links are read in rounds of one message each, within which those loads overlap.
 class LinkPoller {
  public:
+  /// See TransportConfig::has_long_cycles.
+  explicit LinkPoller(bool has_long_cycles)
+      : cycle_byte_budget_(has_long_cycles ? 2 * kCycleByteBudget : kCycleByteBudget),
+        link_byte_budget_(has_long_cycles ? cycle_byte_budget_ : kChannelByteBudget) {}
+
   /// Appends messages that stay valid until the next call.
   void read_messages(std::span<SharedMemoryLink* const> links, TimePoint now,
                      std::vector<InboundMessage>& messages);
@@ -35,6 +40,8 @@ class LinkPoller {
                           std::vector<InboundMessage>& messages);
   std::span<ReadyLink> find_ready_links(std::span<SharedMemoryLink* const> links);
 
+  std::size_t cycle_byte_budget_;
+  std::size_t link_byte_budget_;
   boost::container::vector<ReadyLink> ready_links_;
   /// The links whose data messages the next cycle releases.
   std::vector<SharedMemoryLink*> read_links_;
