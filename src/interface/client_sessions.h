@@ -46,8 +46,7 @@ class ClientSessions {
     Session& session = sessions_[session_index];
     session.verdicts.push_back(group);
     session.pending_count -= std::popcount(group.packet_mask);
-    verdict_counts_[static_cast<std::uint8_t>(group.verdict)] +=
-        std::popcount(counted_mask);
+    verdict_counts_[static_cast<std::uint8_t>(group.verdict)] += std::popcount(counted_mask);
   }
 
   /// Returns whether a session has pending packets or unsent output.

@@ -107,7 +107,9 @@ TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   router_.send_requests(now);
   const TimePoint flush_time = router_.flush_verdicts(now);
   sessions_.send_output(now);
-  return sessions_.is_busy() ? std::min({next_time, flush_time, silence_timer_.get_next_tick_time()}) : next_time;
+  return sessions_.is_busy()
+             ? std::min({next_time, flush_time, silence_timer_.get_next_tick_time()})
+             : next_time;
 }
 
 void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*now*/) {

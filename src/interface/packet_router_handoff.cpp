@@ -107,7 +107,8 @@ void PacketRouter::withdraw_packet(PendingPacket packet, bool may_be_applied) {
 
 void PacketRouter::end_outstanding_attempt(PendingPacket packet) {
   const PartitionId partition = get_packet_partition(packet);
-  if (steering_table_.get_link(partition) == kNoLink && --holds_.at(partition).outstanding_count == 0) {
+  if (steering_table_.get_link(partition) == kNoLink &&
+      --holds_.at(partition).outstanding_count == 0) {
     release_hold(partition);
   }
 }

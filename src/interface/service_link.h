@@ -144,14 +144,16 @@ class alignas(64) ServiceLink {
 
 template <typename Handler>
 bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                                RequestPool& pool, bool can_bypass_handler, const Handler& handle_reply) {
+                                RequestPool& pool, bool can_bypass_handler,
+                                const Handler& handle_reply) {
   if (batch_sizes_.is_empty() || header.batch_id != oldest_batch_id_ ||
       verdicts.size() != batch_sizes_.get_values().front()) {
     return false;
   }
   const auto packets = sent_packets_.get_values().first(verdicts.size());
   for (std::size_t index = 0; index < packets.size(); ++index) {
-    if (can_bypass_handler && cancelled_count_ == 0 && verdicts[index] == RequestBatch::kCommonVerdict) [[likely]] {
+    if (can_bypass_handler && cancelled_count_ == 0 &&
+        verdicts[index] == RequestBatch::kCommonVerdict) [[likely]] {
       index += pool.finish_common_packets(packets.subspan(index), &verdicts[index]);
       if (index == packets.size()) {
         break;

@@ -28,8 +28,7 @@ void StoredBatch::pack_pending_packets(std::byte* target) const {
 
 StoredBatch::Storage StoredBatch::compact_storage() {
   const std::size_t packet_count = std::popcount(pending_mask);
-  Storage compacted =
-      wrap_allocation(std::malloc(packet_count * packet_size));
+  Storage compacted = wrap_allocation(std::malloc(packet_count * packet_size));
   pack_pending_packets(compacted.get());
   stored_mask = pending_mask;
   is_compacted = true;

@@ -39,10 +39,10 @@ class Aes128 {
 /// Orders the endpoints of descriptors and hashes the resulting keys. Immutable and thread-safe.
 ///
 /// The hash is the first 32 bits of one AES-128 block, under a derived key for each family. An IPv4
-/// key is that block. An IPv6 key is first compressed to it by carry-less NH, a keyed universal hash:
-/// each address is masked with a secret, its halves are multiplied, and the two products and the
-/// rest of the key are XORed. Two keys collide there with a probability of at most 2^-64, so the
-/// result is a pseudorandom function. See journal/keyed-hash.md.
+/// key is that block. An IPv6 key is first compressed to it by carry-less NH, a keyed universal
+/// hash: each address is masked with a secret, its halves are multiplied, and the two products and
+/// the rest of the key are XORed. Two keys collide there with a probability of at most 2^-64, so
+/// the result is a pseudorandom function. See journal/keyed-hash.md.
 ///
 /// Endpoints are ordered by their address as a little-endian integer, then by their port.
 class FlowHasher {
@@ -111,7 +111,9 @@ class FlowHasher {
   }
 
   FlowHash hash_ipv6_key(__m128i low_address, __m128i high_address, std::uint64_t tail) const {
-    const auto multiply_halves = [](__m128i block) { return _mm_clmulepi64_si128(block, block, 1); };
+    const auto multiply_halves = [](__m128i block) {
+      return _mm_clmulepi64_si128(block, block, 1);
+    };
     const __m128i block = multiply_halves(low_address ^ low_secret_) ^
                           multiply_halves(high_address ^ high_secret_) ^
                           make_block(tail & kTailKeyMask, 0);
