@@ -10,6 +10,7 @@ ADMITTED_FRACTION = 0.99
 MAX_REFUSED_FRACTION_UNDER_FLOOD = 0.001
 FAILURE_FIELDS = (
     "wrong_verdict_count", "lost_connection_count", "missing_verdict_count", "aborted",
+    "suspicion_count",
 )
 # These are failures too, unless the load is above the peak.
 OVERLOAD_FIELDS = ("timeout_packet_count", "refused_saved_packet_count")
@@ -32,7 +33,7 @@ class Measurement:
 
     def find_violations(self) -> list[str]:
         report = self.report
-        violations = [f"{field}={report[field]}" for field in FAILURE_FIELDS if report[field]]
+        violations = [f"{field}={report[field]}" for field in FAILURE_FIELDS if report.get(field)]
         if self.is_above_peak:
             return violations
         violations += [f"{field}={report[field]}" for field in OVERLOAD_FIELDS if report[field]]

@@ -1,5 +1,6 @@
 """The targets that measure uneven load and twice the peak load."""
 
+import math
 import multiprocessing
 import os
 import time
@@ -34,7 +35,9 @@ def halve_card_speed(cluster: LocalCluster, duration_s: float) -> None:
 
 def find_peak_rate(benchmark: Benchmark) -> float:
     """Returns --peak-rate, or the rate that a closed loop reaches."""
-    return benchmark.options.peak_rate or benchmark.measure_load(Load()).packet_rate
+    options = benchmark.options
+    load = Load(duration_s=min(options.duration_s or math.inf, Load.duration_s))
+    return options.peak_rate or benchmark.measure_load(load).packet_rate
 
 
 def choose_rate(benchmark: Benchmark, peak_fraction: float) -> float:
@@ -77,6 +80,7 @@ def measure_overload(options: Options) -> Result:
         rate=2 * peak_rate, profile_arguments=["--window=4M"], is_above_peak=True,
         observe_cluster=recorder.record_samples))
     report = measurement.report
+    report.update(status_samples=recorder.samples, suspicion_count=recorder.suspicion_count)
     print(f"  {recorder.suspicion_count} suspicions; packets: "
           f"{report['refused_packet_count']} refused, {report['timeout_packet_count']} timed out, "
           f"{report['unsent_packet_count']} not sent")

@@ -24,7 +24,7 @@ struct Settings {
   Duration dead_member_retention = std::chrono::minutes(10);
   Timeouts timeouts;
   std::uint32_t unconfirmed_quota_percent = 33;
-  std::uint32_t overload_queue_length = 256;
+  std::uint32_t overload_queue_length = 64;
   std::uint32_t max_load_shift_percent = 9;
   std::uint32_t min_slowdown_percent = 55;
   std::uint32_t virtual_node_count = 32;

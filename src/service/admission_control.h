@@ -51,6 +51,9 @@ class AdmissionControl {
     if (has_heavy_address(request, limit.address_count) &&
         !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
       full_check_end_time_ = now + kFullCheckDuration;
+      if (limit.reason == Reason::kOverload) {
+        backlog_.record_refusal();
+      }
       return limit.reason;
     }
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it

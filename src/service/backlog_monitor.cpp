@@ -8,19 +8,22 @@ namespace {
 constexpr Duration kWindowDuration = std::chrono::milliseconds(20);
 constexpr std::uint32_t kStandingWindowCount = 10;
 
-/// Refusing a flood removes the queue that revealed it, so the refusal lasts this much longer. For
-/// as long again, one window restarts it. The flood is then admitted under 1% of the time.
 constexpr Duration kHeavyRefusalDuration = std::chrono::seconds(5);
+/// Refusing a flood removes the queue that revealed it, and admitting it again would cause a
+/// latency spike. So while a flood is being refused, the limit of the queue is divided by this.
+constexpr std::uint64_t kHysteresisDivisor = 8;
+/// The limit of a replica's unacknowledged creations, relative to that of the queue.
+constexpr std::uint64_t kReplicaBacklogFactor = 16;
 
-/// Every new connection is refused behind a standing delay of `max_hold` over this divisor.
+/// Every new connection is refused behind a standing delay of `max_hold` over this divisor, if the
+/// queue is this factor above its limit.
 constexpr int kMaxHoldDivisor = 10;
+constexpr std::uint64_t kRefuseAllFactor = 4;
 
 }  // namespace
 
-bool BacklogMonitor::has_long_queue(const Window& window) const {
-  const std::uint64_t limit = settings_.overload_queue_length;
-  return window.request_count > limit * window.cycle_count ||
-         window.max_replica_backlog > 4 * limit;
+bool BacklogMonitor::Window::has_long_queue(std::uint64_t limit) const {
+  return request_count > limit * cycle_count || max_replica_backlog > kReplicaBacklogFactor * limit;
 }
 
 void BacklogMonitor::finish_window(TimePoint now) {
@@ -29,18 +32,19 @@ void BacklogMonitor::finish_window(TimePoint now) {
   finished_cycle_count_ += window.cycle_count;
   transit_delay_ += kWindowDuration / 2000;  // The next request with less delay lowers it again.
 
-  const bool is_backlogged = has_long_queue(window);
+  const std::uint64_t limit = settings_.overload_queue_length;
+  const bool is_backlogged =
+      window.has_long_queue(window.has_refusal ? limit / kHysteresisDivisor : limit);
   backlog_window_count_ = is_backlogged ? backlog_window_count_ + 1 : 0;
-  if (backlog_window_count_ >= kStandingWindowCount ||
-      (is_backlogged && now - kHeavyRefusalDuration < own_refusal_end_time_)) {
-    own_refusal_end_time_ = now + kHeavyRefusalDuration;
-    refusal_end_time_ = own_refusal_end_time_;
+  if (backlog_window_count_ >= kStandingWindowCount) {
+    refusal_end_time_ = now + kHeavyRefusalDuration;
   }
   refusal_tick_count_ =
       static_cast<std::uint8_t>((std::max(refusal_end_time_, now) - now) / kRefusalTick);
 
   const Duration delay = settings_.max_hold - window.max_remaining_hold;
-  const bool is_delayed = is_backlogged && delay > settings_.max_hold / kMaxHoldDivisor;
+  const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
+                          delay > settings_.max_hold / kMaxHoldDivisor;
   delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;
   if (delayed_window_count_ == 1) {
     first_delay_ = delay;

@@ -37,6 +37,9 @@ class BacklogMonitor {
     window_.max_replica_backlog = std::max(window_.max_replica_backlog, create_count);
   }
 
+  /// Records that a connection was refused for lack of time.
+  void record_refusal() { window_.has_refusal = true; }
+
   /// Records another card's get_refusal_tick_count(). Lease grants pass it on, so all cards refuse
   /// a flood at the same times and hold equally many of its records. Each hop subtracts one tick,
   /// so cards cannot prolong each other's refusal indefinitely.
@@ -63,9 +66,12 @@ class BacklogMonitor {
   static constexpr Duration kRefusalTick = std::chrono::milliseconds(25);
 
   struct Window {
+    bool has_long_queue(std::uint64_t limit) const;
+
     std::uint64_t cycle_count = 0;
     std::uint64_t request_count = 0;
     std::uint32_t max_replica_backlog = 0;
+    bool has_refusal = false;
     /// `max_hold` minus the lowest queueing delay.
     Duration max_remaining_hold{};
   };
@@ -81,7 +87,6 @@ class BacklogMonitor {
     }
   }
   void finish_window(TimePoint now);
-  bool has_long_queue(const Window& window) const;
 
   const Settings& settings_;
   Window window_;
@@ -91,8 +96,6 @@ class BacklogMonitor {
 
   /// Consecutive windows with a long queue.
   std::uint32_t backlog_window_count_ = 0;
-  /// The end of the refusal that this card's own queue has caused.
-  TimePoint own_refusal_end_time_ = TimePoint::min();
   TimePoint refusal_end_time_ = TimePoint::min();
   std::uint8_t refusal_tick_count_ = 0;
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.

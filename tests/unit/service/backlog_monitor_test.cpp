@@ -87,12 +87,10 @@ TEST_F(BacklogMonitorTest, chain_of_cards_starts_and_ends_its_refusal_together) 
   }
 }
 
-TEST_F(BacklogMonitorTest, refusal_ends_with_the_queue_and_restarts_quickly) {
+TEST_F(BacklogMonitorTest, refusal_ends_with_the_queue) {
   run_cycles(1s, 8000);
   run_cycles(6s, 20);
   EXPECT_EQ(monitor_.get_level(), OverloadLevel::kNone);
-  EXPECT_EQ(run_cycles(21ms, 8000), OverloadLevel::kRefuseHeavy);
-  run_cycles(11s, 20);
   EXPECT_EQ(run_cycles(100ms, 8000), OverloadLevel::kNone);
 }
 
