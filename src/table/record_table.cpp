@@ -133,13 +133,17 @@ void RecordTable<Address>::resize_for_entries(std::uint32_t entry_count, double 
 template <typename Address>
 void RecordTable<Address>::resize_table(std::uint32_t home_slot_count,
                                         std::uint32_t min_overflow_count) {
+  const auto count_buckets = [](std::uint32_t slot_count) {
+    return (slot_count + kSlotsPerBucket<Address> - 1) / kSlotsPerBucket<Address>;
+  };
   TableView<Address> target;
-  target.bucket_count = (home_slot_count + kSlotsPerBucket<Address> - 1) / kSlotsPerBucket<Address>;
+  target.bucket_count = count_buckets(home_slot_count);
   std::uint32_t overflow_count =
       std::max(min_overflow_count, std::min(2 + home_slot_count / 10, 24U));
   for (;; overflow_count *= 2) {
+    // A batched probe reads whole buckets, so the empty last slot must end one.
     const std::uint32_t slot_count =
-        target.bucket_count * kSlotsPerBucket<Address> + overflow_count;
+        (target.bucket_count + count_buckets(overflow_count)) * kSlotsPerBucket<Address>;
     const std::size_t size = slot_count * sizeof(Slot<Address>);
     void* memory = context_->get_memory().allocate(size, kCacheLineSize);
     context_->add_counts<Address>(0, slot_count);
