@@ -16,6 +16,10 @@ void run_card(const DaemonConfig& config, CardConfig card_config) {
   // A yield forfeits the rest of the time slice, so a long one starves a card that shares its core.
   constexpr std::uint64_t kTimeSliceNs = 400'000;
   set_time_slice(kTimeSliceNs);
+  // Each backlog would otherwise fault in again the memory that the previous one freed.
+  constexpr int kRetainedHeapSize = 32 << 20;
+  ::mallopt(M_TRIM_THRESHOLD, kRetainedHeapSize);
+  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize);
   card_config.member = runtime.make_member_config();
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());

@@ -39,6 +39,20 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
   };
 }
 
+/// Requests the renewals that are due for the first of `lookups`. Otherwise every request under
+/// such a lease would leave the steady path, which costs most in the large batches of a busy card.
+template <typename Address>
+void renew_leases(std::span<const Lookup<Address>> lookups, PeerTable& peers, TimePoint now) {
+  constexpr std::size_t kSampleDivisor = 8;
+  for (const Lookup<Address>& lookup : lookups.first(lookups.size() / kSampleDivisor)) {
+    for (const PeerIndex peer : lookup.table_tags) {
+      if (peer != kNoPeer) {
+        peers.acquire_lease(peer, now);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool BatchProcessor::add_batch(const InboundMessage& message) {
@@ -114,6 +128,8 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
   const std::size_t lookup_count = count_lookups();
   sampler_.sample_lookups(lookups_.ipv6.get_lookups());
   sampler_.sample_lookups(lookups_.ipv4.get_lookups());
+  renew_leases(lookups_.ipv6.get_lookups(), peers_, now);
+  renew_leases(lookups_.ipv4.get_lookups(), peers_, now);
   run_lookups(make_steady_visitor(policy_.get_rules(), peers_, now), lookups_.ipv6, lookups_.ipv4);
 
   const std::size_t steady_count = lookup_count - count_lookups();

@@ -14,7 +14,7 @@ namespace flowring {
 /// answers those of steady records itself, and passes the others to the RequestExecutor.
 class BatchProcessor {
  public:
-  BatchProcessor(PartitionStore& store, const PeerTable& peers, RequestExecutor& executor,
+  BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
                  ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
                  ConnectionSampler& sampler)
       : store_(store),
@@ -53,7 +53,7 @@ class BatchProcessor {
   void execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now);
 
   PartitionStore& store_;
-  const PeerTable& peers_;
+  PeerTable& peers_;
   RequestExecutor& executor_;
   ReplyWriter& replies_;
   ActivePolicy& policy_;

@@ -10,11 +10,21 @@ namespace flowring {
 /// Limits the entries per second that a card sends, or requests, for copies. Not thread-safe.
 class CopyPacer {
  public:
+  /// With `has_slow_start`, the rate rises from its minimum over 3 s after each period of disuse.
+  explicit CopyPacer(bool has_slow_start = false) : has_slow_start_(has_slow_start) {}
+
   /// Call before the other methods. With `are_packets_delayed`, copying takes about 2% of the
   /// card's time; otherwise up to half of it.
   void advance_time(bool are_packets_delayed, TimePoint now) {
-    const Duration elapsed = now - std::max(update_time_, now - kMaxElapsedTime);
-    debt_ = std::max(debt_ - elapsed / (are_packets_delayed ? kSlowdownFactor : 1), -kMaxCredit);
+    if (update_time_ < now - kIdleTimeout) {
+      start_time_ = update_time_ = now;
+      debt_ = -kMaxCredit;
+    }
+    const std::int64_t max_speed =
+        has_slow_start_ ? std::min(1 + (now - start_time_) / kSpeedStepDuration, kFullSpeed)
+                        : kFullSpeed;
+    const std::int64_t speed = are_packets_delayed ? 1 : max_speed;
+    debt_ = std::max(debt_ - (now - update_time_) * speed / kFullSpeed, -kMaxCredit);
     update_time_ = now;
   }
 
@@ -25,11 +35,15 @@ class CopyPacer {
 
  private:
   static constexpr Duration kEntryInterval = std::chrono::nanoseconds(150);
-  static constexpr int kSlowdownFactor = 24;
+  /// A speed is a multiple of the minimum rate.
+  static constexpr std::int64_t kFullSpeed = 24;
+  static constexpr Duration kSpeedStepDuration = std::chrono::milliseconds(125);
   static constexpr Duration kMaxCredit = std::chrono::microseconds(200);
   static constexpr Duration kMinRetryInterval = std::chrono::microseconds(100);
-  static constexpr Duration kMaxElapsedTime = std::chrono::seconds(1);
+  static constexpr Duration kIdleTimeout = std::chrono::milliseconds(250);
 
+  bool has_slow_start_;
+  TimePoint start_time_;
   /// The time that the entries copied so far still take at the full rate.
   Duration debt_{};
   TimePoint update_time_ = TimePoint::min();

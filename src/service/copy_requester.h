@@ -14,7 +14,9 @@ namespace flowring {
 class CopyRequester {
  public:
   CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers)
-      : state_(state), store_(store), peers_(peers) {}
+      : state_(state), store_(store), peers_(peers) {
+    backfills_.pacer = CopyPacer(/*has_slow_start=*/true);
+  }
 
   /// Call when an incomplete copy is created, enters a new term or gets new sources.
   void add_partition(const Partition& partition);

@@ -7,23 +7,38 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(CopyPacerTest, copying_slows_down_but_continues_while_packets_are_delayed) {
-  CopyPacer pacer;
-  TimePoint now{1h};
-  const auto count_entries_per_second = [&](bool are_packets_delayed) {
+class CopyPacerTest : public testing::Test {
+ protected:
+  double copy_for_one_second(bool are_packets_delayed) {
     constexpr std::uint32_t kPartitionEntryCount = 3000;
     double entry_count = 0;
-    for (const TimePoint end = now + 1s; now < end; now += 10us) {
-      pacer.advance_time(are_packets_delayed, now);
-      for (; pacer.may_copy(); entry_count += kPartitionEntryCount) {
-        pacer.record_copy(kPartitionEntryCount);
+    for (const TimePoint end = now_ + 1s; now_ < end; now_ += 10us) {
+      pacer_.advance_time(are_packets_delayed, now_);
+      while (pacer_.may_copy()) {
+        pacer_.record_copy(kPartitionEntryCount);
+        entry_count += kPartitionEntryCount;
       }
     }
     return entry_count;
-  };
-  EXPECT_NEAR(count_entries_per_second(true), 0.28e6, 0.01e6);
-  now += 1min;  // Idle time earns no burst.
-  EXPECT_NEAR(count_entries_per_second(false), 6.67e6, 0.01e6);
+  }
+
+  CopyPacer pacer_;
+  TimePoint now_{1h};
+};
+
+TEST_F(CopyPacerTest, copying_slows_down_but_continues_while_packets_are_delayed) {
+  EXPECT_NEAR(copy_for_one_second(true), 0.28e6, 0.01e6);
+  now_ += 1min;  // Idle time earns no burst.
+  EXPECT_NEAR(copy_for_one_second(false), 6.67e6, 0.01e6);
+}
+
+TEST_F(CopyPacerTest, slow_start_repeats_after_a_pause) {
+  pacer_ = CopyPacer(/*has_slow_start=*/true);
+  for (const double expected_count : {1.25e6, 3.47e6, 5.69e6, 6.67e6}) {
+    EXPECT_NEAR(copy_for_one_second(false), expected_count, 0.01e6);
+  }
+  now_ += 1s;
+  EXPECT_NEAR(copy_for_one_second(false), 1.25e6, 0.01e6);
 }
 
 }  // namespace
