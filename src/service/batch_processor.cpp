@@ -14,10 +14,11 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp);
   const std::uint32_t other_timeout_ms =
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp);
-  return [
-    =, min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms), now_ms = to_tick_ms(now),
-    generation = rules.policy_generation, has_fresh_lease = peers.make_lease_check(now)
-  ](const auto& lookup) __attribute__((always_inline)) {
+  const std::uint32_t min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms);
+  const std::uint32_t now_ms = to_tick_ms(now);
+  const std::uint8_t generation = rules.policy_generation;
+  const auto has_fresh_lease = peers.make_lease_check(now);
+  return [=](const auto& lookup) {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     const auto& request = *lookup.request;
     RecordValue& value = lookup.slot->value;

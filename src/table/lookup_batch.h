@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bit>
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -26,9 +26,6 @@ inline constexpr std::size_t kBucketsPerRound = 3;
 
 /// Looks up many requests of one family with overlapping cache misses. Not thread-safe. No entry
 /// may be inserted or erased from add_requests() until the end of run_lookups().
-///
-/// A visitor is `bool(const Lookup&)`, and returns whether it has handled the lookup. It may change
-/// the slot's value. Lookups of one key reach it in order; other keys may overtake a displaced key.
 template <typename Address>
 class LookupBatch {
  public:
@@ -56,78 +53,73 @@ class LookupBatch {
   }
   void clear() { lookups_.clear(); }
 
-  /// This and the following methods are the steps of run_lookups(). A prefetch retires only after
-  /// its page walk, so the walks overlap only in a tight loop.
-  void prefetch_group(std::size_t start) {
-#pragma GCC unroll 4
-    for (const Lookup<Address>& lookup : get_group(start)) {
+  /// This and the following methods are the steps of run_lookups().
+  void prefetch_first_buckets() const {
+    for (const auto& lookup : get_lookups().first(std::min(lookups_.size(), kPrefetchDistance))) {
       prefetch_line(lookup.slot);
     }
   }
 
-  /// Visits the lookups that end in their home bucket.
-  template <typename Visitor>
-  void probe_home_buckets(Visitor visit) {
-    unhandled_masks_.assign((lookups_.size() + kMaskSize - 1) / kMaskSize, 0);
+  /// A prefetch retires only after its page walk, so the walks overlap only as far as the reorder
+  /// buffer spans this loop. Keep it short. See journal/table-layout.md.
+  [[gnu::noinline]] void probe_home_buckets() {
     unfinished_.resize(lookups_.size(), boost::container::default_init);
     Lookup<Address>** unfinished_end = unfinished_.data();
-    for (std::size_t start = 0; start < lookups_.size(); start += kGroupSize) {
-      prefetch_group(start + kGroupSize);
-      for (Lookup<Address>& lookup : get_group(start)) {
-        if (probe_bucket(lookup)) [[likely]] {
-          finish_lookup(lookup, visit);
-        } else {
-          lookup.slot += lookup.slot->get_probe_step(lookup.request->hash);
-          prefetch_line(lookup.slot);
-          *unfinished_end++ = &lookup;
-        }
+    Lookup<Address>* lookup = lookups_.data();
+    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
+      if (count > kPrefetchDistance) {
+        prefetch_line(lookup[kPrefetchDistance].slot);
+      }
+      if (!probe_bucket(*lookup)) [[unlikely]] {
+        lookup->slot += lookup->slot->get_probe_step(lookup->request->hash);
+        prefetch_line(lookup->slot);
+        *unfinished_end++ = lookup;
       }
     }
     unfinished_.resize(unfinished_end - unfinished_.data());
   }
 
   /// Advances each unfinished probe by up to `bucket_count` buckets, and prefetches the next
-  /// kBucketsPerRound. Returns the number that are still unfinished.
-  template <typename Visitor>
-  std::size_t probe_next_buckets(std::size_t bucket_count, Visitor visit) {
+  /// kBucketsPerRound.
+  void probe_next_buckets(std::size_t bucket_count) {
     Lookup<Address>** unfinished_end = unfinished_.data();
     for (Lookup<Address>* lookup : unfinished_) {
       std::size_t remaining_count = bucket_count;
       for (; remaining_count != 0 && !probe_bucket(*lookup); --remaining_count) {
         ++lookup->slot;
       }
-      if (remaining_count != 0) {
-        finish_lookup(*lookup, visit);
-        continue;
+      if (remaining_count == 0) {
+        for (std::size_t index = 0; index < kBucketsPerRound; ++index) {
+          prefetch_line(lookup->slot + index * kSlotsPerBucket<Address>);
+        }
+        *unfinished_end++ = lookup;
       }
-      for (std::size_t index = 0; index < kBucketsPerRound; ++index) {
-        prefetch_line(lookup->slot + index * kSlotsPerBucket<Address>);
-      }
-      *unfinished_end++ = lookup;
     }
     unfinished_.resize(unfinished_end - unfinished_.data());
-    return unfinished_.size();
   }
 
-  void remove_handled_lookups() {
-    Lookup<Address>* const lookups = lookups_.data();
-    std::size_t count = 0;
-    for (std::size_t index = 0; index < unhandled_masks_.size(); ++index) {
-      for (std::uint64_t mask = unhandled_masks_[index]; mask != 0; mask &= mask - 1) {
-        lookups[count++] = lookups[index * kMaskSize + std::countr_zero(mask)];
+  bool has_unfinished_probes() const { return !unfinished_.empty(); }
+
+  template <typename Visitor>
+  [[gnu::noinline]] void visit_lookups(Visitor visit) {
+    Lookup<Address>* unhandled_end = lookups_.data();
+    const Lookup<Address>* lookup = lookups_.data();
+    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
+      if (count > kRefetchDistance) {
+        prefetch_line(lookup[kRefetchDistance].slot);
+        prefetch_line(&lookup[kRefetchDistance].request->sequence);
+      }
+      if (!visit(*lookup)) [[unlikely]] {
+        *unhandled_end++ = *lookup;
       }
     }
-    lookups_.resize(count);
+    lookups_.resize(unhandled_end - lookups_.data());
   }
 
  private:
-  static constexpr std::size_t kGroupSize = 64;
-  static constexpr std::size_t kMaskSize = 64;
-
-  std::span<Lookup<Address>> get_group(std::size_t start) {
-    return {lookups_.data() + std::min(start, lookups_.size()),
-            lookups_.data() + std::min(start + kGroupSize, lookups_.size())};
-  }
+  static constexpr std::size_t kPrefetchDistance = 64;
+  /// The lines of a large batch leave the first-level cache before they are visited.
+  static constexpr std::size_t kRefetchDistance = 8;
 
   /// Moves `lookup.slot` from the start of a bucket to the end of the probe and returns true, or
   /// else to the bucket's last slot.
@@ -147,34 +139,22 @@ class LookupBatch {
     return last_slot->value.state == RecordState::kEmpty;
   }
 
-  template <typename Visitor>
-  [[gnu::always_inline]] void finish_lookup(const Lookup<Address>& lookup, Visitor& visit) {
-    if (!visit(lookup)) [[unlikely]] {
-      const auto index = static_cast<std::size_t>(&lookup - lookups_.data());
-      unhandled_masks_[index / kMaskSize] |= std::uint64_t{1} << index % kMaskSize;
-    }
-  }
-
   boost::container::vector<Lookup<Address>> lookups_;
   boost::container::vector<Lookup<Address>*> unfinished_;
-  /// One bit per lookup.
-  boost::container::vector<std::uint64_t> unhandled_masks_;
 };
 
-/// Calls `visit` for each lookup of `batches`, and leaves in them, in their order, the lookups that
-/// it has not handled. The batches take turns, so that one computes while the other's lines arrive.
+/// Calls `bool visit(const Lookup&)` for each lookup of `batches` in order, and removes those for
+/// which it returns true. It may change the slot's value. The batches take turns, so that one
+/// computes while the other's lines arrive.
 template <typename Visitor, typename... Addresses>
 void run_lookups(const Visitor& visit, LookupBatch<Addresses>&... batches) {
-  (batches.prefetch_group(0), ...);
-  (batches.probe_home_buckets(visit), ...);
-  for (std::size_t bucket_count = 1;; bucket_count = kBucketsPerRound) {
-    std::size_t unfinished_count = 0;
-    ((unfinished_count += batches.probe_next_buckets(bucket_count, visit)), ...);
-    if (unfinished_count == 0) {
-      break;
-    }
+  (batches.prefetch_first_buckets(), ...);
+  (batches.probe_home_buckets(), ...);
+  (batches.probe_next_buckets(1), ...);
+  while ((batches.has_unfinished_probes() || ...)) {
+    (batches.probe_next_buckets(kBucketsPerRound), ...);
   }
-  (batches.remove_handled_lookups(), ...);
+  (batches.visit_lookups(visit), ...);
 }
 
 }  // namespace flowring
