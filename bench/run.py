@@ -46,6 +46,8 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
     add_argument("--full", dest="is_full", action="store_true",
                  help="use the published durations; add latency runs, the echo and, to T5, Redis")
+    add_argument("--cold", dest="is_cold", action="store_true",
+                 help="start T4 at once, while the cards still fault in and resize their tables")
     add_argument("--up-arguments", default="", help="more arguments of flowring up")
     add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
     add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")

@@ -33,6 +33,7 @@ class Options:
     variant_duration_s: float | None
     seed: int
     is_full: bool
+    is_cold: bool
     up_arguments: str
     generate_arguments: str
     build_directory: Path
@@ -56,6 +57,8 @@ class Load:
     # Each has the form NAME=VALUE.
     settings: Sequence[str] = ()
     is_above_peak: bool = False
+    # The load starts only when the cards have resized their tables for the open connections.
+    awaits_resizing: bool = False
     # Runs during the measured interval, and receives its duration in seconds.
     observe_cluster: Callable[[LocalCluster, float], None] | None = None
 
@@ -98,9 +101,14 @@ class Benchmark:
                            up_arguments) as cluster:
             for setting in load.settings:
                 cluster.run_command("settings", "set", setting)
+            connection_count = load.connection_count or self.layout.connection_count
+            if load.awaits_resizing:
+                self.open_connections(cluster, connection_count)
+                cluster.wait_for_constant_memory()
+                connection_count = 0
             output = cluster.run_generator(
                 lambda: load.observe_cluster and load.observe_cluster(cluster, load.duration_s),
-                f"--connections={load.connection_count or self.layout.connection_count}",
+                f"--connections={connection_count}",
                 f"--packet-rate={'max' if math.isinf(load.rate) else round(load.rate)}",
                 f"--warm-up={load.warm_up_s}", f"--duration={load.duration_s}",
                 f"--seed={options.seed}", *load.profile_arguments,
@@ -110,6 +118,12 @@ class Benchmark:
         print(measurement.format_summary(), flush=True)
         self.measurements.append(measurement)
         return measurement
+
+    def open_connections(self, cluster: LocalCluster, connection_count: float) -> None:
+        output = cluster.run_generator(lambda: None, f"--connections={connection_count}",
+                                       "--packet-rate=max", "--warm-up=0", "--duration=0.1")
+        status = json.loads(cluster.run_command("status", "--json"))
+        self.measurements.append(Measurement({**json.loads(output), "status": status}, False))
 
     def print_echo_latency(self) -> None:
         """Prints the latency of an empty echo between as many processes as the layout has."""

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -32,6 +33,17 @@ class LocalCluster:
             raise BenchmarkError(
                 f"flowring {' '.join(arguments)} exited with code {process.returncode}")
         return process.stdout
+
+    def wait_for_constant_memory(self) -> None:
+        """Returns once the cards' resident memory grows by less than 0.2% in a second."""
+        previous_bytes = 0
+        while True:
+            status = json.loads(self.run_command("status", "--json"))
+            resident_bytes = sum(card.get("resident_bytes", 0) for card in status["service_cards"])
+            if resident_bytes < 1.002 * previous_bytes:
+                return
+            previous_bytes = resident_bytes
+            time.sleep(1)
 
     def run_generator(self, handle_measurement_start: Callable[[], object], *arguments: str) -> str:
         """Returns the JSON report of `flowring generate ARGUMENTS`."""

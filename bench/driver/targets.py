@@ -40,6 +40,7 @@ def measure_table_growth(benchmark: Benchmark, profile: str) -> Measurement:
     new_connection_count = 2 * benchmark.layout.connection_count
     return benchmark.measure_main_load(Load(
         duration_s=60, warm_up_s=0, settings=["unconfirmed_quota_percent=100"],
+        awaits_resizing=not benchmark.options.is_cold,
         profile_arguments=[f"--profile={profile}",
                            f"--max-new-connections={new_connection_count}"]))
 

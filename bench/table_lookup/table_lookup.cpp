@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <random>
-#include <thread>
 #include <vector>
 
 #include <fmt/core.h>
@@ -40,9 +39,6 @@ class FlowringTable {
     }
     for (const Request<Address>& request : keys) {
       context_.update_plan(kTableCount);
-      while (arena_.get_resident_headroom() < kMinHeadroomForCreation) {
-        std::this_thread::yield();
-      }
       const FlowHash hash = compute_hash(request.key);
       RecordTable<Address>& table = tables_[get_partition(hash, kTableCount)];
       table.insert_entry(table.get_view().find_slot(request.key, hash),

@@ -11,8 +11,6 @@ namespace flowring {
 inline constexpr double kMinHeadroomForResizing = 0.75;
 inline constexpr double kMinHeadroomForBackfill = 0.5;
 inline constexpr double kMinHeadroomForCreation = 0.25;
-/// Below this value, a table that must grow takes a small step instead of its planned size.
-inline constexpr double kMinHeadroomForPlannedSize = 0.125;
 
 /// A best-fit allocator over one huge-page mapping, shared by all tables of a card. Background
 /// threads fault in the pages beyond the highest allocation, because the first touch of a huge

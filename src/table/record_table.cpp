@@ -111,12 +111,16 @@ bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
   return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
 }
 
+/// Takes a small step while resident memory is scarce, so that new connections need not wait.
+/// Beyond a fifth of the planned size, such steps would fragment the arena.
 template <typename Address>
 void RecordTable<Address>::grow_table() {
   // An incomplete copy has only the latest writes, and its backfill will choose its size.
   const double mean_count = context_->get_mean_entry_count<Address>();
-  if (entry_count_ < mean_count / 4 ||
-      context_->get_resident_headroom() < kMinHeadroomForPlannedSize || !resize_to_plan()) {
+  const bool prefers_small_step =
+      context_->get_resident_headroom() < kMinHeadroomForResizing &&
+      view_.get_home_slot_count() < context_->get_planned_slot_count<Address>() / 5;
+  if (entry_count_ < mean_count / 4 || prefers_small_step || !resize_to_plan()) {
     resize_for_entries(std::max(entry_count_ + 1, static_cast<std::uint32_t>(mean_count / 32)),
                        context_->choose_growth_load_factor());
   }

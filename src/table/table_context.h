@@ -21,7 +21,7 @@ class TableContext {
   static constexpr double kPlanStartOccupancy = 0.05;
   static constexpr double kPlanEndOccupancy = 0.01;
   /// The load factor of a table of the planned size at `entry_limit`.
-  static constexpr double kFinalLoadFactor = 0.72;
+  static constexpr double kFinalLoadFactor = 0.75;
 
   /// Tables come from `arena`, which must outlive the context, or from the heap if it is nullptr.
   TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit);
@@ -36,7 +36,7 @@ class TableContext {
     constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
     const double planned_count = get_planned_slot_count<Address>();
     const double slot_count = table.get_home_slot_count();
-    return slot_count < 0.82 * planned_count ||
+    return slot_count < 0.84 * planned_count ||
            (has_plan_ && slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount &&
             static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_);
   }
