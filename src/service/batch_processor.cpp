@@ -94,8 +94,9 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
   }
   if (request_count_ != 0) {
     answer_steady_lookups(now);
-    execute_lookups(lookups_.ipv6.get_lookups(), now);
-    execute_lookups(lookups_.ipv4.get_lookups(), now);
+    const WriteNumber write_number = peers_.get_sent_item_count();
+    execute_lookups(lookups_.ipv6.get_lookups(), write_number, now);
+    execute_lookups(lookups_.ipv4.get_lookups(), write_number, now);
     lookups_.ipv6.clear();
     lookups_.ipv4.clear();
   }
@@ -139,12 +140,22 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
 }
 
 template <typename Address>
-void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now) {
-  for (const Lookup<Address>& lookup : lookups) {
-    executor_.prefetch_state(*lookup.request);
-  }
+void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups,
+                                     WriteNumber lookup_write_number, TimePoint now) {
+  constexpr std::size_t kPrefetchGroupSize = 32;
   const Batch* batch = batches_.data();
-  for (const Lookup<Address>& lookup : lookups) {
+  for (std::size_t position = 0; position < lookups.size(); ++position) {
+    if (position % kPrefetchGroupSize == 0) {
+      for (const Lookup<Address>& later :
+           lookups.subspan(position, std::min(kPrefetchGroupSize, lookups.size() - position))) {
+        store_.prefetch_partition(store_.to_partition(later.request->hash));
+        prefetch_line(later.slot);
+        if (position == 0) {
+          peers_.prefetch_peer(later.table_tags[0]);
+        }
+      }
+    }
+    const Lookup<Address>& lookup = lookups[position];
     const Request<Address>& request = *lookup.request;
     const std::uint32_t index = lookup.tag;
     while (index >= batch->first_index + batch->get_request_count()) {
@@ -154,7 +165,7 @@ void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups, T
                              static_cast<std::uint16_t>(index - batch->first_index),
                              is_counted_packet(request.get_kind())};
     verdicts_[index] =
-        executor_.execute_request(request, store_.find_slot(request.key, request.hash),
+        executor_.execute_request(request, lookup.slot, lookup_write_number,
                                   {target, batch->header->header.ring_version, now}, now);
     replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
   }

@@ -50,7 +50,8 @@ class BatchProcessor {
                    std::optional<RingVersion> old_version);
   void answer_steady_lookups(TimePoint now);
   template <typename Address>
-  void execute_lookups(std::span<const Lookup<Address>> lookups, TimePoint now);
+  void execute_lookups(std::span<const Lookup<Address>> lookups, WriteNumber lookup_write_number,
+                       TimePoint now);
 
   PartitionStore& store_;
   PeerTable& peers_;

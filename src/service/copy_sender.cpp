@@ -104,8 +104,8 @@ void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& c
   peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables.ipv6.get_entry_count()));
   const ItemHeader header = make_header(type, 0);
   copy.visit_entries([&](const auto& table, const auto& slot) {
-    peers_.send_item(peer,
-                     make_entry_item(header, slot, table.get_hash(slot), get_idle_ms(slot.value)));
+    peers_.send_item(peer, make_entry_item(header, slot.key, slot.value, table.get_hash(slot),
+                                           get_idle_ms(slot.value)));
   });
 }
 

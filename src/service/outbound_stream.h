@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <cstring>
 #include <deque>
 #include <memory>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "service/peer_messages.h"
@@ -14,15 +14,14 @@ namespace flowring {
 /// acknowledged, because a link that is reset loses its messages.
 class OutboundStream {
  public:
+  /// Appends an item of `size` bytes, a multiple of 8, which the caller constructs at the result.
   /// `write_number` must exceed that of every earlier item.
-  template <typename Item>
-  void append_item(const Item& item, WriteNumber write_number) {
-    if (last_chunk_ == nullptr || last_chunk_->size + sizeof item > last_chunk_->bytes.size()) {
+  void* allocate_item(std::size_t size, WriteNumber write_number) {
+    if (last_chunk_ == nullptr || last_chunk_->size + size > last_chunk_->bytes.size()) {
       add_chunk();
     }
-    std::memcpy(last_chunk_->bytes.data() + last_chunk_->size, &item, sizeof item);
-    last_chunk_->size += sizeof item;
     last_chunk_->last_write_number = appended_number_ = write_number;
+    return &last_chunk_->bytes[std::exchange(last_chunk_->size, last_chunk_->size + size)];
   }
 
   void prefetch_chunk() const { prefetch_line(last_chunk_); }

@@ -30,7 +30,8 @@ void PartitionReleaser::release_partition(Partition& partition, TimePoint now) {
   partition.copy.visit_entries([&](const auto& table, auto& slot) {
     const std::uint32_t idle_ms = partition.get_idle_ms(slot.value, now);
     if (now - std::chrono::milliseconds(std::int64_t{idle_ms} - 1) >= new_owner.synchronized_at) {
-      peers_.send_item(peer, make_entry_item(header, slot, table.get_hash(slot), idle_ms));
+      peers_.send_item(
+          peer, make_entry_item(header, slot.key, slot.value, table.get_hash(slot), idle_ms));
     }
     // What only an owner maintains would be stale if this card owned the partition again.
     slot.value.local_flags = 0;

@@ -101,7 +101,14 @@ class PeerTable {
   /// Appends `item` to the peer's stream and returns its number.
   template <typename Item>
   WriteNumber send_item(ServicePeer& peer, const Item& item) {
-    peer.stream.append_item(item, ++last_write_number_);
+    return emplace_item(peer, [&] { return item; });
+  }
+  /// As send_item(), for the result of `make_item()`, which is not copied.
+  template <typename ItemFactory>
+  WriteNumber emplace_item(ServicePeer& peer, ItemFactory&& make_item) {
+    using Item = decltype(make_item());
+    static_assert(sizeof(Item) % 8 == 0);
+    ::new (peer.stream.allocate_item(sizeof(Item), ++last_write_number_)) Item(make_item());
     queue_output(peer);
     return last_write_number_;
   }

@@ -9,15 +9,14 @@
 
 namespace flowring {
 
-/// Returns `entry` as an item of the type, partition, term and copy of `header`.
+/// Returns an entry as an item of the type, partition, term and copy of `header`.
 template <typename Address>
-EntryItem<Address> make_entry_item(ItemHeader header, const Entry<Address>& entry, FlowHash hash,
-                                   std::uint32_t idle_ms) {
+EntryItem<Address> make_entry_item(ItemHeader header, const FlowKey<Address>& key,
+                                   const RecordValue& value, FlowHash hash, std::uint32_t idle_ms) {
   header.is_ipv6 = std::is_same_v<Address, Ipv6Address>;
   header.argument = hash;
   // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-  return {header, entry.key, idle_ms - std::min(idle_ms, 1U), entry.value.state,
-          entry.value.shared_flags};
+  return {header, key, idle_ms - std::min(idle_ms, 1U), value.state, value.shared_flags};
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
@@ -40,15 +39,16 @@ class Replicator {
       Partition::set_repair_stamp(stored, partition.repair_stamp);
     }
 
-    EntryItem<Address> item = make_entry_item<Address>(
-        make_item_header(is_creation ? ItemType::kCreate : ItemType::kWrite, partition.id,
-                         partition.term, 0),
-        {key, value}, hash, partition.get_idle_ms(value, now));
+    const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
+    const std::uint32_t idle_ms = partition.get_idle_ms(value, now);
     for (const RemoteCopy& remote : partition.remote_copies) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += is_creation ? 1 : 0;
-      item.header.copy_version = remote.created_version;
-      partition.last_write_number = peers_.send_item(peer, item);
+      partition.last_write_number = peers_.emplace_item(peer, [&] {
+        return make_entry_item(
+            make_item_header(type, partition.id, partition.term, remote.created_version), key,
+            value, hash, idle_ms);
+      });
     }
 
     if (!value.is_live()) {

@@ -52,25 +52,40 @@ bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint no
 }
 
 template <typename Address>
-Verdict RequestExecutor::execute_request(const Request<Address>& request, Slot<Address>& slot,
-                                         const RequestOrigin& origin, TimePoint now) {
+[[gnu::flatten]] Verdict RequestExecutor::execute_request(const Request<Address>& request,
+                                                          Slot<Address>* slot,
+                                                          WriteNumber lookup_write_number,
+                                                          const RequestOrigin& origin,
+                                                          TimePoint now) {
   Partition* partition = store_.find_partition(store_.to_partition(request.hash));
-  if (partition == nullptr || partition->hold_state != HoldState::kAwaitingAuthority ||
-      !acquire_authority(*partition, now)) [[likely]] {
-    return run_request(request, slot, origin, now);
+  if (partition == nullptr) [[unlikely]] {
+    return kRedirectReply;
   }
-  // The retry has not reached this partition yet, and its older requests must run first.
-  std::vector<HeldRequest> older_requests;
-  held_.extract_group(partition->id, older_requests);
-  set_hold_state(*partition, HoldState::kNone);
-  execute_held_requests(older_requests, now);
-  return run_request(request, store_.find_slot(request.key, request.hash), origin, now);
+  if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
+    execute_older_requests(*partition, now);
+  }
+  // Only a write moves the entries of an owned partition while requests run.
+  if (partition->last_write_number > lookup_write_number) {
+    slot = &store_.find_slot(request.key, request.hash);
+  }
+  return run_request(partition, request, *slot, origin, now);
+}
+
+/// Held requests precede a new one, even if the retry has not reached their partition yet.
+[[gnu::noinline]] void RequestExecutor::execute_older_requests(Partition& partition,
+                                                               TimePoint now) {
+  if (acquire_authority(partition, now)) {
+    std::vector<HeldRequest> older_requests;
+    held_.extract_group(partition.id, older_requests);
+    set_hold_state(partition, HoldState::kNone);
+    execute_held_requests(older_requests, now);
+  }
 }
 
 template <typename Address>
-Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Address>& slot,
-                                     const RequestOrigin& origin, TimePoint now) {
-  Partition* partition = store_.find_partition(store_.to_partition(request.hash));
+Verdict RequestExecutor::run_request(Partition* partition, const Request<Address>& request,
+                                     Slot<Address>& slot, const RequestOrigin& origin,
+                                     TimePoint now) {
   if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
     return kRedirectReply;
   }
@@ -89,7 +104,11 @@ Verdict RequestExecutor::run_request(const Request<Address>& request, Slot<Addre
   const std::uint32_t now_ms = to_tick_ms(now);
   const bool has_replica = !partition->remote_copies.empty();
   if (is_live && has_replica) {
-    slot.value.last_seen_ms = now_ms - partition->get_idle_ms(slot.value, now);
+    // An unconditional store would stall the wider load of the value that follows.
+    const std::uint32_t last_seen_ms = now_ms - partition->get_idle_ms(slot.value, now);
+    if (slot.value.last_seen_ms != last_seen_ms) [[unlikely]] {
+      slot.value.last_seen_ms = last_seen_ms;
+    }
   } else if (is_live) {
     restart_idle_timer(slot.value, now_ms);
   }
@@ -197,8 +216,8 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
   return reason ? std::optional(make_verdict(Action::kRefused, *reason)) : std::nullopt;
 }
 
-Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
-                                      const HeldRequest& request) {
+[[gnu::noinline]] Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
+                                                        const HeldRequest& request) {
   held_.add_request(partition.id, request);
   if (partition.hold_state != HoldState::kAwaitingAuthority) {
     set_hold_state(partition, hold_state);
@@ -219,8 +238,8 @@ void RequestExecutor::handle_merge(Partition& partition) {
 }
 
 template <typename Address>
-Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
-                                       const RequestOrigin& origin) {
+[[gnu::noinline]] Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
+                                                         const RequestOrigin& origin) {
   if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
     return make_verdict(Action::kRefused, Reason::kOverload);
   }
@@ -284,7 +303,8 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
   }
   for (const HeldRequest& held : requests) {
     const auto execute = [&](const auto& request) {
-      return run_request(request, store_.find_slot(request.key, request.hash), held.origin, now);
+      return run_request(store_.find_partition(store_.to_partition(request.hash)), request,
+                         store_.find_slot(request.key, request.hash), held.origin, now);
     };
     // After `max_hold` the interface card has reported a timeout, so the request must not act.
     const bool is_late = now - held.origin.arrival_time >= state_.get_settings().max_hold;
@@ -295,9 +315,9 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
   }
 }
 
-template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot<Ipv4Address>&,
-                                                  const RequestOrigin&, TimePoint);
-template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot<Ipv6Address>&,
-                                                  const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot<Ipv4Address>*,
+                                                  WriteNumber, const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot<Ipv6Address>*,
+                                                  WriteNumber, const RequestOrigin&, TimePoint);
 
 }  // namespace flowring

@@ -26,19 +26,13 @@ class RequestExecutor {
         policy_(policy),
         admission_(admission) {}
 
-  /// Starts loading the partition and the peer that a write of `request` needs.
+  /// `slot` was the result of find_slot() for the request when the card's last write was
+  /// `lookup_write_number`; since then, only requests have run. Returns a verdict or a redirect,
+  /// which the caller sends, or kDeferredReply.
   template <typename Address>
-  void prefetch_state(const Request<Address>& request) {
-    const PartitionId id = store_.to_partition(request.hash);
-    store_.prefetch_partition(id);
-    peers_.prefetch_peer(store_.get_views<Address>()[id].tags[0]);
-  }
-
-  /// `slot` is the result of find_slot() for the request. Returns a verdict or a redirect, which
-  /// the caller sends, or kDeferredReply.
-  template <typename Address>
-  Verdict execute_request(const Request<Address>& request, Slot<Address>& slot,
-                          const RequestOrigin& origin, TimePoint now);
+  Verdict execute_request(const Request<Address>& request, Slot<Address>* slot,
+                          WriteNumber lookup_write_number, const RequestOrigin& origin,
+                          TimePoint now);
 
   /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
   bool acquire_authority(const Partition& partition, TimePoint now);
@@ -61,8 +55,9 @@ class RequestExecutor {
   std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
 
  private:
+  void execute_older_requests(Partition& partition, TimePoint now);
   template <typename Address>
-  Verdict run_request(const Request<Address>& request, Slot<Address>& slot,
+  Verdict run_request(Partition* partition, const Request<Address>& request, Slot<Address>& slot,
                       const RequestOrigin& origin, TimePoint now);
   Verdict hold_request(Partition& partition, HoldState hold_state, const HeldRequest& request);
   void set_hold_state(Partition& partition, HoldState hold_state);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include <gmock/gmock.h>
 
@@ -78,6 +79,17 @@ TEST_P(HostCountTest, NewRingIsBalancedAtEverySize) {
     expect_bounded_failure(scenario_);
     scenario_.add_cards(scenario_.cards.size() < 50 ? 1 : 190);
   }
+}
+
+TEST(PlannerTest, CardsOfANewChassisHaveFewNeighbours) {
+  RingScenario scenario(/*seed=*/1, /*host_count=*/1);
+  scenario.add_cards(48);
+  scenario.plan_ring();
+  std::set<std::pair<CardId, CardId>> pairs;
+  for (const auto& [owner, replica] : scenario.placement.partitions) {
+    pairs.insert(std::minmax(owner, replica));
+  }
+  EXPECT_LE(pairs.size(), 48 * 17 / 2);
 }
 
 TEST_P(HostCountTest, BoundsHoldWhileGrowingAndShrinking) {
