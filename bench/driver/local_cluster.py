@@ -1,5 +1,6 @@
 """Runs the commands of a temporary cluster."""
 
+import json
 import subprocess
 import sys
 import tempfile
