@@ -12,6 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
+/// At a high rate, a closed loop keeps this much of its traffic in flight, so that the stall of one
+/// card does not fill the window at once. More would let a slow card's queue cause refusals.
+constexpr Duration kClosedLoopWindowTime = 1ms;
+constexpr std::uint32_t kMaxClosedLoopWindowSize = 1U << 16U;
 constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
 constexpr Duration kProgressInterval = 50ms;
 constexpr Verdict kUnavailableVerdict = make_verdict(Action::kRefused, Reason::kUnavailable);
@@ -58,11 +62,21 @@ class Worker {
     for (const auto& stream : streams_) {
       stream->start_phase(phase, start);
     }
-    const bool is_load = phase == Phase::kWarmUp || phase == Phase::kMeasuring;
-    // The other phases are closed loops, in which a large window is a standing queue.
-    window_size_ =
-        std::min(get_load_window_size(options_), is_load ? UINT32_MAX : kClosedLoopWindowSize);
-    if (phase == Phase::kOpening) {
+    update_window_size(0);
+  }
+
+  /// `recent_count` packets were decided in the last kProgressInterval.
+  void update_window_size(std::uint64_t recent_count) {
+    window_size_ = get_load_window_size(options_);
+    if (phase_ != Phase::kWarmUp && phase_ != Phase::kMeasuring) {
+      // These phases are closed loops, in which a large window is a standing queue.
+      window_size_ = std::min<std::uint64_t>(window_size_, kClosedLoopWindowSize);
+    } else if (options_.window_size == 0 && options_.packet_rate == kMaxRate) {
+      window_size_ =
+          std::clamp<std::uint64_t>(recent_count / (kProgressInterval / kClosedLoopWindowTime),
+                                    kClosedLoopWindowSize, window_size_);
+    }
+    if (phase_ == Phase::kOpening) {
       // Half-open connections stay a small part of the table, as they do in real traffic.
       const std::uint64_t session_count = options_.connection_count / options_.worker_count;
       window_size_ = std::min(window_size_, session_count / 32 + PacketBatch::kCapacity);
@@ -209,6 +223,7 @@ class Worker {
         totals.get_action_count(Action::kAccept) + totals.get_action_count(Action::kDrop) +
         totals.get_action_count(Action::kRefused) -
         totals.verdict_counts[static_cast<std::size_t>(kUnavailableVerdict)];
+    update_window_size(decided_count - decided_count_);
     if (decided_count != decided_count_) {
       decided_count_ = decided_count;
       last_decision_time_ = now_;
@@ -244,7 +259,7 @@ std::uint32_t get_load_window_size(const GeneratorOptions& options) {
   if (options.window_size != 0) {
     return options.window_size;
   }
-  return options.packet_rate == kMaxRate ? kClosedLoopWindowSize : kOpenLoopWindowSize;
+  return options.packet_rate == kMaxRate ? kMaxClosedLoopWindowSize : kOpenLoopWindowSize;
 }
 
 void run_worker(const GeneratorOptions& options, std::uint32_t worker_index,
