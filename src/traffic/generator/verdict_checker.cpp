@@ -11,6 +11,8 @@ namespace flowring::generator {
 namespace {
 
 constexpr std::uint64_t kMaxReportedVerdictCount = 10;
+/// A histogram bucket is about 1/100 of its value wide, so from this latency it holds 8 packets.
+constexpr std::uint64_t kMinBucketedIntervalCount = 800;
 constexpr std::size_t kHistoryBufferBytes = std::size_t{64} << 10U;
 
 /// Returns whether `verdict` shows that the packet found no record.
@@ -58,15 +60,24 @@ inline void VerdictChecker::finish_packets(PendingBatch& batch, std::uint64_t pa
 
 inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
                                                   std::uint64_t packet_mask, TimePoint now) {
-  // Each iteration records the remaining packets that share the earliest one's bucket.
+  const auto get_max_latency_ns = [&]() -> std::uint64_t {
+    return (now - batch.get_due_time(std::countr_zero(packet_mask))).count();
+  };
+  Histogram& histogram = statistics_.saved_latency_ns;
+  latest_results_.max_saved_latency_ns =
+      std::max(latest_results_.max_saved_latency_ns, get_max_latency_ns());
+  // Finding the packets of a bucket takes a division, which pays from about 8 packets.
+  if (get_max_latency_ns() < kMinBucketedIntervalCount * batch.due_interval >>
+      PendingBatch::kIntervalFractionBits) {
+    for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
+      histogram.record_value(get_max_latency_ns());
+    }
+  }
   while (packet_mask != 0) {
-    const std::uint64_t latency_ns =
-        (now - batch.get_due_time(std::countr_zero(packet_mask))).count();
+    const std::uint64_t latency_ns = get_max_latency_ns();
     const std::uint64_t bucket_mask =
         packet_mask & batch.get_due_mask(now - Duration(Histogram::get_bucket_min(latency_ns)));
-    statistics_.saved_latency_ns.record_value(latency_ns, std::popcount(bucket_mask));
-    latest_results_.max_saved_latency_ns =
-        std::max(latest_results_.max_saved_latency_ns, latency_ns);
+    histogram.record_value(latency_ns, std::popcount(bucket_mask));
     packet_mask ^= bucket_mask;
   }
 }
@@ -111,7 +122,8 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   }
 }
 
-void VerdictChecker::check_result(PacketResult result, TimePoint now) {
+[[gnu::flatten, gnu::noinline]] void VerdictChecker::check_result(PacketResult result,
+                                                                  TimePoint now) {
   PendingBatch* batch = batches_.find_batch(result.packet_id);
   if (batch == nullptr) {
     ++(*counters_)[Counters::kDuplicateVerdict];
@@ -122,7 +134,7 @@ void VerdictChecker::check_result(PacketResult result, TimePoint now) {
     return;
   }
   const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
-  const Packet packet = batch->packets.get_packet(offset);
+  Packet packet = batch->packets.get_packet(offset);
   const Action action = get_action(result.verdict);
   if (result.verdict == get_expected_verdict(packet)) {
     handle_correct_verdict(packet, *batch->workload);
@@ -168,8 +180,8 @@ void VerdictChecker::handle_undecided_packet(Packet packet, Action action, Workl
   }
 }
 
-void VerdictChecker::handle_wrong_verdict(const PendingBatch& batch, std::uint32_t offset,
-                                          Verdict verdict) {
+[[gnu::noinline]] void VerdictChecker::handle_wrong_verdict(const PendingBatch& batch,
+                                                            std::uint32_t offset, Verdict verdict) {
   if (count_wrong_verdict()) {
     environment_.report_wrong_verdict(describe_wrong_verdict(tuples_, batch, offset, verdict));
   }
@@ -192,10 +204,12 @@ void VerdictChecker::record_latency(Packet packet, Duration latency) {
   const std::uint64_t latency_ns = latency.count();
   if (packet.step == Step::kFirst) {
     statistics_.first_packet_latency_ns.record_value(latency_ns);
-    latest_results_.merge_from({.max_first_packet_latency_ns = latency_ns});
+    latest_results_.max_first_packet_latency_ns =
+        std::max(latest_results_.max_first_packet_latency_ns, latency_ns);
   } else {
     statistics_.saved_latency_ns.record_value(latency_ns);
-    latest_results_.merge_from({.max_saved_latency_ns = latency_ns});
+    latest_results_.max_saved_latency_ns =
+        std::max(latest_results_.max_saved_latency_ns, latency_ns);
   }
 }
 

@@ -62,8 +62,8 @@ void Workload::start_phase(Phase phase, TimePoint now) {
   }
 }
 
-void Workload::fill_batch(PacketBatch& batch, unsigned side, std::uint32_t due_count,
-                          TimePoint now) {
+[[gnu::flatten]] void Workload::fill_batch(PacketBatch& batch, unsigned side,
+                                           std::uint32_t due_count, TimePoint now) {
   batch.packet_count = 0;
   batch.control_count = 0;
   batch.side = static_cast<std::uint8_t>(side);
@@ -101,7 +101,7 @@ void Workload::fill_batch(PacketBatch& batch, unsigned side, std::uint32_t due_c
   }
 }
 
-bool Workload::continue_connection(Packet packet) {
+[[gnu::flatten]] bool Workload::continue_connection(Packet packet) {
   if (const std::optional<Step> next_step = get_next_step(packet)) {
     packet.step = *next_step;
     queues_[get_side(packet)].push_back(packet);
