@@ -20,11 +20,11 @@ class CoalescingLimit {
   }
 
   Duration get_max_age() const {
-    return std::clamp(2 * (quartile_ - kFastReplyTime), Duration::zero(), kMaxAge);
+    return std::clamp(3 * (quartile_ - kFastReplyTime), Duration::zero(), kMaxAge);
   }
 
  private:
-  static constexpr Duration kFastReplyTime = std::chrono::microseconds(10);
+  static constexpr Duration kFastReplyTime = std::chrono::microseconds(20);
 
   Duration quartile_{};
 };

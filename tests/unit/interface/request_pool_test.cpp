@@ -105,7 +105,7 @@ TEST(CoalescingLimitTest, follows_the_usual_reply_time_and_ignores_one_slow_card
     return limit.get_max_age();
   };
   EXPECT_EQ(measure_max_age(1s), CoalescingLimit::kMaxAge);
-  EXPECT_NEAR(measure_max_age(60us).count(), 100'000, 2000);
+  EXPECT_NEAR(measure_max_age(60us).count(), 120'000, 2000);
   EXPECT_EQ(measure_max_age(8us), 0us);
 }
 
