@@ -1,0 +1,77 @@
+// Times raw packets through the client library against a running cluster with the example policy.
+// Half of the connections are IPv6. Every verdict is checked.
+
+#include <algorithm>
+#include <random>
+
+#include <fmt/core.h>
+
+#include "base/clock.h"
+#include "flowring/client.h"
+#include "support/packet_builder.h"
+
+namespace flowring::test_packets {
+namespace {
+
+constexpr std::size_t kConnectionCount = 1U << 14U;
+constexpr std::size_t kBurstSize = 512;
+constexpr std::uint16_t kRawIpLinkType = 101;
+
+/// Returns a UDP packet from a random subscriber endpoint.
+Bytes make_subscriber_packet(std::mt19937& random) {
+  const bool is_ipv6 = random() % 2 == 0;
+  const Bytes header = make_udp_header(random() | 0x8000U, 443);
+  Bytes packet =
+      is_ipv6 ? make_ip_packet<Ipv6Address>({}, header) : make_ip_packet<Ipv4Address>({}, header);
+  const Bytes source_prefix = is_ipv6 ? encode_integers(2, {0x2001, 0xDB8, 0x1000, random()})
+                                      : encode_integers(2, {0x6440, random()});
+  std::copy(source_prefix.begin(), source_prefix.end(), packet.begin() + (is_ipv6 ? 8 : 12));
+  return packet;
+}
+
+/// Submits `packets` cyclically, and returns how many of `packet_count` were accepted.
+std::uint64_t decide_packets(Client& client, const std::vector<Bytes>& packets,
+                             std::uint64_t packet_count) {
+  std::vector<PacketResult> results(4 * kBurstSize);
+  std::uint64_t accepted_count = 0;
+  for (std::uint64_t packet_id = 0; packet_id < packet_count || client.get_pending_count() > 0;) {
+    const std::size_t ingress_index = packet_id / kBurstSize % client.get_ingress_count();
+    const std::uint64_t end_id = std::min(packet_id + kBurstSize, packet_count);
+    for (; packet_id < end_id; ++packet_id) {
+      const RawFrame frame{.bytes = std::as_bytes(std::span(packets[packet_id % kConnectionCount])),
+                           .link_type = kRawIpLinkType};
+      if (!client.submit(ingress_index, frame, packet_id)) {
+        break;
+      }
+    }
+    for (const PacketResult& result : std::span(results).first(client.poll(results))) {
+      accepted_count += get_action(result.verdict) == Action::kAccept ? 1 : 0;
+    }
+  }
+  return accepted_count;
+}
+
+int run_benchmark(const char* cluster_directory, std::uint64_t packet_count) {
+  std::mt19937 random(std::random_device{}());
+  std::vector<Bytes> packets(kConnectionCount);
+  std::generate(packets.begin(), packets.end(), [&] { return make_subscriber_packet(random); });
+  Client client(cluster_directory, {.max_pending_packet_count = kConnectionCount});
+  decide_packets(client, packets, kConnectionCount);
+
+  const TimePoint start_time = Clock::now();
+  const std::uint64_t accepted_count = decide_packets(client, packets, packet_count);
+  fmt::print("accepted {} of {}: {:.0f} packets/s\n", accepted_count, packet_count,
+             static_cast<double>(accepted_count) / to_seconds(Clock::now() - start_time));
+  return accepted_count == packet_count ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace flowring::test_packets
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    fmt::print(stderr, "usage: client_frames CLUSTER_DIRECTORY PACKET_COUNT\n");
+    return 2;
+  }
+  return flowring::test_packets::run_benchmark(arguments[1], std::stoull(arguments[2]));
+}
