@@ -17,6 +17,9 @@ namespace {
 /// How long the constructor waits for the other interface cards once one has answered.
 constexpr Duration kRemainingCardsTimeout = std::chrono::milliseconds(100);
 
+/// After a longer gap between duty cycles, the input may say that an interface card is gone.
+constexpr Duration kMaxBusyInterval = std::chrono::microseconds(100);
+
 /// Keeps a deadline from overflowing.
 constexpr std::chrono::hours kMaxTimeout(24 * 365 * 100);
 
@@ -37,10 +40,23 @@ class Client::Implementation {
              transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
 
+  /// A busy client transmits first, so that neither its packets nor its results wait for the
+  /// others.
+  void run_duty_cycle() {
+    if (core.has_queued_packets()) {
+      const TimePoint now = Clock::now();
+      if (now - duty_cycle.get_time() < kMaxBusyInterval) {
+        core.send_queued_packets(now);
+        transport.transmit_output(now);
+      }
+    }
+    duty_cycle.run_once();
+  }
+
   /// Runs at least one duty cycle, then more until `is_done()` or `deadline`.
   template <typename Predicate>
   bool wait_until(TimePoint deadline, const Predicate& is_done) {
-    duty_cycle.run_once();
+    run_duty_cycle();
     while (!is_done() && duty_cycle.get_time() < deadline) {
       duty_cycle.run_or_wait_until(deadline);
     }
@@ -111,7 +127,7 @@ bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
   return implementation_->core.submit(ingress_index, packet, packet_id);
 }
 
-void Client::flush() { implementation_->duty_cycle.run_once(); }
+void Client::flush() { implementation_->run_duty_cycle(); }
 
 std::size_t Client::poll(std::span<PacketResult> results) {
   flush();

@@ -115,12 +115,16 @@ TimePoint ClientCore::process_timeouts(TimePoint now) {
     process_tick(now);
   }
   const TimePoint next_time = directory_.open_sessions(now);
-  std::erase_if(active_indexes_, [&](std::size_t index) { return send_batches(index, now); });
+  send_queued_packets(now);
   if (pending_count_ == result_count_) {
     last_tick_time_ = TimePoint::max();  // Idle time is no packet's age.
     return next_time;
   }
   return std::min(next_time, silence_timer_.get_next_tick_time());
+}
+
+void ClientCore::send_queued_packets(TimePoint now) {
+  std::erase_if(active_indexes_, [&](std::size_t index) { return send_batches(index, now); });
 }
 
 /// Returns false if batches remain queued.

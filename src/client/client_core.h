@@ -50,6 +50,10 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
                      std::uint64_t first_packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
 
+  bool has_queued_packets() const { return !active_indexes_.empty(); }
+  /// The part of process_timeouts() that sends submitted packets.
+  void send_queued_packets(TimePoint now);
+
   /// Moves finished results to the start of `results` and returns their count.
   std::size_t take_results(std::span<PacketResult> results);
   std::size_t take_result_groups(std::span<ResultGroup> groups);

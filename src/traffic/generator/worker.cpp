@@ -184,6 +184,7 @@ class Worker {
     now_ = environment_.get_time();
     if (result_count > 0) {
       checker_.check_results(std::span(results_).first(result_count), now_);
+      now_ = environment_.get_time();
     }
     if (now_ >= next_progress_time_) {
       update_progress();
