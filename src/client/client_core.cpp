@@ -37,7 +37,9 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
 
   PacketBatch& batch = pool_.get_batch(batch_index);
   const std::uint32_t offset = batch.count;
-  const auto count = std::min<std::size_t>(descriptors.size(), PacketBatch::kCapacity - offset);
+  // In this form the count of a single descriptor is a constant.
+  const std::size_t count =
+      1 + std::min<std::size_t>(descriptors.size() - 1, PacketBatch::kCapacity - 1 - offset);
   std::memcpy(batch.storage.get() + offset * sizeof descriptors[0], descriptors.data(),
               count * sizeof descriptors[0]);
   batch.append_packets(first_packet_id, count);
@@ -75,8 +77,8 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
                      steps.has_follow_up());
 }
 
-bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
-                        std::uint64_t packet_id) {
+[[gnu::flatten]] bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
+                                         std::uint64_t packet_id) {
   if (!has_room()) {
     return false;
   }
@@ -91,7 +93,7 @@ bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
   return true;
 }
 
-std::uint32_t ClientCore::open_batch(std::size_t ingress_index, bool is_ipv6) {
+[[gnu::noinline]] std::uint32_t ClientCore::open_batch(std::size_t ingress_index, bool is_ipv6) {
   const std::uint32_t batch_index = pool_.allocate_batch();
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.submission_time = ++polling_time_;
