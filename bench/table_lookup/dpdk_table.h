@@ -5,6 +5,7 @@
 #include <rte_hash.h>
 #include <rte_hash_crc.h>
 #include <rte_malloc.h>
+#include <sched.h>
 
 #include <cstring>
 #include <span>
@@ -28,8 +29,10 @@ void prefetch_trace(const Request<Address>& current_request) {
 
 /// Starts DPDK without devices, and returns the socket id of a heap in transparent huge pages.
 inline int initialize_dpdk(Arena& arena, std::size_t heap_size) {
-  std::array arguments = {"table_lookup", "--no-pci", "--no-telemetry", "--no-huge",
-                          "--no-shconf",  "-l0",      "--log-level=1"};
+  // DPDK pins the calling thread to the first CPU of this list.
+  const std::string cpu_option = "-l" + std::to_string(sched_getcpu());
+  std::array arguments = {"table_lookup", "--no-pci",         "--no-telemetry", "--no-huge",
+                          "--no-shconf",  cpu_option.c_str(), "--log-level=1"};
   FLOWRING_CHECK(rte_eal_init(arguments.size(), const_cast<char**>(arguments.data())) >= 0);
   void* memory = std::memset(arena.allocate(heap_size, kHugePageSize), 0, heap_size);
   FLOWRING_CHECK(rte_malloc_heap_create("tables") == 0);
