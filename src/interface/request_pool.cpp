@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "packet/packet_kind.h"
 
 namespace flowring {
@@ -92,8 +94,9 @@ void RequestPool::sort_by_arrival_time(std::span<PendingPacket> packets) const {
   std::vector<std::pair<TimePoint, PendingPacket>> entries(packets.size());
   std::transform(packets.begin(), packets.end(), entries.begin(),
                  [&](PendingPacket packet) { return std::pair(get_arrival_time(packet), packet); });
-  std::stable_sort(entries.begin(), entries.end(),
-                   [](const auto& left, const auto& right) { return left.first < right.first; });
+  boost::sort::pdqsort_branchless(
+      entries.begin(), entries.end(),
+      [](const auto& left, const auto& right) { return left.first < right.first; });
   std::transform(entries.begin(), entries.end(), packets.begin(),
                  [](const auto& entry) { return entry.second; });
 }

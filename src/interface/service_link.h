@@ -110,7 +110,9 @@ class alignas(64) ServiceLink {
   std::size_t get_unsent_count() const { return ipv6_queue_.get_size() + ipv4_queue_.get_size(); }
   bool has_unsent_packets() const { return get_unsent_count() != 0; }
   bool is_blocked() const {
-    return sent_packets_.get_size() >= max_sent_count_ && !batch_sizes_.is_empty();
+    // Whatever a failed card is sent must be withdrawn and sent again during the failover.
+    const std::uint32_t max_count = silent_tick_count_ > 1 ? 0 : max_sent_count_;
+    return sent_packets_.get_size() >= max_count && !batch_sizes_.is_empty();
   }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);

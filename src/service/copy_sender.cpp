@@ -6,12 +6,24 @@
 
 namespace flowring {
 
-TimePoint CopySender::send_copies(bool are_packets_delayed, TimePoint now) {
+TimePoint CopySender::finish_backfills(TimePoint now) {
+  constexpr Duration kCheckInterval = std::chrono::microseconds(500);
+  if (unacknowledged_backfills_.empty()) {
+    return TimePoint::max();
+  }
+  if (now < next_finish_time_) {
+    return next_finish_time_;
+  }
+  next_finish_time_ = now + kCheckInterval;
+  std::erase_if(unacknowledged_backfills_,
+                [&](const CopyRequest& request) { return finish_backfill(request); });
+  return TimePoint::max();  // An acknowledgement starts a duty cycle.
+}
+
+TimePoint CopySender::answer_requests(bool are_packets_delayed, TimePoint now) {
   constexpr std::int64_t kEntriesPerStep = 2048;
   constexpr std::int64_t kEntriesPerRequest = 8;
 
-  std::erase_if(unacknowledged_backfills_,
-                [&](const CopyRequest& request) { return finish_backfill(request); });
   if (!blocked_requests_.empty() && requests_.empty() && now >= next_retry_time_) {
     requests_.assign(blocked_requests_.begin(), blocked_requests_.end());
     blocked_requests_.clear();

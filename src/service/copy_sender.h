@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <vector>
@@ -26,7 +27,9 @@ class CopySender {
 
   /// Sends a bounded number of entries, and reports acknowledged backfills.
   /// Returns the latest time for the next call.
-  TimePoint send_copies(bool are_packets_delayed, TimePoint now);
+  TimePoint send_copies(bool are_packets_delayed, TimePoint now) {
+    return std::min({finish_backfills(now), answer_requests(are_packets_delayed, now)});
+  }
 
   std::uint64_t get_copied_record_count() const { return copied_record_count_; }
 
@@ -38,6 +41,8 @@ class CopySender {
     WriteNumber end_number = 0;
   };
 
+  TimePoint finish_backfills(TimePoint now);
+  TimePoint answer_requests(bool are_packets_delayed, TimePoint now);
   /// Returns the copy that `request` asks for, or nullptr if the request is obsolete.
   const PartitionCopy* find_requested_copy(const CopyRequest& request) const;
   void send_backfill(CopyRequest request, TimePoint now);
@@ -59,6 +64,7 @@ class CopySender {
   CopyPacer pacer_;
   TimePoint next_retry_time_ = TimePoint::min();
   std::vector<CopyRequest> unacknowledged_backfills_;
+  TimePoint next_finish_time_ = TimePoint::min();
   std::uint64_t copied_record_count_ = 0;
 };
 

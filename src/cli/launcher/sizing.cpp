@@ -19,6 +19,8 @@ constexpr std::uint32_t kLargeMachineCoreCount = 16;
 constexpr std::uint32_t kMaxFastCardsPerCore = 3;
 /// An etcd election starts within 1 s, and a split vote needs a second one.
 constexpr Duration kElectionAllowance = std::chrono::seconds(2);
+/// On its own host, the controller can tell a card that waits for a CPU from one that has stopped.
+constexpr std::uint32_t kSingleHostSuspicionTimeoutMs = 16;
 constexpr std::uint32_t kSharedCoreSuspicionTimeoutMs = 150;
 /// Under load, the longest round trip is many times the median of idle hosts.
 constexpr int kRoundTripSafetyFactor = 32;
@@ -77,7 +79,9 @@ SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
           .count();
   const std::uint32_t suspicion_ms =
       std::min(std::max(scheduling_ms, default_ms + network_ms), 1000U);
-  if (suspicion_ms == default_ms) return {};
+  if (suspicion_ms == default_ms) {
+    return {{"suspicion_timeout_ms", std::to_string(kSingleHostSuspicionTimeoutMs)}};
+  }
   const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
   return {{"suspicion_timeout_ms", std::to_string(suspicion_ms)},
           {"lease_duration_ms", std::to_string(suspicion_ms * 4 / 5)},
