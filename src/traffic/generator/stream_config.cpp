@@ -45,8 +45,9 @@ StreamConfig plan_legitimate_stream(const GeneratorOptions& options, std::uint32
   config.packet_rate = share > 0 ? options.packet_rate * share : 0;
   config.burst_fraction = get_family_fraction(options.ipv6_fraction, is_ipv6) /
                           std::max(options.ipv6_fraction, 1 - options.ipv6_fraction);
-  if (const std::optional<double> rate = get_requested_connection_rate(options)) {
-    config.connection_rate = *rate * share;
+  // The default rate follows the packets, so a generator that falls behind keeps its mix.
+  if (options.connection_rate) {
+    config.connection_rate = *options.connection_rate * share;
   }
   if (options.profile == Profile::kMobile && options.hot_connection_count == 0 && share > 0) {
     // The streams interleave their ranks into one Zipf distribution, the larger family first.

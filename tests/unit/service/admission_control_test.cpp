@@ -219,10 +219,10 @@ TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
 
 TEST_F(AdmissionControlTest, refused_flood_is_not_admitted_again_until_the_card_is_nearly_idle) {
   queue_length_ = 2000;
-  run_traffic(1s, 1, make_spoofed_flood(1));
+  run_traffic(1s, 20, make_spoofed_flood(1));
   queue_length_ = 30;
-  run_traffic(20s, 1, make_spoofed_flood(1));
-  EXPECT_NEAR(flood_refusal_counts_[Reason::kOverload], 9000, 1000);
+  run_traffic(20s, 20, make_spoofed_flood(1));
+  EXPECT_GT(flood_refusal_counts_[Reason::kOverload], 21 * 20'000 * 9 / 10);
   queue_length_ = 4;
   run_traffic(6s, 1, make_spoofed_flood(1));
   EXPECT_EQ(backlog_.get_level(), OverloadLevel::kNone);
