@@ -130,13 +130,27 @@ template <typename Address>
     point.state += kAbsentHeaderStateOffset;
   }
   const std::uint32_t box_result = BoxIndex<AddressKey>::find_min_result(box_indexes_, point);
+  const auto search_fields = [&](auto search, auto combine) {
+    return combine(search(source_addresses_, point.addresses[kSourceAddress]),
+                   search(destination_addresses_, point.addresses[kDestinationAddress]),
+                   search(source_ports_, source_port), search(destination_ports_, destination_port),
+                   search(zones_, query.zone),
+                   search(states_and_protocols_, encode_state_and_protocol(state, query.protocol)));
+  };
   // Does not start from `box_result`, so that its branches do not wait for the searches above.
-  const std::uint32_t bit_vector_result = find_min_result(
-      results_.data(), default_result_, source_addresses_.find_row(point.addresses[kSourceAddress]),
-      destination_addresses_.find_row(point.addresses[kDestinationAddress]),
-      source_ports_.find_row(source_port), destination_ports_.find_row(destination_port),
-      zones_.find_row(query.zone),
-      states_and_protocols_.find_row(encode_state_and_protocol(state, query.protocol)));
+  std::uint32_t bit_vector_result = default_result_;
+  if (results_.size() <= kRulesPerWord) {
+    const std::uint64_t word =
+        search_fields([](const auto& index, auto key) { return index.find_word(key); },
+                      [](auto... words) { return (words & ...); });
+    bit_vector_result = word != 0 ? results_[std::countr_zero(word)] : default_result_;
+  } else {
+    bit_vector_result =
+        search_fields([](const auto& index, auto key) { return index.find_row(key); },
+                      [&](const auto&... rows) {
+                        return find_min_result(results_.data(), default_result_, rows...);
+                      });
+  }
   return decode_result(std::min(box_result, bit_vector_result));
 }
 

@@ -60,6 +60,7 @@ class RowTableBuilder {
     return entry->second;
   }
 
+  std::uint64_t get_first_word() const { return blocks_.empty() ? 0 : blocks_[0].bitmap.words[0]; }
   const RowTable& get_table() const { return table_; }
 
  private:
@@ -126,7 +127,11 @@ FieldIndex<Key>::FieldIndex(std::span<const FieldConstraint> constraints) {
   std::vector<Key> last_keys;
   const auto end_interval = [&](Key last_key) {
     last_keys.push_back(last_key);
-    row_offsets_.push_back(builder.intern_row());
+    if (constraints.size() <= kRulesPerWord) {
+      words_.push_back(builder.get_first_word());
+    } else {
+      row_offsets_.push_back(builder.intern_row());
+    }
   };
   Key first_key = 0;
   for (const auto& [key, bit_index] : collect_boundaries<Key>(constraints)) {
@@ -137,6 +142,7 @@ FieldIndex<Key>::FieldIndex(std::span<const FieldConstraint> constraints) {
     builder.toggle_rule(bit_index, constraints[bit_index].rule_source);
   }
   end_interval(~Key{0});
+  words_.shrink_to_fit();
   row_offsets_.shrink_to_fit();
   tree_ = BoundaryTree<Key>(last_keys);
   table_ = builder.get_table();  // The copy has no spare capacity.

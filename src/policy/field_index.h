@@ -13,11 +13,12 @@
 namespace flowring::policy {
 
 inline constexpr std::size_t kRulesPerBlock = 512;
+inline constexpr std::size_t kRulesPerWord = 64;
 inline constexpr std::size_t kMaxBlockCount = 64;
 
 /// One bit for each rule of a block.
 struct alignas(kRulesPerBlock / 8) RuleBitmap {
-  std::array<std::uint64_t, kRulesPerBlock / 64> words;
+  std::array<std::uint64_t, kRulesPerBlock / kRulesPerWord> words;
 
   bool operator==(const RuleBitmap&) const = default;
 };
@@ -69,16 +70,23 @@ class FieldIndex {
   /// `constraints[N]` becomes bit N. Throws PolicyError beyond kMaxFieldIndexBytes.
   explicit FieldIndex(std::span<const FieldConstraint> constraints);
 
+  /// Requires more than kRulesPerWord constraints.
   RuleRow find_row(Key key) const {
     return {&table_.rows[row_offsets_[tree_.find_interval(key)]], table_.bitmaps_by_block.data()};
   }
 
+  /// Returns the matching rules with two dependent loads fewer than find_row(). Requires at most
+  /// kRulesPerWord constraints.
+  std::uint64_t find_word(Key key) const { return words_[tree_.find_interval(key)]; }
+
   std::size_t get_byte_count() const {
-    return tree_.get_byte_count() + std::span(row_offsets_).size_bytes() + table_.byte_count;
+    return tree_.get_byte_count() + std::span(words_).size_bytes() +
+           std::span(row_offsets_).size_bytes() + table_.byte_count;
   }
 
  private:
   BoundaryTree<Key> tree_;
+  std::vector<std::uint64_t> words_;
   std::vector<std::uint32_t> row_offsets_;
   RowTable table_;
 };

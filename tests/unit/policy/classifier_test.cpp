@@ -43,7 +43,8 @@ TYPED_TEST(ClassifierTest, equals_linear_evaluation) {
 TYPED_TEST(ClassifierTest, equals_linear_evaluation_at_block_boundaries_and_10000_rules) {
   for (const RuleShape shape : kShapes) {
     for (const std::size_t rule_count :
-         {kRulesPerBlock - 1, kRulesPerBlock, kRulesPerBlock + 1, std::size_t{10'000}}) {
+         {std::size_t{10}, kRulesPerWord, kRulesPerWord + 1, kRulesPerBlock - 1, kRulesPerBlock,
+          kRulesPerBlock + 1, std::size_t{10'000}}) {
       EXPECT_EQ(TestFixture::count_differences(shape, rule_count, rule_count), 0) << rule_count;
     }
   }
