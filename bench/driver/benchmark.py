@@ -121,7 +121,8 @@ class Benchmark:
 
     def open_connections(self, cluster: LocalCluster, connection_count: float) -> None:
         output = cluster.run_generator(lambda: None, f"--connections={connection_count}",
-                                       "--packet-rate=max", "--warm-up=0", "--duration=0.1")
+                                       "--packet-rate=max", "--warm-up=0", "--duration=0.1",
+                                       f"--seed={self.options.seed + 1}")
         status = json.loads(cluster.run_command("status", "--json"))
         self.measurements.append(Measurement({**json.loads(output), "status": status}, False))
 
