@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "service/copy_pacer.h"
+#include "service/network_copy_pacer.h"
 #include "service/partition_store.h"
 
 namespace flowring {
@@ -56,6 +57,7 @@ class CopyRequester {
     /// Of the last partition received.
     std::uint32_t entry_count = 0;
     CopyPacer pacer;
+    NetworkCopyPacer network_pacer;
   };
 
   RequestQueue& get_queue(const Partition& partition) {

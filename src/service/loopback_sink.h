@@ -16,6 +16,7 @@ class LoopbackSink final : public MessageSink {
   void add_peer(NodeId peer, const NodeAddress& address) override { sink_.add_peer(peer, address); }
   void remove_peer(NodeId peer) override { sink_.remove_peer(peer); }
   void discover_peer(const NodeAddress& address) override { sink_.discover_peer(address); }
+  Duration get_queueing_delay(NodeId peer) const override { return sink_.get_queueing_delay(peer); }
 
   bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override {
     if (peer != node_id_) {

@@ -62,6 +62,19 @@ class TestCard : public MemberAgent::Listener {
   const TestLog& log_;
 };
 
+TEST(MemberAgentTest, reports_no_peer_as_overdue_while_its_link_is_congested) {
+  for (const bool is_congested : {true, false}) {
+    const TestLog log;
+    TestCard card(kA, log);
+    card.agent.process_timeouts(kStartTime);
+    card.sink.messages.clear();
+    card.sink.is_network_congested = is_congested;
+    card.agent.report_overdue(kB, kStartTime);
+    card.agent.process_timeouts(kStartTime);
+    EXPECT_EQ(card.sink.messages[kController].empty(), is_congested);
+  }
+}
+
 TEST(MemberAgentTest, holds_messages_in_link_order_until_the_log_catches_up) {
   TestLog log;
   TestCard card(kA, log);

@@ -17,7 +17,11 @@ struct RecordingSink : MessageSink {
   std::set<NodeId> peers;
   std::map<NodeId, std::vector<Bytes>> messages;
   std::size_t link_capacity = std::numeric_limits<std::size_t>::max();
+  bool is_network_congested = false;
 
+  bool is_congested(NodeId /*peer*/, Duration /*timeout*/) const override {
+    return is_network_congested;
+  }
   void add_peer(NodeId peer, const NodeAddress& /*address*/) override { peers.insert(peer); }
   void remove_peer(NodeId peer) override { peers.erase(peer); }
   void discover_peer(const NodeAddress& /*address*/) override {}
