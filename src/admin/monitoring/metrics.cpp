@@ -83,16 +83,19 @@ std::string make_metric_name(std::string key) {
 void add_named_statistics(const CardStatistics& statistics, const Labels& labels,
                           MetricSet& metrics) {
   constexpr std::string_view kHelp = "A diagnostic value of `flowring status --json`.";
+  const auto convert_to_base_unit = [](const std::string& key, std::uint64_t value) {
+    return key.ends_with("_us")
+               ? std::pair(make_metric_name(key.substr(0, key.rfind('_'))) + "_seconds",
+                           static_cast<double>(value) / 1e6)
+               : std::pair(make_metric_name(key), static_cast<double>(value));
+  };
   for (const auto& [key, value] : statistics.counters) {
-    metrics.add_counter(make_metric_name(key) + "_total", kHelp, value, labels);
+    const auto [name, base_value] = convert_to_base_unit(key, value);
+    metrics.add_counter(name + "_total", kHelp, base_value, labels);
   }
   for (const auto& [key, value] : statistics.gauges) {
-    if (key.ends_with("_us")) {
-      metrics.add_gauge(make_metric_name(key.substr(0, key.rfind('_'))) + "_seconds", kHelp,
-                        static_cast<double>(value) / 1e6, labels);
-    } else {
-      metrics.add_gauge(make_metric_name(key), kHelp, value, labels);
-    }
+    const auto [name, base_value] = convert_to_base_unit(key, value);
+    metrics.add_gauge(name, kHelp, base_value, labels);
   }
 }
 
