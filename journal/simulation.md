@@ -79,4 +79,8 @@ The symptom of the last two, a late packet that the client had re-sent, pointed 
 
 Removing each new fix in turn left one scenario passing, and its trace showed bug 11. An owner created a record, its replica failed before saving it, and no card was left for another. The interface card re-sent the SYN, which found the record and was **accepted with one copy**. The check for two copies exempts the last reachable card, so no seed could fail. That card now refuses an `accept/new` from a dirty record. The flag is cleared lazily, so it also refuses a saved connection that has had only one packet. Refusing all unreplied connections would be exact, but would stop every one-way UDP flow. One case remains: an unacknowledged record that reaches the last card through a merge has no flag.
 
+## A removed card joined again
+
+Seed 59915 at 443de7a never converged. A card was admitted, suspected and removed before its first snapshot reached it. It still asked to join, and was admitted again as the same incarnation. It then applied messages that it had held, from streams that its peers had since started again, and one peer reported it overdue for good. Controllers now remember the members of the last 16,384 entries, and tell such a card to exit. A controller that restarts from a later snapshot does not know them.
+
 [planned-stops.md](planned-stops.md) has the death of the last reachable card, which this entry had left unfixed.

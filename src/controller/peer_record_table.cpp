@@ -78,7 +78,8 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   record.is_seeking_leader = heartbeat.is_seeking_leader();
   record.observed_version = heartbeat.observed_version();
   record.join_request.reset();
-  if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr) {
+  if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr &&
+      !last_listed_versions_.contains(sender)) {
     check_log_field(heartbeat.join_request().node_id() == sender, "node_id");
     record.join_request = decode_member(heartbeat.join_request());
   }
@@ -91,6 +92,15 @@ void PeerRecordTable::record_exit(NodeId node) {
 }
 
 void PeerRecordTable::handle_member_change() {
+  constexpr RingVersion kRememberedEntryCount = 16384;
+  for (const Member& member : state_.get_members()) {
+    if (member.role != MemberRole::kController) {
+      last_listed_versions_[member.node_id] = state_.get_version();
+    }
+  }
+  std::erase_if(last_listed_versions_, [&](const auto& item) {
+    return state_.get_version() - item.second > kRememberedEntryCount;
+  });
   for (auto& [node, record] : records_) {
     if (record.join_request && state_.find_member(node) != nullptr) {
       record.join_request.reset();

@@ -65,6 +65,9 @@ class PeerRecordTable {
 
   const ClusterState& state_;
   std::map<NodeId, PeerRecord> records_;
+  /// Of the listed and recently removed cards. A card that was removed before it received its first
+  /// snapshot still asks to join, but its peers have discarded their streams to it.
+  std::map<NodeId, RingVersion> last_listed_versions_;
   PeerRecord empty_record_;
   std::uint64_t copied_record_count_ = 0;
 };

@@ -186,6 +186,24 @@ TEST_F(EdgeCaseTest, suspected_card_is_not_removed_below_the_minimum_count) {
   interface_.resume_process();
 }
 
+TEST_F(EdgeCaseTest, card_that_is_removed_before_its_first_snapshot_does_not_join_again) {
+  resume_controller();
+  MemberProcess& card = cluster_.add_member(MemberRole::kServiceCard);
+  cluster_.store.add_observer([&](const StateChange&) {
+    if (card.is_running() && cluster_.get_state().find_member(card.node_id) != nullptr) {
+      card.pause_process();
+      cut_link(controller_, card);
+    }
+  });
+  ASSERT_TRUE(environment_.run_until([&] { return !card.is_running(); }, 1s));
+  cluster_.run_command(RemoveCardsCommand{{card.get_config().card_id}, ""});
+  network_.remove_all_cuts();
+  card.resume_process();
+  environment_.run_for(500ms);
+  EXPECT_EQ(card.get_state().get_version(), 0);
+  EXPECT_FALSE(card.is_alive());
+}
+
 TEST_F(EdgeCaseTest, two_interface_cards_do_not_restart_together) {
   resume_controller();
   const auto make_restart = [](CardId card_id) {
