@@ -113,9 +113,12 @@ std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv6Descri
 }
 
 bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id) {
+  // Loading the span whole would stall on the caller's two stores (journal/packet-parser.md).
+  const std::byte* data = frame.bytes.data();
+  asm("" : "+r"(data));
   return submit(ingress_index,
                 parse_packet({.link_type = frame.link_type,
-                              .bytes = frame.bytes,
+                              .bytes = {data, frame.bytes.size()},
                               .original_length = frame.original_length,
                               .zone = frame.zone,
                               .is_routed = frame.is_routed}),
