@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace flowring {
 
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
@@ -214,6 +216,13 @@ void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask
 [[gnu::flatten]] void ClientCore::apply_verdicts(CardSession& session,
                                                  std::span<const VerdictGroup> groups) {
   const std::span<PacketBatch> batches = pool_.get_batches();
+  // The batches of a backlog are not in the cache.
+  for (const VerdictGroup& group : groups) {
+    if (group.batch_id < batches.size()) {
+      prefetch_bytes(reinterpret_cast<const std::byte*>(&batches[group.batch_id]),
+                     sizeof(PacketBatch));
+    }
+  }
   for (const VerdictGroup& group : groups) {
     const std::uint32_t batch_index = group.batch_id;
     if (batch_index >= batches.size() || batches[batch_index].session != &session ||

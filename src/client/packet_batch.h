@@ -11,8 +11,8 @@ namespace flowring {
 
 class CardSession;
 
-/// Descriptors of one ingress and address family that travel in one message.
-struct PacketBatch : StoredBatch {
+/// Descriptors of one ingress and address family that travel together.
+struct alignas(64) PacketBatch : StoredBatch {
   ByteSpan get_descriptor_bytes() const {
     return {storage.get(), std::size_t{count} * packet_size};
   }

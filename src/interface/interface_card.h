@@ -13,7 +13,7 @@ namespace flowring {
 struct InterfaceCardConfig {
   MemberConfig member;
   HashKey hash_key{};
-  /// Limits the packets without a verdict. Each takes 53 to 150 bytes, allocated on demand.
+  /// Limits the packets without a verdict. Each takes 33 to 150 bytes, allocated on demand.
   std::size_t max_pending_packet_count = std::size_t{1} << 22U;
 };
 

@@ -3,11 +3,13 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "flowring/descriptor.h"
@@ -23,16 +25,17 @@ constexpr std::uint64_t make_prefix_mask(std::size_t count) {
 /// verdicts arrive. Bit i of a mask is the packet at offset i.
 struct StoredBatch {
   static constexpr std::uint32_t kCapacity = 64;
-  static constexpr std::size_t kMaxPacketSize = sizeof(Ipv6Descriptor);
+  static constexpr std::uint8_t kFullSizeClass = std::countr_zero(kCapacity);
 
   struct StorageDeleter {
     void operator()(std::byte* bytes) const { std::free(bytes); }
   };
   using Storage = std::unique_ptr<std::byte, StorageDeleter>;
 
-  /// Returns storage for kCapacity packets, aligned to a cache line. Throws std::bad_alloc.
-  static Storage allocate_storage();
+  /// Returns storage for 2^`size_class` IPv6 packets. Throws std::bad_alloc.
+  static Storage allocate_storage(unsigned size_class);
 
+  bool is_compacted() const { return size_class != kFullSizeClass; }
   bool is_ipv6() const { return packet_size == sizeof(Ipv6Descriptor); }
 
   std::byte* get_packet_bytes(std::uint32_t offset) const {
@@ -42,16 +45,13 @@ struct StoredBatch {
   /// Copies the pending packets to the start of `target`, which may be this batch's storage.
   void pack_pending_packets(std::byte* target) const;
 
-  /// Moves the pending packets to storage of their own size, and returns the old storage.
-  Storage compact_storage();
-
   /// The packets without a verdict. 0 for an unused batch.
   std::uint64_t pending_mask = 0;
   /// The packets that `storage` holds: all bits until the batch is compacted.
   std::uint64_t stored_mask = ~std::uint64_t{0};
   Storage storage;
   std::uint8_t packet_size = 0;
-  bool is_compacted = false;
+  std::uint8_t size_class = kFullSizeClass;
 };
 
 /// Owns batches, which derive from StoredBatch. Storage is allocated on demand and reused last in,
@@ -67,25 +67,18 @@ class BatchPool {
 
   /// Returns the index of an empty batch.
   std::uint32_t allocate_batch() {
-    if (free_storage_.empty()) [[unlikely]] {
-      free_storage_.push_back(StoredBatch::allocate_storage());
-    }
     if (free_indexes_.empty()) [[unlikely]] {
-      free_indexes_.push_back(static_cast<std::uint32_t>(batches_.size()));
-      batches_.emplace_back();
+      add_batch();
     }
     const std::uint32_t batch_index = free_indexes_.back();
     free_indexes_.pop_back();
-    batches_[batch_index].storage = std::move(free_storage_.back());
-    free_storage_.pop_back();
+    batches_[batch_index].storage = take_storage(StoredBatch::kFullSizeClass);
     return batch_index;
   }
 
   void release_batch(std::uint32_t batch_index) {
     Batch& batch = batches_[batch_index];
-    if (!batch.is_compacted) {
-      free_storage_.push_back(std::move(batch.storage));
-    }
+    free_storage_[batch.size_class].push_back(std::move(batch.storage));
     batch = {};
     free_indexes_.push_back(batch_index);
   }
@@ -93,9 +86,9 @@ class BatchPool {
   /// Frees the storage of a batch with few pending packets if there is a backlog: while one service
   /// card is down, nearly every batch keeps a few. The batch can then take no further packet.
   void compact_if_sparse(Batch& batch) {
-    if (get_used_count() > kBacklogBatchCount && !batch.is_compacted &&
+    if (get_used_count() > kBacklogBatchCount && !batch.is_compacted() &&
         std::popcount(batch.pending_mask) <= kSparsePacketCount) [[unlikely]] {
-      free_storage_.push_back(batch.compact_storage());
+      compact_batch(batch);
     }
   }
 
@@ -104,9 +97,40 @@ class BatchPool {
   static constexpr std::size_t kBacklogBatchCount = 1024;
   static constexpr int kSparsePacketCount = StoredBatch::kCapacity / 3;
 
+  [[gnu::noinline]] void add_batch() {
+    // Reallocating megabytes in a backlog would stall on page faults.
+    if (batches_.size() == kBacklogBatchCount) {
+      batches_.reserve(256 * kBacklogBatchCount);
+    }
+    free_indexes_.push_back(static_cast<std::uint32_t>(batches_.size()));
+    batches_.emplace_back();
+  }
+
+  StoredBatch::Storage take_storage(unsigned size_class) {
+    std::vector<StoredBatch::Storage>& free_storage = free_storage_[size_class];
+    if (free_storage.empty()) [[unlikely]] {
+      return StoredBatch::allocate_storage(size_class);
+    }
+    StoredBatch::Storage storage = std::move(free_storage.back());
+    free_storage.pop_back();
+    return storage;
+  }
+
+  [[gnu::noinline]] void compact_batch(StoredBatch& batch) {
+    const std::size_t byte_count =
+        std::size_t{batch.packet_size} * std::popcount(batch.pending_mask);
+    const std::uint8_t size_class = std::bit_width((byte_count - 1) / sizeof(Ipv6Descriptor));
+    StoredBatch::Storage storage = take_storage(size_class);
+    batch.pack_pending_packets(storage.get());
+    free_storage_[batch.size_class].push_back(std::exchange(batch.storage, std::move(storage)));
+    batch.stored_mask = batch.pending_mask;
+    batch.size_class = size_class;
+  }
+
   std::vector<Batch> batches_;
   std::vector<std::uint32_t> free_indexes_;
-  std::vector<StoredBatch::Storage> free_storage_;
+  /// By size class. Unlike std::free(), releasing storage here does not touch it.
+  std::array<std::vector<StoredBatch::Storage>, StoredBatch::kFullSizeClass + 1> free_storage_;
 };
 
 }  // namespace flowring

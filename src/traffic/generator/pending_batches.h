@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "traffic/generator/packet.h"
 
 namespace flowring::generator {
@@ -72,9 +73,15 @@ class PendingBatches {
 
   void release_batch(PendingBatch& batch) { free_batches_.push_back(&batch); }
 
+  void prefetch_batch(std::uint64_t packet_id) const {
+    if (get_batch_index(packet_id) < batches_.size()) {
+      prefetch_line(batches_[get_batch_index(packet_id)].get());
+    }
+  }
+
   /// Returns nullptr unless `packet_id` awaits its verdict.
   PendingBatch* find_batch(std::uint64_t packet_id) const {
-    const std::size_t index = static_cast<std::uint32_t>(packet_id) / kIdStride;
+    const std::size_t index = get_batch_index(packet_id);
     if (index >= batches_.size()) [[unlikely]] {
       return nullptr;
     }
@@ -91,6 +98,10 @@ class PendingBatches {
   static constexpr std::size_t kMaxBatchCount = std::size_t{1} << 20U;
   /// The ids of two batches are never consecutive, so no ResultGroup spans both.
   static constexpr std::uint32_t kIdStride = 2 * PacketBatch::kCapacity;
+
+  static std::size_t get_batch_index(std::uint64_t packet_id) {
+    return static_cast<std::uint32_t>(packet_id) / kIdStride;
+  }
 
   std::vector<std::unique_ptr<PendingBatch>> batches_;
   std::vector<PendingBatch*> free_batches_;

@@ -107,6 +107,9 @@ inline std::uint64_t VerdictChecker::check_data_results(const ResultGroup& group
 
 void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoint now) {
   latest_results_ = {};
+  for (const ResultGroup& group : groups) {
+    batches_.prefetch_batch(group.first_packet_id);
+  }
   const bool has_history = !options_.history_path.empty();
   for (const ResultGroup& group : groups) {
     latest_results_.verdict_count += std::popcount(group.packet_mask);

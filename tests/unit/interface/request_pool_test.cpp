@@ -129,7 +129,7 @@ TEST_F(RequestPoolTest, slow_packets_keep_their_requests_but_not_the_storage_of_
     ASSERT_EQ(packet.is_ipv6() ? pool.get_request<Ipv6Address>(packet).hash
                                : pool.get_request<Ipv4Address>(packet).hash,
               13 * index);
-    compacted_count += pool.get_batch(slow_packets[index]).is_compacted ? 1 : 0;
+    compacted_count += pool.get_batch(slow_packets[index]).is_compacted() ? 1 : 0;
   }
   EXPECT_GT(compacted_count, slow_packets.size() * 3 / 4);
 }
