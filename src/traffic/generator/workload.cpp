@@ -224,9 +224,12 @@ void Workload::append_data_packets(PacketBatch& batch, std::uint32_t due_count) 
        ++attempt) {
     std::uint32_t* const begin = indices + batch.packet_count;
     std::uint32_t* end = indices + due_count;
+    RankSampler sampler =
+        sampler_;  // The stores below cannot alias a copy, which stays in registers.
     for (std::uint32_t* group = begin; group < end; group += kLaneCount) {
-      store_lanes(sessions_.get_index(sampler_.draw_ranks()), group);
+      store_lanes(sessions_.get_index(sampler.draw_ranks()), group);
     }
+    sampler_ = sampler;
     if (config_.hot_packet_fraction > 0) {
       substitute_hot_sessions({begin, end});
     }
