@@ -23,6 +23,17 @@ TEST_F(RouterTest, steers_by_partition_and_matches_replies_of_both_families) {
   EXPECT_EQ(router.get_pending_count(), 1);
 }
 
+TEST_F(RouterTest, steers_to_more_links_than_one_byte_can_index) {
+  for (NodeId card = 1000; card < 1300; ++card) {
+    repair_partition(0, card);
+    publish_assignments();
+    const std::uint32_t packet_number = submit_packet(0);
+    const Batch batch = receive_batch(card);
+    ASSERT_THAT(batch.packet_numbers, ElementsAre(packet_number));
+    answer_all(batch, kAccept);
+  }
+}
+
 TEST_F(RouterTest, backlog_of_both_families_drains_oldest_first) {
   for (int index = 0; index < 1000; ++index) {
     index % 7 < 2 || index > 600 ? submit_packet<Ipv6Address>(0) : submit_packet(0);

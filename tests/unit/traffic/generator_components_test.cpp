@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "traffic/generator/pending_batches.h"
 #include "traffic/generator/rank_sampler.h"
 #include "traffic/generator/session_window.h"
 #include "traffic/generator/tuple_space.h"
@@ -17,6 +18,19 @@ TEST(GeneratorOptionsTest, RejectsInvalidValuesByName) {
     options.duration_s = duration_s;
     EXPECT_THAT([&] { validate_options(options); },
                 testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("--duration=")));
+  }
+}
+
+TEST(PendingBatchTest, DueMaskMatchesTheDueTimeOfEachPacket) {
+  PendingBatch batch;
+  for (const std::int64_t due_interval : {0, 1, 255, 256, 3000}) {
+    batch.due_interval = due_interval;
+    for (TimePoint time; time < TimePoint(Duration(800)); time += Duration(1)) {
+      for (std::uint32_t offset = 0; offset < PacketBatch::kCapacity; ++offset) {
+        ASSERT_EQ((batch.get_due_mask(time) >> offset & 1U) != 0,
+                  batch.get_due_time(offset) <= time);
+      }
+    }
   }
 }
 
