@@ -27,10 +27,9 @@ __m128i derive_key(const HashKey& hash_key) {
 
 AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_key)) {}
 
-AddressSketch::CounterIndexes AddressSketch::hash_prefix(std::uint64_t prefix,
-                                                         std::uint64_t domain) const {
+AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) const {
   const auto words = std::bit_cast<std::array<std::uint32_t, kRowCount>>(
-      cipher_.encrypt_block(FlowHasher::make_block(prefix, domain)));
+      cipher_.encrypt_block(FlowHasher::make_block(key.prefix, key.domain)));
   CounterIndexes indexes{};
   for (std::size_t row = 0; row < kRowCount; ++row) {
     indexes[row] = static_cast<std::uint16_t>(row * kRowSize + words[row] % kRowSize);

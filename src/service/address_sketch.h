@@ -11,9 +11,28 @@
 
 namespace flowring {
 
-/// A count-min sketch of connections by source and by destination: an IPv4 address or an IPv6 /64,
-/// within one zone. Counts decay exponentially with a time constant of 4 s. The hash is keyed, so
-/// an outsider cannot choose addresses that share a victim's counters. Not thread-safe.
+/// A source or a destination: an IPv4 address or an IPv6 /64, within one zone.
+struct SketchKey {
+  std::uint64_t prefix = 0;
+  /// The zone, the address family and the direction. Never 0.
+  std::uint64_t domain = 0;
+
+  bool operator==(const SketchKey&) const = default;
+};
+
+/// `is_reversed`: the high endpoint of `key` opened the connection.
+template <typename Address>
+SketchKey make_sketch_key(const FlowKey<Address>& key, bool is_reversed, bool is_source) {
+  const std::array addresses{&key.low_address, &key.high_address};
+  std::conditional_t<sizeof(Address) == 4, std::uint32_t, std::uint64_t> prefix = 0;
+  std::memcpy(&prefix, addresses[is_reversed == is_source ? 1 : 0]->data(), sizeof prefix);
+  return {prefix, std::uint64_t{key.zone} << 16U | sizeof(Address) << 8U |
+                      static_cast<std::uint64_t>(is_source)};
+}
+
+/// A count-min sketch of connections by SketchKey. Counts decay exponentially with a time constant
+/// of 4 s. The hash is keyed, so an outsider cannot choose addresses that share a victim's
+/// counters. Not thread-safe.
 class AddressSketch {
  public:
   static constexpr std::size_t kRowCount = 4;
@@ -23,17 +42,7 @@ class AddressSketch {
 
   explicit AddressSketch(const HashKey& hash_key);
 
-  /// Returns the counters of a connection's source or destination.
-  /// `is_reversed`: the high endpoint of `key` opened the connection.
-  template <typename Address>
-  CounterIndexes hash_address(const FlowKey<Address>& key, bool is_reversed, bool is_source) const {
-    const Address& address =
-        *std::array{&key.low_address, &key.high_address}[is_reversed == is_source ? 1 : 0];
-    std::uint64_t prefix = 0;
-    std::memcpy(&prefix, address.data(), std::min(sizeof prefix, sizeof address));
-    return hash_prefix(prefix, std::uint64_t{key.zone} << 16U | sizeof address << 8U |
-                                   static_cast<std::uint64_t>(is_source));
-  }
+  CounterIndexes hash_key(const SketchKey& key) const;
 
   /// Applies the decay up to `now`, unless the sketch counts fewer than `retained_count`
   /// connections. The first call allocates the counters (64 KiB), and must precede any call of the
@@ -53,15 +62,14 @@ class AddressSketch {
   /// Adds `count`, which may be negative, to both addresses. A counter saturates at 0.
   template <typename Address>
   void add_count(const FlowKey<Address>& key, bool is_reversed, int count) {
-    add_to_counters(hash_address(key, is_reversed, false), count);
-    add_to_counters(hash_address(key, is_reversed, true), count);
+    add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count);
+    add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count);
   }
 
  private:
   /// The fixed-point value of one connection.
   static constexpr std::int32_t kCountUnit = 64;
 
-  CounterIndexes hash_prefix(std::uint64_t prefix, std::uint64_t domain) const;
   void run_decay_steps(std::int64_t retained_count, TimePoint now);
   void add_to_counters(const CounterIndexes& indexes, int count);
 

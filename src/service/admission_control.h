@@ -9,6 +9,7 @@
 #include "conntrack/tracker.h"
 #include "service/address_sketch.h"
 #include "service/backlog_monitor.h"
+#include "service/heavy_address_cache.h"
 
 namespace flowring {
 
@@ -48,7 +49,7 @@ class AdmissionControl {
     }
     sketch_.decay_counts(retained_count_, now);
     // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
-    if (has_heavy_address(request, limit.address_count) &&
+    if (check_heavy_addresses(request, limit, now) &&
         !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
       full_check_end_time_ = now + kFullCheckDuration;
       if (limit.reason == Reason::kOverload) {
@@ -76,6 +77,8 @@ class AdmissionControl {
     }
   }
 
+  const HeavyAddressCache& get_heavy_addresses() const { return heavy_addresses_; }
+
   /// Returns how many unconfirmed records the owner of `partition_count` partitions may hold.
   std::int64_t get_quota(std::uint32_t partition_count) const;
 
@@ -99,14 +102,20 @@ class AdmissionControl {
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
   }
-  /// The destination comes first: in a flood with spoofed sources, only its counters are cached.
+  /// Returns true if an address has reached `limit`, and caches it. The destination comes first: in
+  /// a flood with spoofed sources, only its counters are in the CPU's cache.
   template <typename Address>
-  bool has_heavy_address(const Request<Address>& request, std::int64_t count) const {
-    const auto is_heavy = [&](bool is_source) {
-      return sketch_.has_reached_count(
-          sketch_.hash_address(request.key, request.is_reversed(), is_source), count);
+  bool check_heavy_addresses(const Request<Address>& request, Limit limit, TimePoint now) {
+    const auto check_address = [&](bool is_source) {
+      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), is_source);
+      const bool is_heavy =
+          sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
+      if (is_heavy) {
+        heavy_addresses_.add_address(address, limit.reason, now);
+      }
+      return is_heavy;
     };
-    return count <= 0 || is_heavy(false) || is_heavy(true);
+    return limit.address_count <= 0 || check_address(false) || check_address(true);
   }
   std::int64_t get_quota_room(const Occupancy& occupancy) const {
     return quota_ + inherited_count_ - occupancy.unconfirmed_count;
@@ -140,6 +149,7 @@ class AdmissionControl {
   std::uint32_t owned_partition_count_ = 0;
   TimePoint inheritance_end_time_ = TimePoint::min();
   AddressSketch sketch_;
+  HeavyAddressCache heavy_addresses_;
 };
 
 }  // namespace flowring

@@ -94,6 +94,9 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
   }
   if (request_count_ != 0) {
     answer_steady_lookups(now);
+    if (const std::optional<Reason> reason = heavy_addresses_.get_reason(now)) [[unlikely]] {
+      refuse_flood_lookups(*reason, now);
+    }
     const WriteNumber write_number = peers_.get_sent_item_count();
     execute_lookups(lookups_.ipv6.get_lookups(), write_number, now);
     execute_lookups(lookups_.ipv4.get_lookups(), write_number, now);
@@ -137,6 +140,28 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
   const std::size_t steady_count = lookup_count - count_lookups();
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);
+}
+
+/// Leaves the other lookups in `lookups_`, in order. Only a complete owner's view has leases, so an
+/// empty slot proves that the connection is not saved.
+void BatchProcessor::refuse_flood_lookups(Reason reason, TimePoint now) {
+  const Verdict verdict = make_verdict(Action::kRefused, reason);
+  const auto has_fresh_lease = peers_.make_lease_check(now);
+  std::size_t refused_count = 0;
+  const auto refuse_lookup = [&](const auto& lookup) {
+    const bool is_refused = lookup.slot->value.state == RecordState::kEmpty &&
+                            heavy_addresses_.matches_request(*lookup.request) &&
+                            has_fresh_lease(lookup.table_tags[0]) &&
+                            has_fresh_lease(lookup.table_tags[1]);
+    if (is_refused) {
+      verdicts_[lookup.tag] = verdict;
+      ++refused_count;
+    }
+    return is_refused;
+  };
+  lookups_.ipv6.visit_lookups(refuse_lookup);
+  lookups_.ipv4.visit_lookups(refuse_lookup);
+  replies_.count_verdict(verdict, refused_count);
 }
 
 template <typename Address>

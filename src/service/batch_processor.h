@@ -16,14 +16,15 @@ class BatchProcessor {
  public:
   BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
                  ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
-                 ConnectionSampler& sampler)
+                 ConnectionSampler& sampler, const HeavyAddressCache& heavy_addresses)
       : store_(store),
         peers_(peers),
         executor_(executor),
         replies_(replies),
         policy_(policy),
         backlog_(backlog),
-        sampler_(sampler) {}
+        sampler_(sampler),
+        heavy_addresses_(heavy_addresses) {}
 
   /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
   /// is malformed.
@@ -49,6 +50,7 @@ class BatchProcessor {
   void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
                    std::optional<RingVersion> old_version);
   void answer_steady_lookups(TimePoint now);
+  void refuse_flood_lookups(Reason reason, TimePoint now);
   template <typename Address>
   void execute_lookups(std::span<const Lookup<Address>> lookups, WriteNumber lookup_write_number,
                        TimePoint now);
@@ -60,6 +62,7 @@ class BatchProcessor {
   ActivePolicy& policy_;
   BacklogMonitor& backlog_;
   ConnectionSampler& sampler_;
+  const HeavyAddressCache& heavy_addresses_;
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;

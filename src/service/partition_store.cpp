@@ -73,7 +73,8 @@ void PartitionStore::add_fence_count(PartitionId id, int count) {
 void PartitionStore::refresh_views(Partition& partition) {
   std::array<PeerIndex, 2> leases{kNoPeer, kNoPeer};
   if (partition.role == PartitionRole::kOwner && partition.hold_state == HoldState::kNone &&
-      !is_fenced(partition.id) && !partition.remote_copies.empty()) {
+      partition.copy.is_complete() && !is_fenced(partition.id) &&
+      !partition.remote_copies.empty()) {
     leases = {partition.remote_copies.front().peer, partition.remote_copies.back().peer};
   }
   views_.ipv4[partition.id].tags = leases;

@@ -265,7 +265,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
                             output_commit_, replies_, policy_, admission_};
-  BatchProcessor batch_processor_{store_, peers_, executor_, replies_, policy_, backlog_, sampler_};
+  BatchProcessor batch_processor_{store_,  peers_,   executor_, replies_,
+                                  policy_, backlog_, sampler_,  admission_.get_heavy_addresses()};
   ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};

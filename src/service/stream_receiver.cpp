@@ -161,6 +161,7 @@ void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
   }
   partition.copy.covers_from = source_covers_from;
   if (partition.copy.is_complete()) {
+    store_.refresh_views(partition);
     requester_.handle_complete_copy(partition);
     executor_.handle_merge(partition);
   } else {

@@ -123,6 +123,21 @@ def test_flood_spares_other_connections_while_cards_change(start_cluster, change
     finish_flood(cluster, generator)
 
 
+def test_flood_spares_saved_connections_to_its_destination(start_cluster):
+    cluster = start_cluster("--capacity", FLOOD_CAPACITY, *SETTINGS)
+    flows = [Direction(f"100.64.0.{index}", "198.51.100.1", destination_port=443)
+             for index in range(1, 201)]
+    packets = [flow.build_udp() for flow in flows]
+    replay_packets(cluster, packets + [flow.get_reverse().build_udp() for flow in flows])
+    generator = start_flood(cluster, "--flood-kind=udp")
+    assert set(replay_packets(cluster, packets)) == {("accept", "established")}
+    # The new owner cannot answer the first packet of a record on its steady path.
+    os.kill(cluster.get_member(1)["pid"], signal.SIGKILL)
+    wait_for_flood_refusals(cluster)
+    assert set(replay_packets(cluster, packets)) == {("accept", "established")}
+    finish_flood(cluster, generator)
+
+
 def test_flood_records_expire_while_a_card_keeps_failing(start_cluster):
     cluster = start_cluster("--capacity", FLOOD_CAPACITY, *SETTINGS)
     cluster.run("generate", "--connections=0", "--packet-rate=0", "--syn-flood-rate=10k",

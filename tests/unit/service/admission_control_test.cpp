@@ -174,6 +174,23 @@ TEST_F(AdmissionControlTest, resent_packet_to_a_heavy_destination_is_admitted_wi
   EXPECT_EQ(admit_connection(request), Reason::kUnconfirmedQuota);
 }
 
+TEST_F(AdmissionControlTest, cache_matches_only_first_attempts_to_open_a_refused_destination) {
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  const HeavyAddressCache& cache = admission_.get_heavy_addresses();
+  const auto matches_packet = [&](Ipv6Request request, PacketKind kind, std::uint8_t flags = 0) {
+    request.key.protocol = ip_protocol::kTcp;
+    request.key.flags |= static_cast<std::uint8_t>(kind) | flags;
+    return cache.matches_request(request);
+  };
+  EXPECT_EQ(cache.get_reason(now_ - 1ms), Reason::kUnconfirmedQuota);
+  EXPECT_TRUE(matches_packet(make_request(1, 1000), PacketKind::kTcpSyn));
+  EXPECT_FALSE(matches_packet(make_request(1000, 1), PacketKind::kTcpSyn));
+  EXPECT_FALSE(matches_packet(make_request(1, 1000), PacketKind::kData));
+  EXPECT_FALSE(matches_packet(make_request(1, 1000), PacketKind::kTcpSyn,
+                              FlowKey<Ipv6Address>::kResentFlag));
+  EXPECT_EQ(cache.get_reason(now_ + 10ms), std::nullopt);
+}
+
 TEST_F(AdmissionControlTest, resent_flood_leaves_room_for_other_connections) {
   run_traffic(2s, 20, make_spoofed_flood(16));
   run_traffic(1s, 20, [&] {
