@@ -169,8 +169,8 @@ class HotTableLayout : public ProductLayout<Address> {
   std::uint32_t inserted_count_ = 0;
 };
 
-/// Groups of 16 one-byte tags, compared with SIMD. They are in an array of their own, or at the
-/// start of the 4 KiB page that holds their records.
+/// Groups of 16 one-byte tags, compared with SIMD. They are in an array of their own, or in the
+/// 4 KiB page that holds their records, at an offset that varies to spread them over cache sets.
 template <typename Address, bool IsInPage>
 class TagLayout {
  public:
@@ -226,7 +226,7 @@ class TagLayout {
     return (hash * (kSlotCount / 16 - 2) >> 32U) * 16;
   }
   std::byte* get_tag_address(std::size_t slot) const {
-    return memory_ + (IsInPage ? slot / kSlotsPerPage * 4096 + slot % kSlotsPerPage
+    return memory_ + (IsInPage ? slot / kSlotsPerPage * 4096 + slot % 4096
                                : kSlotCount * sizeof(Slot<Address>) + slot);
   }
   std::uint32_t match_tags(std::size_t group, std::uint8_t tag) const {
