@@ -43,6 +43,17 @@ class Controller::Implementation {
   const ClusterState& get_state() const { return state_; }
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
+  CardId find_highest_card_id(TimePoint now) const {
+    CardId card_id = 0;
+    for (const Member& member : state_.get_members()) {
+      card_id = std::max(card_id, member.card_id);
+    }
+    for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+      card_id = std::max(card_id, joiner->join_request->card_id);
+    }
+    return card_id;
+  }
+
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     for (const InboundMessage& segment : messages) {
       if (std::optional<proto::ControlMessage> message = channel_.receive_segment(segment)) {
@@ -371,6 +382,10 @@ void Controller::cancel_admin_command(AdminCommandId id) {
 }
 
 const ClusterState& Controller::get_state() const { return implementation_->get_state(); }
+
+CardId Controller::find_highest_card_id(TimePoint now) const {
+  return implementation_->find_highest_card_id(now);
+}
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }
 

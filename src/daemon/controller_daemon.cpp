@@ -115,8 +115,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
       if (has_started ? !controller_.is_leader() : config_.address != config_.controllers.front()) {
         return std::nullopt;
       }
-      for (const Member& member : state.get_members()) {
-        if (has_started) next_card_id_ = std::max(next_card_id_, member.card_id + 1);
+      if (has_started) {
+        next_card_id_ = std::max(next_card_id_, controller_.find_highest_card_id(Clock::now()) + 1);
       }
       return std::exchange(next_card_id_, next_card_id_ + count);
     });

@@ -43,9 +43,14 @@ class RelayedStream {
  private:
   /// The relays' own window keeps the network's queues short, and their control queues are apart.
   /// This one only moves a long backlog to the sender, which can refuse load.
-  static constexpr DelayWindow::Limits kWindowLimits{.target_delay = std::chrono::milliseconds(100),
-                                                     .min_size = kMaxMessageSize,
-                                                     .initial_size = kStreamWindowSize};
+  static constexpr DelayWindow::Limits kDataWindowLimits{
+      .target_delay = std::chrono::milliseconds(100),
+      .min_size = kMaxMessageSize,
+      .initial_size = kStreamWindowSize};
+  /// The relays carry all control messages in one queue. A small, fixed window keeps the snapshots
+  /// for joining cards from delaying the heartbeat replies to others.
+  static constexpr DelayWindow::Limits kControlWindowLimits{
+      .target_delay = {}, .min_size = 2 * kMaxMessageSize, .initial_size = 2 * kMaxMessageSize};
 
   std::uint32_t get_send_offset() const {
     return acknowledged_offset_ + static_cast<std::uint32_t>(unacknowledged_.get_size());
@@ -66,7 +71,7 @@ class RelayedStream {
   Channel channel_;
   bool is_acknowledgement_requested_ = false;
   bool is_probing_ = false;
-  DelayWindow window_{kWindowLimits};
+  DelayWindow window_{channel_ == Channel::kData ? kDataWindowLimits : kControlWindowLimits};
 };
 
 }  // namespace flowring

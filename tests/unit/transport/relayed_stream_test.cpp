@@ -1,7 +1,5 @@
 #include "transport/relay/relayed_stream.h"
 
-#include <deque>
-
 #include "unit/transport/test_node.h"
 
 namespace flowring {
@@ -87,6 +85,14 @@ TEST(RelayedStreamTest, an_outage_causes_one_retransmission) {
   sender.deliver_envelopes(receiver);
   receiver.deliver_envelopes(sender);
   EXPECT_EQ(sender.envelopes.size(), 1U);
+}
+
+TEST(RelayedStreamTest, control_channel_has_two_full_messages_in_flight) {
+  StreamEnd output;
+  RelayedStream stream(Channel::kControl, output);
+  while (stream.send_message({to_byte_span(std::string(kMaxMessageSize, 'x'))})) {
+  }
+  EXPECT_EQ(output.envelopes.size(), 2U);
 }
 
 TEST(RelayedStreamTest, window_follows_a_standing_queue_but_not_a_stall) {
