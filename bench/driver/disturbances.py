@@ -112,19 +112,22 @@ def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) 
             **asdict(event), "duration_s": (event.end_ns - event.start_ns) / 1e9,
             "delay_ms": max(interval[f"max_{name}_latency_us"] for interval in intervals
                             for name in ("saved", "first_packet")) / 1000,
+            "round_trip_ms": max(interval["max_round_trip_us"] for interval in intervals) / 1000,
             "refused_count": sum(interval["refused_count"] for interval in intervals)})
     return results
 
 
 def print_results(results: list[JsonObject]) -> None:
     print(f"{'kind':26}{'events':>7}{'worst delay':>15}{'median':>13}{'worst duration':>16}"
-          f"{'refused':>9}")
+          f"{'refused':>9}{'worst round trip':>18}{'median':>13}")
     for kind in sorted({result["kind"] for result in results}):
         rows = [result for result in results if result["kind"] == kind]
         delays_ms = sorted(row["delay_ms"] for row in rows)
+        round_trips_ms = sorted(row["round_trip_ms"] for row in rows)
         print(f"{kind:26}{len(rows):7}{delays_ms[-1]:12.1f} ms{delays_ms[len(rows) // 2]:10.1f} ms"
               f"{max(row['duration_s'] for row in rows):14.2f} s"
-              f"{sum(row['refused_count'] for row in rows):9}")
+              f"{sum(row['refused_count'] for row in rows):9}"
+              f"{round_trips_ms[-1]:15.1f} ms{round_trips_ms[len(rows) // 2]:10.1f} ms")
 
 
 def print_transfer_pauses(cards: Collection[JsonObject]) -> None:

@@ -79,6 +79,7 @@ Json convert_timeline(const Report& report) {
         {{"start_s", to_seconds(to_duration(report.options.timeline_interval_s) * index)},
          {"verdict_count", interval.verdict_count},
          {"refused_count", interval.refused_count},
+         {"max_round_trip_us", to_microseconds(interval.max_round_trip_ns)},
          {"max_saved_latency_us", to_microseconds(interval.max_saved_latency_ns)},
          {"max_first_packet_latency_us", to_microseconds(interval.max_first_packet_latency_ns)}});
   }

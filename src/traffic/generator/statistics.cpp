@@ -33,6 +33,7 @@ void TimelineInterval::merge_from(const TimelineInterval& other) {
   verdict_count += other.verdict_count;
   refused_count += other.refused_count;
   max_saved_latency_ns = std::max(max_saved_latency_ns, other.max_saved_latency_ns);
+  max_round_trip_ns = std::max(max_round_trip_ns, other.max_round_trip_ns);
   max_first_packet_latency_ns =
       std::max(max_first_packet_latency_ns, other.max_first_packet_latency_ns);
 }

@@ -66,6 +66,8 @@ struct TimelineInterval {
   std::uint64_t refused_count = 0;
   std::uint64_t max_saved_latency_ns = 0;
   std::uint64_t max_first_packet_latency_ns = 0;
+  /// Of data packets, from when they were submitted and not from when they were due.
+  std::uint64_t max_round_trip_ns = 0;
 };
 
 /// The verdicts that arrived in one FloodStage.

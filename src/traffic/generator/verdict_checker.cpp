@@ -66,6 +66,8 @@ inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
   Histogram& histogram = statistics_.saved_latency_ns;
   latest_results_.max_saved_latency_ns =
       std::max(latest_results_.max_saved_latency_ns, get_max_latency_ns());
+  latest_results_.max_round_trip_ns =
+      std::max<std::uint64_t>(latest_results_.max_round_trip_ns, (now - batch.send_time).count());
   // Finding the packets of a bucket takes a division, which pays from about 8 packets.
   if (get_max_latency_ns() < kMinBucketedIntervalCount * batch.due_interval >>
       PendingBatch::kIntervalFractionBits) {
