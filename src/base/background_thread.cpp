@@ -12,15 +12,17 @@ cpu_set_t read_thread_cpus() noexcept {
   return cpus;
 }
 
-/// Read before main() pins any thread.
-const cpu_set_t kInitialCpus = read_thread_cpus();
+/// First read before main() pins any thread.
+cpu_set_t background_cpus = read_thread_cpus();
 
 }  // namespace
+
+void record_background_cpus() { background_cpus = read_thread_cpus(); }
 
 void move_thread_to_background() {
   constexpr int kNiceIncrement = 3;
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
-  sched_setaffinity(0, sizeof kInitialCpus, &kInitialCpus);
+  sched_setaffinity(0, sizeof background_cpus, &background_cpus);
 }
 
 }  // namespace flowring

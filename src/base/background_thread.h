@@ -7,4 +7,8 @@ namespace flowring {
 /// single CPU, where it would delay packets.
 void move_thread_to_background();
 
+/// Makes move_thread_to_background() use the calling thread's CPUs instead. Call it before starting
+/// any thread.
+void record_background_cpus();
+
 }  // namespace flowring

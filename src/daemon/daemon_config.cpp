@@ -69,6 +69,7 @@ void visit_config(Table& table, DaemonConfig& config) {
   table.visit_value("relay_port", config.relay_port, 0, kMaxPort);
   table.visit_value("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("dedicated_cpu", config.dedicated_cpu);
+  table.visit_value("background_cpus", config.background_cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("log_level", config.log_level, Choices{"debug", "info", "warning", "error"});
   table.visit_tables("controllers", config.controllers, visit_controller_address<Table>);
   if (config.role != MemberRole::kInterfaceCard) {

@@ -45,6 +45,8 @@ struct DaemonConfig {
   std::uint16_t relay_port = 0;
   std::vector<int> cpus;
   bool dedicated_cpu = false;
+  /// Of the other threads, and of the polling thread if `cpus` is empty.
+  std::vector<int> background_cpus;
   std::string log_level = "info";
   std::vector<NodeAddress> controllers;
   double weight = 1;

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/background_thread.h"
 #include "daemon/process_resources.h"
 
 namespace flowring {
@@ -47,6 +48,10 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .sends_urgent_messages = config.role == MemberRole::kController,
                   .has_long_cycles = config.role == MemberRole::kInterfaceCard,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
+  if (!config.background_cpus.empty()) {
+    set_thread_cpus(config.background_cpus);
+    record_background_cpus();
+  }
   raise_open_file_limit();
   start_logging(config);
   polled_transport = &transport_;

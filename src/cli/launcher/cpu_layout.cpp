@@ -92,11 +92,22 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                  });
     // The other cores take the controller and the page faults, which would otherwise stall cards.
     const std::size_t max_client_count = std::max(4U, machine.core_count * 3 / 16);
+    layout.uses_all_cpus = layout.client_cpus.size() <= max_client_count;
     for (; layout.client_cpus.size() > max_client_count; layout.client_cpus.pop_back()) {
       if (is_automatic) layout.spare_cpus.push_back(layout.client_cpus.back());
     }
   }
   return layout;
+}
+
+// Every polling core looks fully used to the kernel. A packet costs an interface card less than
+// half of what it costs a service card, so with this many cores the interface cards have the spare
+// time.
+std::vector<int> choose_background_cpus(const CpuLayout& layout) {
+  const bool has_ample_interface_cores =
+      !layout.service_cpus.empty() && 2 * layout.interface_cpus.size() > layout.service_cpus.size();
+  return layout.uses_all_cpus && has_ample_interface_cores ? layout.interface_cpus
+                                                           : std::vector<int>();
 }
 
 void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,

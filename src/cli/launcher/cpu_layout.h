@@ -15,6 +15,7 @@ struct CpuLayout {
   std::vector<int> client_cpus;
   /// The CPUs of no role, in a layout that plan_cpu_layout() chose by itself.
   std::vector<int> spare_cpus{};
+  bool uses_all_cpus = false;
 };
 
 /// The text of --service-cpus, --interface-cpus and --client-cpus. Empty if not given.
@@ -28,6 +29,9 @@ struct CpuOverrides {
 /// form "0-3,8". Throws std::invalid_argument for a malformed list or an unavailable CPU.
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           const CpuOverrides& overrides = {});
+
+/// Returns the CPUs for page faults and the controller, or an empty list for any CPU.
+std::vector<int> choose_background_cpus(const CpuLayout& layout);
 
 /// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`. A card that
 /// would raise the number of cards per CPU may get a spare CPU instead.

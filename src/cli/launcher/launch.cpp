@@ -74,6 +74,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.relay_port = state_.relay_port;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
+  config.background_cpus = choose_background_cpus(state_.cpu_layout);
   return config;
 }
 

@@ -118,6 +118,13 @@ TEST(CpuLayoutTest, AnAddedCardTakesASpareCoreOnlyIfItsRoleHasNoVacancy) {
   }
 }
 
+TEST(CpuLayoutTest, BackgroundThreadsUseInterfaceCoresOnlyOnAFullMachine) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
+  EXPECT_EQ(choose_background_cpus(layout), layout.interface_cpus);
+  EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(48), {16, 12})).empty());
+  EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4})).empty());
+}
+
 TEST(CpuLayoutTest, SmallClustersAndSmallMachinesAreNotPinned) {
   EXPECT_TRUE(plan_cpu_layout(make_machine(32), {8, 4}).service_cpus.empty());
   EXPECT_TRUE(plan_cpu_layout(make_machine(2), {4, 2}).service_cpus.empty());
