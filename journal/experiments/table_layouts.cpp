@@ -179,7 +179,9 @@ class TagLayout {
   explicit TagLayout(std::byte* memory) : memory_(memory) {
     std::memset(memory, 0, kSlotCount * (sizeof(Slot<Address>) + 1));
     for (std::size_t slot = 0; IsInPage && slot < kSlotCount; slot += kSlotsPerPage) {
-      std::memset(get_tag_address(slot), 1, kSlotsPerPage / sizeof(Slot<Address>));
+      // Marks the slots that the tags occupy as used.
+      std::memset(get_tag_address(slot + slot % 4096 / sizeof(Slot<Address>)), 1,
+                  kSlotsPerPage / sizeof(Slot<Address>));
     }
   }
 
