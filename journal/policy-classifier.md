@@ -54,3 +54,18 @@ field was not measured alone. The 7-rule default policy compiles in 33–53 µs.
 - **The goal is missed: 10,000 rules cost about 3 to 5 times as much as 10.** At one first packet
   per 150, the difference is 1–2 ns per packet. The next steps would be a batched `evaluate`, which
   overlaps the searches of several packets, and 64-bit tree keys for IPv6.
+
+## One word per field for small policies
+
+The default policy has 7 rules, yet its evaluation was 8% of a service card's time in T4. With at
+most 64 rules in the bit vectors, each interval now stores its 64-bit word directly, which removes two
+dependent loads and a 64-byte bitmap per field. Nanoseconds for 10 realistic rules, three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| IPv4 | 58, 42, 37 | 24, 25, 24 |
+| IPv6 | 56, 38, 37 | 40, 30, 30 |
+
+10,000 rules are unchanged: 101-185 ns for IPv4 and 208-288 ns for IPv6 over seven runs, so they now
+cost 4 to 9 times as much as 10. That is still about 1 ns per packet of the `mobile` workload, and the
+two next steps above were not built.

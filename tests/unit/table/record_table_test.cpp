@@ -45,6 +45,8 @@ class RecordTableTest : public testing::Test {
   static void check_lookups(const RecordTable<Address>& table,
                             const std::vector<Request<Address>>& requests,
                             const std::map<std::uint32_t, std::uint32_t>& expected) {
+    ASSERT_EQ(table.get_slots().size() % kSlotsPerBucket<Address>,
+              0);  // Probes read whole buckets.
     LookupBatch<Address> batch;
     batch.add_requests(requests, {&table.get_view(), 1}, 0);
     std::map<std::uint32_t, std::uint32_t> found;
