@@ -10,8 +10,8 @@
 namespace flowring {
 
 /// Keeps what the controller derives from the assignments up to date, at a cost that follows the
-/// partitions of each entry. A rebalance commits 150 entries a second, and the controller may run
-/// on a card's core. Not thread-safe.
+/// partitions of each entry. A rebalance commits up to 150 entries a second, and the controller may
+/// run on a card's core. Not thread-safe.
 class AssignmentTracker {
  public:
   /// `state` must outlive the tracker.

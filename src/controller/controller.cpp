@@ -22,6 +22,9 @@ using namespace std::chrono_literals;
 /// spaced by this interval, plus a term per member.
 constexpr Duration kMinEntryInterval = 5ms;
 constexpr Duration kEntryIntervalPerMember = 50us;
+/// An entry also costs about 2 ms of a core that a card may need. From this many connections on,
+/// copying limits a rebalance, so the interval is 2 times as long, or 5 times during a repair.
+constexpr std::uint64_t kLargeTableConnectionCount = 4'000'000;
 
 ControllerConfig validate_config(ControllerConfig config) {
   if (config.initial_service_card_count < 2) {
@@ -245,10 +248,16 @@ class Controller::Implementation {
     schedule_decision(allows_paced_entry, now);
   }
 
+  Duration compute_entry_interval() const {
+    const int large_table_factor = rebalancer_.is_degraded() ? 5 : 2;
+    return kMinEntryInterval *
+               (peers_.count_connections() < kLargeTableConnectionCount ? 1 : large_table_factor) +
+           kEntryIntervalPerMember * std::ssize(state_.get_members());
+  }
+
   void schedule_decision(bool allowed_paced_entry, TimePoint now) {
     if (allowed_paced_entry) {
-      paced_entry_time_ =
-          now + kMinEntryInterval + kEntryIntervalPerMember * std::ssize(state_.get_members());
+      paced_entry_time_ = now + compute_entry_interval();
     }
     decision_time_ = now + state_.get_settings().heartbeat_interval / 2;
     // While the store is busy, its result triggers the next decision.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint32_t kPacingPartitionCount = 2048;
 /// The records in one card's open transfers, as the old owner or as the new one. Their packets wait
 /// while all their idle ages pass between the two cards.
-constexpr std::uint64_t kMaxTransferRecordCount = 16384;
+constexpr std::uint64_t kMaxTransferRecordCount = 24576;
 /// The same for a new owner that has long been the replica. It lacks the age of every record,
 /// whereas one with a recent backfill lacks few.
 constexpr std::uint64_t kMaxPromotionRecordCount = 4096;
@@ -39,25 +39,27 @@ class MovePlanner {
               EntryBuilder& builder)
       : state_(state), peers_(peers), summary_(summary), builder_(builder) {}
 
-  void add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
+  /// Returns false if a limit on backfills has been reached.
+  bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
     if (assignment.transfer_source != kNoNode || !state_.is_reachable(assignment.owner.holder)) {
-      return;
+      return true;
     }
     PartitionStep step = select_step(assignment, target);
     if (!can_apply_step(step, assignment, state_.get_member_table()) ||
         (step.kind == StepKind::kAddReplica && peers_.get_record(step.node).ring_version == 0)) {
-      return;
+      return true;
     }
     for (PartitionId partition = range.begin; partition < range.end; ++partition) {
       if (builder_.has_step(partition)) {
         continue;
       }
       if (!reserve_capacity(step, assignment)) {
-        return;
+        return step.kind != StepKind::kAddReplica;
       }
       step.range = {partition, partition + 1};
       builder_.add_step(step);
     }
+    return true;
   }
 
  private:
@@ -161,8 +163,9 @@ void add_move_steps(const ClusterState& state, const TargetMap& targets,
     const AssignmentRun& run = state.get_assignments().get_run(partition);
     const TargetRun& target = targets.get_runs({partition, partition + 1}).front();
     const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
-    planner.add_next_step(range, run.assignment, target);
-    index = moving_partitions.find_next(range.end - 1);
+    // The partitions of a target run start their moves in order, so the rest would be refused too.
+    const bool has_capacity = planner.add_next_step(range, run.assignment, target);
+    index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
   }
 }
 

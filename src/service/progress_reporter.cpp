@@ -7,8 +7,8 @@
 namespace flowring {
 namespace {
 
-/// Reports that arise within this interval share a message.
-constexpr Duration kSendInterval = std::chrono::milliseconds(1);
+/// Reports that arise within this interval share a message, because each one wakes the controller.
+constexpr Duration kSendInterval = std::chrono::milliseconds(4);
 constexpr std::size_t kMaxRecoveriesPerReport = 4096;
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST_F(MovePacingTest, a_joining_card_receives_a_bounded_number_of_records_at_a_
     max_backfill_count = std::max(max_backfill_count, backfill_count);
   }
   // Heartbeats count a moving partition's records on neither card, or on both.
-  EXPECT_THAT(max_transfer_count, testing::AnyOf(2, 3));
+  EXPECT_THAT(max_transfer_count, testing::AnyOf(3, 4));
   EXPECT_NEAR(max_backfill_count, 32, 4);
   wait_until_balanced({kJoiningCardId});
 }
