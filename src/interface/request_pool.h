@@ -68,9 +68,10 @@ class RequestPool {
   /// Returns the latest time for the next call.
   TimePoint flush_verdicts(Duration max_age, TimePoint now);
 
-  /// Copies the requests of `packets` to `output`, and returns its end.
+  /// Copies `packets` to `copied_packets`, and their requests to `output`. Returns its end.
   template <typename Address>
-  std::byte* copy_requests(std::span<const PendingPacket> packets, std::byte* output);
+  std::byte* copy_requests(std::span<const PendingPacket> packets, PendingPacket* copied_packets,
+                           std::byte* output);
 
   RequestBatch& get_batch(PendingPacket packet) {
     return batches_.get_batch(packet.get_batch_index());
@@ -154,11 +155,13 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
 }
 
 template <typename Address>
-std::byte* RequestPool::copy_requests(std::span<const PendingPacket> packets, std::byte* output) {
+std::byte* RequestPool::copy_requests(std::span<const PendingPacket> packets,
+                                      PendingPacket* copied_packets, std::byte* output) {
   const std::span<RequestBatch> batches = batches_.get_batches();
   for (const PendingPacket packet : packets) {
     std::memcpy(output, batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()),
                 sizeof(Request<Address>));
+    *copied_packets++ = packet;
     output += sizeof(Request<Address>);
   }
   return output;

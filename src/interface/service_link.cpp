@@ -72,7 +72,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   return true;
 }
 
-bool ServiceLink::send_batch(Context& context, TimePoint now) {
+[[gnu::flatten]] bool ServiceLink::send_batch(Context& context, TimePoint now) {
   PacketSpan ipv6_packets = ipv6_queue_.get_values();
   PacketSpan ipv4_packets = ipv4_queue_.get_values();
   if (get_unsent_count() > kMaxBatchPacketCount) {
@@ -80,27 +80,29 @@ bool ServiceLink::send_batch(Context& context, TimePoint now) {
     ipv4_packets = ipv4_packets.first(kMaxBatchPacketCount - ipv6_packets.size());
   }
   const TimePoint oldest_arrival_time =
-      std::min({now, find_oldest_arrival_time(ipv6_packets, is_ordered_, context.pool),
-                find_oldest_arrival_time(ipv4_packets, is_ordered_, context.pool)});
-  const RequestsHeader header{
+      std::min(find_oldest_arrival_time(ipv6_packets, is_ordered_, context.pool),
+               find_oldest_arrival_time(ipv4_packets, is_ordered_, context.pool));
+  alignas(64) std::array<std::byte, kMaxMessageSize> message;
+  // A copy of a local header would stall on its narrow stores.
+  new (message.data()) RequestsHeader{
       .header = {.type = MessageType::kRequests, .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
       .ipv6_count = static_cast<std::uint16_t>(ipv6_packets.size()),
       .ipv4_count = static_cast<std::uint16_t>(ipv4_packets.size()),
-      .deadline_ns = clock_.compute_deadline(oldest_arrival_time + context.max_hold, now)};
-  alignas(64) std::array<std::byte, kMaxMessageSize> message;
-  std::memcpy(message.data(), &header, sizeof header);
-  std::byte* end = context.pool.copy_requests<Ipv6Address>(ipv6_packets, &message[sizeof header]);
-  end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, end);
+      .deadline_ns =
+          clock_.compute_deadline(std::min(now, oldest_arrival_time) + context.max_hold, now)};
+  const std::size_t packet_count = ipv6_packets.size() + ipv4_packets.size();
+  PendingPacket* sent_packets = sent_packets_.extend_back(packet_count);
+  std::byte* end = context.pool.copy_requests<Ipv6Address>(ipv6_packets, sent_packets,
+                                                           &message[sizeof(RequestsHeader)]);
+  end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, sent_packets + ipv6_packets.size(),
+                                                end);
   if (!context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
+    sent_packets_.pop_back(packet_count);
     max_sent_count_ = sent_packets_.get_size();
     return false;
   }
 
-  const std::size_t packet_count = ipv6_packets.size() + ipv4_packets.size();
-  PendingPacket* sent_packets = sent_packets_.extend_back(packet_count);
-  sent_packets = std::copy(ipv6_packets.begin(), ipv6_packets.end(), sent_packets);
-  std::copy(ipv4_packets.begin(), ipv4_packets.end(), sent_packets);
   ipv6_queue_.pop_front(ipv6_packets.size());
   ipv4_queue_.pop_front(ipv4_packets.size());
   batch_sizes_.push_back(static_cast<std::uint16_t>(packet_count));

@@ -64,11 +64,9 @@ class QueueWriter {
       }
     }
 
-    publisher.add_message({{sequence_++, static_cast<std::uint16_t>(size),
-                            static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
-                           &memory_->bytes[offset_],
-                           &memory_->bytes[next_offset]},
-                          parts);
+    publisher.add_message({sequence_++, static_cast<std::uint16_t>(size),
+                           static_cast<std::uint16_t>(next_offset / kQueueLineSize)},
+                          &memory_->bytes[offset_], &memory_->bytes[next_offset], parts);
     offset_ = next_offset;
     if (offset_ % kQueueBlockSize + size > kPreferredUsedSize) {
       prefetch_line(shared_release_count_);

@@ -86,7 +86,9 @@ void publish_entry(const QueueReservation& reservation, ByteSpan collected_bytes
 
 }  // namespace
 
-void QueuePublisher::add_message(const QueueReservation& reservation, MessageParts parts) {
+void QueuePublisher::add_message(QueueEntryHeader header, std::byte* entry, std::byte* next_entry,
+                                 MessageParts parts) {
+  QueueReservation reservation{header, entry, next_entry};
   const std::size_t collected_size = get_collected_size(reservation);
   if (buffer_size_ + collected_size > buffer_.size() ||
       reservations_.size() == reservations_.static_capacity) {

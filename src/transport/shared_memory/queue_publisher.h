@@ -36,7 +36,8 @@ struct QueueReservation {
 class QueuePublisher {
  public:
   /// The queue must stay mapped until publish_messages().
-  void add_message(const QueueReservation& reservation, MessageParts parts);
+  void add_message(QueueEntryHeader header, std::byte* entry, std::byte* next_entry,
+                   MessageParts parts);
 
   /// Makes all added messages visible to their readers, in order.
   void publish_messages();
