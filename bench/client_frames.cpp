@@ -17,16 +17,23 @@ constexpr std::size_t kConnectionCount = 1U << 14U;
 constexpr std::size_t kBurstSize = 512;
 constexpr std::uint16_t kRawIpLinkType = 101;
 
-/// Returns a UDP packet from a random subscriber endpoint.
-Bytes make_subscriber_packet(std::mt19937& random) {
+/// Returns the two directions of a UDP connection from a random subscriber to a random server.
+std::pair<Bytes, Bytes> make_connection(std::mt19937& random) {
   const bool is_ipv6 = random() % 2 == 0;
-  const Bytes header = make_udp_header(random() | 0x8000U, 443);
-  Bytes packet =
-      is_ipv6 ? make_ip_packet<Ipv6Address>({}, header) : make_ip_packet<Ipv4Address>({}, header);
-  const Bytes source_prefix = is_ipv6 ? encode_integers(2, {0x2001, 0xDB8, 0x1000, random()})
-                                      : encode_integers(2, {0x6440, random()});
-  std::copy(source_prefix.begin(), source_prefix.end(), packet.begin() + (is_ipv6 ? 8 : 12));
-  return packet;
+  const std::array<std::uint16_t, 2> ports{static_cast<std::uint16_t>(random() | 0x8000U), 443};
+  const std::array prefixes{is_ipv6 ? encode_integers(2, {0x2001, 0xDB8, 0x1000, random()})
+                                    : encode_integers(2, {0x6440, random()}),
+                            is_ipv6 ? encode_integers(2, {0x2001, 0xDB8, 0x8000, random()})
+                                    : encode_integers(2, {0xC612, random()})};
+  const auto make_packet = [&](std::size_t side) {
+    const Bytes header = make_udp_header(ports[side], ports[1 - side]);
+    Bytes packet =
+        is_ipv6 ? make_ip_packet<Ipv6Address>({}, header) : make_ip_packet<Ipv4Address>({}, header);
+    std::ranges::copy(prefixes[side], packet.begin() + (is_ipv6 ? 8 : 12));
+    std::ranges::copy(prefixes[1 - side], packet.begin() + (is_ipv6 ? 24 : 16));
+    return packet;
+  };
+  return {make_packet(0), make_packet(1)};
 }
 
 /// Submits `packets` cyclically, and returns how many of `packet_count` were accepted.
@@ -38,8 +45,9 @@ std::uint64_t decide_packets(Client& client, const std::vector<Bytes>& packets,
     const std::size_t ingress_index = packet_id / kBurstSize % client.get_ingress_count();
     const std::uint64_t end_id = std::min(packet_id + kBurstSize, packet_count);
     for (; packet_id < end_id; ++packet_id) {
-      const RawFrame frame{.bytes = std::as_bytes(std::span(packets[packet_id % kConnectionCount])),
-                           .link_type = kRawIpLinkType};
+      const RawFrame frame{
+          .bytes = std::as_bytes(std::span(packets[packet_id % (2 * kConnectionCount)])),
+          .link_type = kRawIpLinkType};
       if (!client.submit(ingress_index, frame, packet_id)) {
         break;
       }
@@ -53,8 +61,10 @@ std::uint64_t decide_packets(Client& client, const std::vector<Bytes>& packets,
 
 int run_benchmark(const char* cluster_directory, std::uint64_t packet_count) {
   std::mt19937 random(std::random_device{}());
-  std::vector<Bytes> packets(kConnectionCount);
-  std::generate(packets.begin(), packets.end(), [&] { return make_subscriber_packet(random); });
+  std::vector<Bytes> packets(2 * kConnectionCount);
+  for (std::size_t index = 0; index < kConnectionCount; ++index) {
+    std::tie(packets[index], packets[kConnectionCount + index]) = make_connection(random);
+  }
   Client client(cluster_directory, {.max_pending_packet_count = kConnectionCount});
   decide_packets(client, packets, kConnectionCount);
 
