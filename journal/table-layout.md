@@ -103,7 +103,7 @@ to a factor of two, so each cell is relative to the bursts of 64 in the same run
 
 `bench/table_lookup` with one driver for both pipelines, three alternating runs, times `rte_hash`:
 
-| | First pipeline, tables grown by steps | Now |
+| | First pipeline, tables grown by steps | Second pipeline, planned sizes |
 |---|---|---|
 | IPv4, 56% of the limit | 1.42, 1.51, 1.42 | 2.23, 2.11, 2.21 |
 | IPv6, 56% of the limit | 1.62, 1.49, 1.55 | 2.03, 1.95, 2.09 |
@@ -111,6 +111,12 @@ to a factor of two, so each cell is relative to the bursts of 64 in the same run
 | IPv6, at the limit | 1.11, 1.06, 1.14 | 1.65, 1.71, 1.74 |
 
 The driver now prefetches the trace for both tables, which raised `rte_hash`'s IPv6 rate too.
+
+A further run gave 1.88 for IPv6, so two small changes followed: a prefetch distance of 96 instead of
+64 (0-3% on one core; not timed in the card), and a shorter update of `max_ack` (1-5%). In three
+alternating runs, they took IPv4 from 2.13, 2.21, 2.18 to **2.45, 2.28, 2.13**, and IPv6 from 1.97,
+1.92, 2.02 to **2.16, 2.06, 2.23**. Omitting the prefetch of the views would gain 3-9% more on one
+core, but lose in the card.
 
 ## Other layouts
 

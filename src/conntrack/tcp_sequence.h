@@ -35,13 +35,14 @@ constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed)
 inline void record_acknowledgement(RecordValue& value, bool is_reversed,
                                    std::uint32_t acknowledgement) {
   constexpr std::uint32_t kMaxWindow = 1U << 30U;
-  const std::uint8_t known_bit = select_direction_bit(tcp_flags::kAckKnownPair, is_reversed);
-  std::uint32_t& max_ack = value.max_ack[static_cast<std::size_t>(is_reversed)];
-  const std::uint32_t advance = acknowledgement - max_ack;
-  const std::uint32_t is_applied = static_cast<std::uint32_t>(advance < kMaxWindow) |
-                                   static_cast<std::uint32_t>((value.local_flags & known_bit) == 0);
-  max_ack += advance & -is_applied;
-  value.local_flags |= known_bit;
+  const auto direction = static_cast<unsigned>(is_reversed);
+  const std::uint32_t flags = value.local_flags;
+  const std::uint32_t is_known =
+      flags >> direction & select_direction_bit(tcp_flags::kAckKnownPair, false);
+  const std::uint32_t advance = acknowledgement - value.max_ack[direction];
+  const auto is_applied = static_cast<std::uint32_t>((advance & -is_known) < kMaxWindow);
+  value.max_ack[direction] += advance & -is_applied;
+  value.local_flags = flags | select_direction_bit(tcp_flags::kAckKnownPair, is_reversed);
 }
 
 inline void record_data_segment(RecordValue& value, bool is_reversed,

@@ -117,7 +117,7 @@ class LookupBatch {
   }
 
  private:
-  static constexpr std::size_t kPrefetchDistance = 64;
+  static constexpr std::size_t kPrefetchDistance = 96;
   /// The lines of a large batch leave the first-level cache before they are visited.
   static constexpr std::size_t kRefetchDistance = 8;
 
