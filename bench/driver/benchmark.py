@@ -126,13 +126,16 @@ class Benchmark:
         status = json.loads(cluster.run_command("status", "--json"))
         self.measurements.append(Measurement({**json.loads(output), "status": status}, False))
 
-    def print_echo_latency(self) -> None:
-        """Prints the latency of an empty echo between as many processes as the layout has."""
+    def print_echo_latency(self, rate: int = 500_000) -> None:
+        """Prints the latency of an empty echo between as many processes as the layout has.
+
+        At the default `rate` they poll without sleeping, as loaded cards do.
+        """
         process = subprocess.run(
             [str(self.options.build_directory / "bench/link_echo"), *self.link_arguments,
              f"--relays={self.layout.interface_card_count}",
              f"--servers={self.layout.service_card_count}",
              f"--cpus={','.join(map(str, get_available_cpus()))}",
-             "--rate=10000", "--window=4096", "--duration=5"],
+             f"--rate={rate}", "--window=65536", "--duration=5"],
             stdout=subprocess.PIPE, text=True, check=True)
         print(f"empty echo: {process.stdout.strip()}", flush=True)

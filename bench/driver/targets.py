@@ -68,7 +68,7 @@ def measure_udp(options: Options) -> Result:
     figure = measurement.packet_rate / core_count
     if options.is_full:
         benchmark.measure_load(Load(rate=10e3, connection_count=10_000))
-        benchmark.print_echo_latency()
+        benchmark.print_echo_latency(10_000)
         print(f"{figure / redis_peer.measure_get_rate(options):.1f} times Redis GET per core")
     return Result(figure, "verdicts/s per core", benchmark.measurements)
 

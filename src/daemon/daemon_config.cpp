@@ -69,6 +69,8 @@ void visit_config(Table& table, DaemonConfig& config) {
   table.visit_value("relay_port", config.relay_port, 0, kMaxPort);
   table.visit_value("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("dedicated_cpu", config.dedicated_cpu);
+  table.visit_value("shared_cpus", config.shared_cpus, 0, CPU_SETSIZE - 1);
+  table.visit_value("cpu_load_file", config.cpu_load_file);
   table.visit_value("background_cpus", config.background_cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("log_level", config.log_level, Choices{"debug", "info", "warning", "error"});
   table.visit_tables("controllers", config.controllers, visit_controller_address<Table>);
@@ -112,6 +114,10 @@ DaemonConfig parse_daemon_config(std::string_view text, const std::string& sourc
   ConfigReader reader(table, source_name);
   visit_config(reader, config);
   reader.check_keys();
+  if (!config.shared_cpus.empty() && (config.cpus.size() != 1 || config.cpu_load_file.empty())) {
+    throw std::runtime_error(source_name +
+                             ": shared_cpus requires cpu_load_file and exactly one CPU in cpus");
+  }
   if (config.address.host.empty()) config.address.host = get_host_name();
   return config;
 }

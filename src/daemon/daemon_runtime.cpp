@@ -9,7 +9,9 @@
 #include <csignal>
 
 #include "base/background_thread.h"
+#include "daemon/cpu_balancer.h"
 #include "daemon/process_resources.h"
+#include "transport/shared_memory/shared_mapping.h"
 
 namespace flowring {
 namespace {
@@ -31,6 +33,27 @@ void start_logging(const DaemonConfig& config) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(config.log_level));
   spdlog::cfg::load_env_levels();
+}
+
+SharedMapping<CpuLoadTable> map_cpu_load_file(const std::string& path) {
+  const std::string operation = "cannot open cpu_load_file=" + path;
+  const FileDescriptor file(check_system_call(
+      ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
+      operation));
+  if (::lseek(file.get(), 0, SEEK_END) == 0) {
+    check_system_call(::ftruncate(file.get(), sizeof(CpuLoadTable)), operation);
+  }
+  return map_memory_file<CpuLoadTable>(file);
+}
+
+/// A card that has lost one of its CPUs stays where it is: an exit under load would lose a copy.
+void move_to_cpu(int cpu, std::optional<CpuBalancer>& balancer) {
+  try {
+    set_thread_cpus({cpu});
+  } catch (const std::system_error& error) {
+    spdlog::warn("shared_cpus is no longer used: {}", error.what());
+    balancer.reset();
+  }
 }
 
 }  // namespace
@@ -89,7 +112,22 @@ void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
                address.ip_address, address.port, fmt::join(config_.cpus, ","));
   duty_cycle_.emplace(transport_, state_machine,
                       IdleConfig{.has_dedicated_core = config_.dedicated_cpu});
-  while (!is_stop_requested && finish_cycle()) duty_cycle_->run_or_wait_until(TimePoint::max());
+  SharedMapping<CpuLoadTable> cpu_loads;
+  std::optional<CpuBalancer> balancer;
+  if (!config_.shared_cpus.empty()) {
+    cpu_loads = map_cpu_load_file(config_.cpu_load_file);
+    balancer.emplace(*cpu_loads, config_.shared_cpus, config_.cpus.front());
+  }
+  while (!is_stop_requested && finish_cycle()) {
+    const Duration busy_time = duty_cycle_->get_busy_time();
+    if (duty_cycle_->run_or_wait_until(TimePoint::max()) && balancer) {
+      if (const auto cpu =
+              balancer->record_cycle(duty_cycle_->get_busy_time() - busy_time,
+                                     duty_cycle_->get_yield_time(), duty_cycle_->get_time())) {
+        move_to_cpu(*cpu, balancer);
+      }
+    }
+  }
 }
 
 void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {

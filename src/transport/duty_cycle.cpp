@@ -54,6 +54,7 @@ void DutyCycle::yield_core() {
   const TimePoint start_time = now_;
   ::sched_yield();
   now_ = Clock::now();
+  yield_time_ = now_ - start_time;
   idle_strategy_.record_yield(start_time, now_);
 }
 
@@ -79,6 +80,7 @@ bool DutyCycle::run_or_wait_until(TimePoint deadline) {
       case IdleStrategy::Action::kSleep:
         transport_.wait_until(std::min(deadline, timer_deadline_));
         now_ = Clock::now();
+        yield_time_ = {};
         idle_strategy_.record_sleep(now_);
         break;
     }

@@ -29,6 +29,9 @@ class DutyCycle {
   /// Returns the total duration of the cycles that had work.
   Duration get_busy_time() const { return busy_time_; }
 
+  /// Returns how long other threads ran during the last yield, or 0 after a sleep.
+  Duration get_yield_time() const { return yield_time_; }
+
   /// Returns the last reading of the clock.
   TimePoint get_time() const { return now_; }
 
@@ -47,6 +50,7 @@ class DutyCycle {
   /// Whether the last cycle ended a run_or_wait_until() with work.
   bool has_returned_work_ = false;
   Duration busy_time_{};
+  Duration yield_time_{};
 };
 
 }  // namespace flowring

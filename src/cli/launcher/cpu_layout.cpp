@@ -9,6 +9,8 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "transport/cluster_key.h"
+
 namespace flowring {
 namespace {
 
@@ -70,6 +72,15 @@ CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts) {
           .client_cpus = {}};
 }
 
+/// One spare CPU remains for the controller.
+void add_shared_cpus(CpuLayout& layout) {
+  for (const auto* cpus : {&layout.service_cpus, &layout.interface_cpus, &layout.spare_cpus}) {
+    layout.shared_cpus.insert(layout.shared_cpus.end(), cpus->begin(), cpus->end());
+  }
+  if (!layout.spare_cpus.empty()) layout.shared_cpus.pop_back();
+  layout.cpu_load_file = fmt::format("/dev/shm/flowring-{:016x}", generate_node_id());
+}
+
 }  // namespace
 
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
@@ -91,11 +102,15 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           !contains_cpu(layout.interface_cpus, cpu);
                  });
     // The other cores take the controller and the page faults, which would otherwise stall cards.
-    const std::size_t max_client_count = std::max(4U, machine.core_count * 3 / 16);
+    const std::size_t max_client_count = std::max(4U, machine.core_count * 5 / 32);
     layout.uses_all_cpus = layout.client_cpus.size() <= max_client_count;
     for (; layout.client_cpus.size() > max_client_count; layout.client_cpus.pop_back()) {
       if (is_automatic) layout.spare_cpus.push_back(layout.client_cpus.back());
     }
+  }
+  const std::size_t card_cpu_count = layout.service_cpus.size() + layout.interface_cpus.size();
+  if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total()) {
+    add_shared_cpus(layout);
   }
   return layout;
 }
@@ -138,7 +153,12 @@ void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& exist
     ++card_counts[cpu];
   }
   for (DaemonConfig& card : new_cards) {
-    card.dedicated_cpu = !card.cpus.empty() && card_counts[card.cpus.front()] == 1 &&
+    if (!card.cpus.empty() && contains_cpu(layout.shared_cpus, card.cpus.front())) {
+      card.shared_cpus = layout.shared_cpus;
+      card.cpu_load_file = layout.cpu_load_file;
+    }
+    card.dedicated_cpu = !card.cpus.empty() && card.shared_cpus.empty() &&
+                         card_counts[card.cpus.front()] == 1 &&
                          !contains_cpu(layout.client_cpus, card.cpus.front());
   }
 }

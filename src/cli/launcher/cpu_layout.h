@@ -15,6 +15,9 @@ struct CpuLayout {
   std::vector<int> client_cpus;
   /// The CPUs of no role, in a layout that plan_cpu_layout() chose by itself.
   std::vector<int> spare_cpus{};
+  /// If cards share CPUs in such a layout: the CPUs between which they move, spare ones included.
+  std::vector<int> shared_cpus{};
+  std::string cpu_load_file{};
   bool uses_all_cpus = false;
 };
 

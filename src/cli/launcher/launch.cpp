@@ -107,11 +107,12 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
 void Launch::restart_daemon(const DaemonConfig& config) {
   const std::string name = get_process_name(config);
   ports_.lock_port(config.address.port);
-  // Cards share a session, because sched_yield() passes a core only within a scheduling group.
+  // A session is a scheduling group. sched_yield() passes a core only within one, but a group that
+  // runs on many cores has little weight on each, against any other process.
   replace_process(name,
                   {std::filesystem::read_symlink("/proc/self/exe"), get_daemon_command(config.role),
                    "--config", directory_.get_config_path(name)},
-                  config.role == MemberRole::kController);
+                  config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
 }
 

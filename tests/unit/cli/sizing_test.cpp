@@ -106,7 +106,12 @@ TEST(CpuLayoutTest, OtherCardsShareCoresEvenly) {
   for (int index = 0; index < 60; ++index) {
     EXPECT_EQ(cards[index].cpus, std::vector{index < 48 ? index % 16 : 16 + index % 6});
     EXPECT_FALSE(cards[index].dedicated_cpu);
+    EXPECT_EQ(cards[index].shared_cpus.size(), 26U);
   }
+  const DaemonConfig added =
+      place_cards(plan_cpu_layout(make_machine(32), {48, 12}), {1, 0}, cards)[0];
+  EXPECT_EQ(added.shared_cpus, cards[0].shared_cpus);
+  EXPECT_FALSE(added.dedicated_cpu);
 }
 
 TEST(CpuLayoutTest, AnAddedCardTakesASpareCoreOnlyIfItsRoleHasNoVacancy) {
