@@ -46,13 +46,50 @@ under backlog did not remove the bad runs. The cause is not established. Writes 
 backfill, and a backlogged card reads that stream no sooner than its twelve request queues; those are the
 first two things to change.
 
-## What to try next
+## A second pass, with a per-cycle trace
 
-1. Give each card about 8 replication partners, the same in both directions, so that writes share
-   messages and acknowledgements ride on them. Estimated at 40 of the 220 ns, and it shortens polling.
-2. Let the interface card hash straight from the client's queue into the service card's.
-3. Answer misses in the batch loop: they run at 56 M packets/s, against 196 M for hits.
-4. Send a partition's idle ages before its transfer, not inside the pause. `max_open_transfers=8` lowered
-   a removal's worst delay from 217 to 96 ms and did nothing for an addition (two or three events each).
-5. Give the chassis's interface cards more than six cores. Two of them on one slow virtual CPU were the
-   bottleneck of the one slow closed-loop run that was profiled per CPU.
+Throughput could not resolve a 10% gain on this guest. A temporary trace of every duty cycle (start, four
+phases, message counts) could: the median cost per request of the cycles with 200-400 requests usually
+repeated within a few percent, although the host's other tenants shifted it by up to 20% within minutes.
+It also corrected three beliefs.
+
+- "Overheads amortize under load." Cycles of 170 and of 1,600 requests both cost over 100 ns per request.
+- "The service cards are the bottleneck." The closed loop was bound by one core at a time: one that took
+  page faults for 28% of its time, then one interface card, then the generator.
+- "Replication costs instructions." Its samples sat on first loads of peer, partition and member state. At
+  7 M lookups/s a core turns over its L2 cache and its TLB about every 300 us, by estimate, and a pair of
+  cards exchanged a message every 400 us.
+
+Cells are ns per request in a chassis service card, from alternating local runs with 6-10 M connections.
+Compilers were running on some of the other cores during the first two rows.
+
+| Change, by itself | Before | After | Kept |
+|---|---|---|---|
+| Read links in rounds after a branch-free scan; control channels every 250 us; sockets every 8 cycles | 70, 83 | 77, 72 | Yes. Unresolved in total; its own phase fell from 22-26 to 18 in cycles of 60 requests. |
+| A partition's address follows from its id; peers, partitions and slots prefetched in stages; a released verdict does not load its partition | 77, 72 | 70, 66 | Yes |
+| 8 neighbours per card, not 43 | 84, 84 | 75, 71 | No: each would inherit 12.5% of a failed card |
+| 16 neighbours | 54, 52 | 51, 45 | Yes |
+| Huge pages for the heap | 84, 84 | 90, 89 | No |
+| `prefetchnta` for table lines, to protect the other state | 67, 66, 59 | 76, 67, 73 | No |
+| Link-time optimization | 51, 45 | 50, 49 | No |
+| Reuse the lookup's slot, inline the executor, build stream items in place (six-packet connections; the run also gained streaming stores) | 209, 245 | 189, 180 | Yes |
+
+Sixteen neighbours need no change to the planner's search. A new ring orders 8 tokens per card, and repeats
+that order forwards, backwards, forwards and backwards, so a card's successors are also its predecessors.
+Later membership changes add neighbours.
+
+Reusing the slot exposed a bug that had been harmless: with an odd slot count, the batched IPv4 probe read
+past the table's end, and an insert there corrupted the arena. The simulator's small tables never showed it.
+
+The other parts have their own entries: `table-layout.md`, `table-growth.md`, `shared-memory-link.md`,
+`verdict-groups.md`, `cpu-balancing.md` and `failover-under-load.md`.
+
+## What limits the service card now
+
+The request phase costs 35 ns with 0.2 GB of tables per core, and 60 ns with the chassis's 3.4 GB. The
+host backs this guest's huge pages with small ones, so a lookup also misses in the host's page table. A
+bare loop of prefetched random updates, on four cores, took 5, 8, 9 and 16-21 ns with 32 MB, 0.2, 1 and
+3.4 GB each. The same cards cost 45-52 ns in all on 4 busy service cores, and 75-88 ns on 16.
+
+Not built: a dense cache of the hot 1% of the records. By estimate it saves 13 ns of page walks, and adds
+10 ns for the second probe.
