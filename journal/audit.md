@@ -88,9 +88,11 @@ it renames. The same seeds then gave no timeout.
    100 k connections/s. In floods, where cards also refuse unequally, it reached 59%, and 113% in a run
    that reweighted cards to 0.1. Without failovers it was at most 6%. Every addition moved 0.94 to 1.04 of
    its share. Replicating the last activity coarsely would remove the cause, at a cost on the packet path.
+   Since fixed: see [idle-timers.md](idle-timers.md).
 4. **Failovers that recur faster than a flood's timeout still fill the quota.** A UDP flood with a failover
    every 3 s refused 32,661 legitimate connections, against 114,201 without the exemption. The 1,170
-   refusals of the last flood run are not explained.
+   refusals of the last flood run are not explained. Since fixed: see [idle-timers.md](idle-timers.md), and
+   [fair-admission.md](fair-admission.md) for a defect that may explain those refusals.
 
 ## Where the audit was wrong
 

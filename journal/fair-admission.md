@@ -46,3 +46,12 @@ backfill and change of role, also while there is no flood.
 `tests/cluster/test_overload.py`, 4 + 2 cards, capacity 200,000, 40,000 flood packets and 1,000
 legitimate connections a second: at least 99.9% are admitted under spoofed, few-source, UDP and IPv6
 floods, and under the spoofed flood while a card is added, killed or removed.
+
+## Two defects found by working through the steady state
+
+Both were predicted from the formulas, and then reproduced in `AdmissionControlTest`.
+
+| Case | Cause | Fix | Legitimate connections refused: before | After |
+|---|---|---|---|---|
+| 64 destinations, records that last 40 s | The counts decayed in 4 s while the records stayed, so the flood kept taking a share of the remaining room. | While room is short, counts decay only if they add up to over half of the unconfirmed records. | 31,731 of 150,000 | At most 150, the test's limit |
+| 4 M unanswered connections a second on a busy card, all addresses distinct | Every counter exceeded the threshold. | The mean counter is subtracted from the estimate. | 1,865 of 10,000 | 0 |

@@ -74,3 +74,63 @@ cores. No run had a wrong verdict or a lost connection. The spread was not separ
 | Add | 1 M | 21 ms; p99 at 101% of that without a flood | 0 |
 | Kill | 1 M, three runs | 17, 247, 1,218 ms; the last had 588 timeouts and 94 refused saved packets | 0, 0, 1,445 |
 | Kill, before the change above; saturated already in the warm-up | 2 M | 6.5 s | 31,800 |
+
+## At half the chassis's size
+
+24 + 6 cards on 16 cores, 20 M connections, timeouts of 3 s for half-open, closed and DNS records. Other work
+ran on the other 16 cores. Each figure is one run unless stated otherwise.
+
+**The cards still did not agree.** A grant carried only the replica's own state, so some cards refused a flood
+that others admitted up to the quota; at full size the fullest was 22% above the mean. A grant now carries the
+remaining time of the refusal, less one tick for each hop, so the state reaches every card and cannot sustain
+itself.
+
+**Admitting the flood again was a spike.** Refusing a flood shortens the queue, so the refusal ended after 5 s,
+and the flood was admitted until the queue returned. One such admission of IPv6 SYNs coincided with a p99 of
+52 ms, against 2.4 ms in the stage before. The limit is now 1/8 while a flood is being refused. The limit of
+256 was also too high: the queue was 35 without a flood, and an admitted flood raised it only to between 57 and
+86. It is now 64. A polling card's queue is c u / (1 - u), for a utilization u and a cycle cost of c packets, so the
+limit depends on the utilization and not on the card's speed.
+
+**A refusal was not cheap.** Wrong guess: that the sketch was the cost. Checking the destination first and
+caching the quota still left about 160 ns a packet in a profile, of which the sketch was 25; the rest was the
+partition's state, the policy and the tracker. A cache of the refused addresses now answers straight after the
+lookup. Three cards on one core, only a flood, three alternating runs:
+
+| Service core's time for each flood packet, links included | ns |
+|---|---|
+| Without the cache | 115, 146, 170 |
+| With it | 34, 37, 29 |
+
+With everything, at 65 M packets/s (closed loops reached 89 to 126 M), 6 s for each row. No legitimate packet was
+refused, and no card suspected.
+
+| Flood | Refused | p50, p99 of saved packets | Busiest card above the mean | Fullest card |
+|---|---|---|---|---|
+| None | | 0.18, 5.3 ms | 9.6% | 2.5% |
+| Spoofed, 2.5 M/s | 87% | 0.27, 7.4 ms | 5.1% | 2.4% |
+| Spoofed, 5 M/s | 96% | 0.24, 4.7 ms | 7.0% | 2.5% |
+| Few sources | 92% | 0.26, 7.4 ms | 5.2% | 2.5% |
+| UDP | 96% | 0.35, 5.8 ms | 4.6% | 2.5% |
+| IPv6 | 99.6% | 0.24, 4.5 ms | 7.7% | 2.5% |
+| Spoofed, a card added | 94% | 0.75, 9.2 ms | 9.6% | 6.8% |
+| Spoofed, a card killed | 96% | 0.43, 18.4 ms | 54% | 6.1% |
+
+In the last row the cards no longer have equal shares of a core, and one with more of a core polls more often;
+packets were within 6.1% of the mean. The run before the cache, which also lacked later changes to rebalancing,
+had a p99 of 218 ms during the addition and 36 ms during the failover, and refused 310 connections when the card
+returned.
+
+## Twice the peak, on running cards
+
+The first run delivered 65% of the peak. The generator was the cause: it kept new connections on schedule while
+its data packets fell behind, so it sent 52 packets per connection instead of 150. Connections now follow the
+packets sent.
+
+| Layout | Closed loop | Offered twice that | Suspicions | Refused, timed out |
+|---|---|---|---|---|
+| 24 + 6 cards on 8 + 3 cores | 89 M/s | 109 M/s | 0 | 0, 0 |
+| 9 + 6 cards on 3 + 6 cores | 58 M/s | 71 M/s | 0 | 160,337, 6 |
+
+Batches are larger than in the closed loop, and identical closed loops differ by 40%, so 122% is only an
+indication. Most of the excess never reaches a card: the links push back, and it waits in the client.

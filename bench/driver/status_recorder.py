@@ -26,7 +26,7 @@ def count_suspicions(cluster: LocalCluster) -> int:
 
 
 def compute_excess(values: Sequence[float]) -> float:
-    return max(values) / statistics.mean(values) - 1
+    return max(values) / statistics.mean(values) - 1 if any(values) else 0
 
 
 class StatusRecorder:
@@ -51,20 +51,25 @@ class StatusRecorder:
 
     def get_active_cards(self, time_s: float) -> dict[int, dict[str, Any]]:
         status = self.samples[min(self.samples, key=lambda sample_s: abs(sample_s - time_s))]
-        return {card["id"]: card for card in status["service_cards"] if card["state"] == "active"}
+        return {card["pid"]: card for card in status["service_cards"] if card["state"] == "active"}
+
+    def list_increases(self, field: str, start_s: float, end_s: float) -> list[float]:
+        """Omits the cards that were not active, in one process, at both times."""
+        start = self.get_active_cards(start_s)
+        return [card[field] - start[pid][field]
+                for pid, card in self.get_active_cards(end_s).items() if pid in start]
 
     def compute_rate_excess(self, field: str, start_s: float, end_s: float) -> float:
         """Returns how far the largest increase of a service card's `field` is above the mean."""
-        start = self.get_active_cards(start_s)
-        return compute_excess([card[field] - start.get(card_id, {}).get(field, 0)
-                               for card_id, card in self.get_active_cards(end_s).items()])
+        return compute_excess(self.list_increases(field, start_s, end_s))
 
     def compute_record_excess(self, start_s: float, end_s: float) -> float:
         """Returns how far any card's owned or held records were above the mean in any sample."""
-        return max(
+        excesses = (
             compute_excess([card["owned_record_count"] + factor * card["replica_record_count"]
                             for card in self.get_active_cards(time_s).values()])
             for time_s in self.samples if start_s <= time_s <= end_s for factor in (0, 1))
+        return max(excesses, default=0)
 
     def print_balance(self, start_s: float, end_s: float) -> None:
         print(f"  above the mean from {start_s:.0f} to {end_s:.0f} s: "

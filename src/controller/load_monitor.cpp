@@ -25,16 +25,21 @@ constexpr double kSettledOverloadRatio = 1.10;
 constexpr std::uint32_t kOverloadIntervalCount = 4;
 /// Records return to a card whose load and record count are both below this fraction of the mean.
 constexpr double kUnderloadRatio = 0.9;
+/// The same for a card that is still slow, whose load is only an estimate.
+constexpr double kSlowUnderloadRatio = 0.7;
 constexpr std::uint32_t kUnderloadIntervalCount = 20;
 
 /// The fixed cost of a duty cycle, in packets.
 constexpr double kCycleCostInPackets = 64;
 /// Keeps every utilization positive.
 constexpr double kMinPacketCostSeconds = 1e-12;
-/// A card that is saturated, or has already shed records, is slow from this fraction of
-/// `min_slowdown` on.
+/// A card that is saturated, or has already shed packets, is slow from this fraction of
+/// `min_slowdown_` on.
 constexpr double kLikelySlowdownFraction = 0.65;
 constexpr double kSaturatedUtilization = 0.9;
+/// Small batches reveal the latency of a duty cycle, not a card's capacity. So any other card is
+/// slow only above this utilization, or if its busy time is kSettledOverloadRatio times the median.
+constexpr double kMinSlowUtilization = 0.4;
 /// A slow card sheds this much more than its estimate, so that noise does not cause another shift.
 constexpr double kSlowdownMargin = 1.06;
 /// Limits one step, because the utilization of a saturated card is only an estimate.
@@ -85,6 +90,18 @@ LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
   return interval;
 }
 
+bool LoadMonitor::is_slow_card(const Interval& interval, double rate_ratio,
+                               double median_busy_fraction) const {
+  const double slowdown = interval.max_load / rate_ratio - 1;
+  if ((interval.has_shed_records && rate_ratio < kUnderloadRatio) ||
+      interval.utilization > kSaturatedUtilization) {
+    return slowdown > kLikelySlowdownFraction * min_slowdown_;
+  }
+  return slowdown > min_slowdown_ &&
+         (interval.utilization > kMinSlowUtilization ||
+          interval.busy_fraction > kSettledOverloadRatio * median_busy_fraction);
+}
+
 void LoadMonitor::compute_loads(std::span<const CardReport> reports,
                                 std::span<Interval> intervals) const {
   const bool is_idle = std::none_of(intervals.begin(), intervals.end(), [](const Interval& item) {
@@ -93,6 +110,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
   std::vector<double> weights;
   std::vector<double> rates;
   std::vector<double> utilizations;
+  std::vector<double> busy_fractions;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
     Interval& interval = intervals[index];
     if (is_idle) {
@@ -101,12 +119,14 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
       interval.packet_rate = reports[index].owned_partition_count;
     }
     interval.packet_rate = std::max(interval.packet_rate, 1.0);
+    busy_fractions.push_back(interval.busy_fraction);
     weights.push_back(reports[index].weight);
     rates.push_back(interval.packet_rate / reports[index].weight);
     utilizations.push_back(
         std::max(interval.utilization, interval.packet_rate * kMinPacketCostSeconds));
   }
   const double median_weight = compute_median(weights);
+  const double median_busy_fraction = compute_median(busy_fractions);
   const double median_rate = compute_median(rates);
   const double median_utilization = compute_median(utilizations);
 
@@ -123,11 +143,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     interval.max_load = min_slowdown_ == 0
                             ? rate_ratio
                             : std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
-    const bool is_likely_slow =
-        interval.has_shed_records || interval.utilization > kSaturatedUtilization;
-    interval.is_slow =
-        interval.max_load >
-        rate_ratio * (1 + min_slowdown_ * (is_likely_slow ? kLikelySlowdownFraction : 1));
+    interval.is_slow = is_slow_card(interval, rate_ratio, median_busy_fraction);
     interval.load = interval.is_slow ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;
@@ -182,7 +198,9 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     if (history.intervals.size() > kOverloadIntervalCount) {
       history.intervals.pop_front();
     }
-    const bool is_underloaded = interval.max_load < kUnderloadRatio && interval.has_shed_records;
+    const bool is_underloaded =
+        interval.has_shed_records &&
+        interval.max_load < (interval.is_slow ? kSlowUnderloadRatio : kUnderloadRatio);
     const bool is_overloaded =
         interval.load > overload_ratio && interval.busy_fraction >= kMinBusyFraction;
     history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;

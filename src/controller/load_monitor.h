@@ -58,6 +58,7 @@ class LoadMonitor {
   };
 
   static Interval measure_interval(const CardStatistics& start, const CardStatistics& end);
+  bool is_slow_card(const Interval& interval, double rate_ratio, double median_busy_fraction) const;
   void compute_loads(std::span<const CardReport> reports, std::span<Interval> intervals) const;
   static CardTraffic summarize_history(const CardHistory& history);
   /// Returns whether a card has been overloaded, or underloaded, for long enough.

@@ -187,6 +187,16 @@ TEST_P(LoadBalancingTest, drifting_speeds_within_a_factor_of_one_and_a_half_move
   EXPECT_EQ(shift_count, 0);
 }
 
+TEST_P(LoadBalancingTest, slow_card_keeps_its_load_while_it_is_neither_busier_nor_short_of_time) {
+  start_cluster(16);
+  cycle_cost_ = 256;
+  mean_utilization_ = 0.06;
+  slowdowns_[3] = 2;
+  EXPECT_EQ(run_for(60s), 0);
+  mean_utilization_ = 0.12;
+  EXPECT_GT(run_for(60s), 0);
+}
+
 TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
   start_cluster(16);
   monitor_.set_min_slowdown_percent(0);

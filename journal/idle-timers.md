@@ -1,0 +1,57 @@
+# Idle timers across a failover
+
+## Problem
+
+A packet that changes no state is not replicated, so a replica does not know a record's age, and a repair
+restarted every timer. The repaired partitions then expired nothing for one timeout, and the card that
+returned got all of them. The [audit](audit.md) found it 24% above the mean, and about twice the mean in a
+flood. Failovers that recurred within the flood's timeout filled the quota. A record may expire late, but
+never early.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Send ages in the background | Wrong. Any record may have had a packet just before the crash, so all timers must still restart. |
+| Replicate a record's first packet in each eighth of its timeout | 54 M active UDP connections would add 3.6 M writes a second (computed). |
+| Exempt inherited records from the quota | Built earlier. It postpones the refusals, and does nothing for the balance. |
+| **Mark the records whose age the replica knows** | Below. |
+
+`kExactAgeFlag` is replicated, and says that no packet has restarted the timer since the last write. A repair
+leaves such a record's age alone. Its next packet clears the flag, which is a write, so the verdict waits for
+the replica.
+
+- Unconfirmed, closed and DNS records get the flag with the write that changes their state, at no cost. A
+  retransmitted SYN costs one write, and further ones none.
+- The expiry sweep sets it on a record that has been idle for 1/8 of its timeout. That is one more write for
+  each QUIC connection that ends.
+- That threshold alone would make most UDP packets of a nearly idle cluster wait for the replica: at 1 M
+  packets/s, each of 50 M connections is silent for about a minute. So the record must also have been idle for
+  1/8 of the mean lifetime of a record, which the sweep derives from its deletions. Where few records end, few
+  can be prolonged.
+
+The first version replicated the second of two DNS queries on one tuple, which an existing test caught. A
+packet in the same millisecond now keeps the flag.
+
+## Result
+
+6 + 2 cards, 50,000 connections, 15,000 new a second and a flood of 150,000 a second, with timeouts of 3 to
+8 s. One card is killed four times, 4 s apart, and restarted after 2 s. The new version also has the
+admission changes of [fair-admission.md](fair-admission.md), which act on neither timers nor expiry.
+
+| Flood | Fullest card above the mean: before | After | Legitimate connections refused: before | After |
+|---|---|---|---|---|
+| UDP | 95% | 11.1% | 2,858 | 0 |
+| UDP | 90% | 9.8% | 3,060 | 0 |
+| Few sources | 89% | 10.4% | 3,218 | 0 |
+
+Without the write that clears the flag, 20 of the first 140 simulator seeds fail (mutation `exact_age_write`).
+
+Not covered: a recovery from retired copies restarts all timers, and until a cluster's first confirmed records
+expire, the sweep marks no confirmed record.
+
+## The sweep
+
+The scan now builds a mask of 64 slots without branches, checks the lease once per table and step, and takes
+at least 512 slots a step, whose deletions share a message. In one profile of 24 cards on 8 cores that deleted
+0.5 M records a second, it took 1.2% of the service cores. It was not timed against the old scan.
