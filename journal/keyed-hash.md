@@ -41,3 +41,14 @@ one needs no byte reversal.
 IPv6 misses the goal. Not built: four-round AES as a universal hash for its first two blocks. It would
 cut 30 rounds to 18, about 2 ns by extrapolation, but replaces a standard construction with one that
 needs its own argument.
+
+## Adversarial tuples on a running cluster
+
+`replay` of 3.2 M packets of 40,000 IPv4 UDP connections on 4 + 2 cards, three alternating runs on a busy
+machine. The differences are within the noise.
+
+| Tuples | Seconds | Fullest card above the mean |
+|---|---|---|
+| Random | 0.59, 0.59, 0.91 | 1.6% |
+| Only the source port differs | 0.82, 0.76, 0.60 | 1.2% |
+| All in one quarter of another cluster's ring, in hash order | 0.74, 0.75, 0.66 | 0.8% |

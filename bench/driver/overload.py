@@ -3,11 +3,13 @@
 import math
 import multiprocessing
 import os
+import sys
 import time
+from contextlib import suppress
 
 from . import layout
 from .benchmark import Benchmark, Load, Options, Result
-from .local_cluster import LocalCluster
+from .local_cluster import BenchmarkError, LocalCluster
 from .status_recorder import StatusRecorder, fetch_status
 
 CONVERGENCE_LIMIT_S = 10
@@ -16,10 +18,15 @@ CONVERGENCE_LIMIT_S = 10
 def occupy_half_of_cpu(cpu: int, duration_s: float) -> None:
     """Counts its own CPU time, so that its share does not depend on the scheduler's weights."""
     os.sched_setaffinity(0, {cpu})
+    # A user who may not raise this priority could not raise the cards' either.
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     while (elapsed_s := time.monotonic() - start_time) < duration_s:
         if time.process_time() - start_cpu_time >= elapsed_s / 2:
             time.sleep(0.0002)
+    if (cpu_fraction := (time.process_time() - start_cpu_time) / duration_s) < 0.45:
+        sys.exit(f"cpu_fraction={cpu_fraction:.2f} must be at least 0.45")
 
 
 def halve_card_speed(cluster: LocalCluster, duration_s: float) -> None:
@@ -31,6 +38,8 @@ def halve_card_speed(cluster: LocalCluster, duration_s: float) -> None:
         target=occupy_half_of_cpu, args=(cpu, duration_s), daemon=True)
     process.start()
     process.join()
+    if process.exitcode != 0:
+        raise BenchmarkError(f"cannot take half of cpu={cpu} from its service card")
 
 
 def find_peak_rate(benchmark: Benchmark) -> float:
