@@ -25,7 +25,7 @@ There was no single cause. Each of these could take a card at 70% past 100%, and
 | Rule 9 sent every packet of a repaired partition through the slow path, and made each first touch a write | 25-30% of all requests, against 4% | Steady records are exempt (below) | 10%, with no extra writes after a crash |
 | An interface card read every pending request of a link, a cache miss each, whenever an entry moved one of its partitions | Up to 70 ms per cycle under backlog | The packet's handle holds its hash; a silent card is sent nothing more | 5-9 ms, once, after a pause at 175 M/s |
 | A joining card took 32 transfers from each of its sources in one pause | Not measured | Limits in records, per sender and per receiver | Mean pause 1.2 ms |
-| The backlog test (768 requests per cycle) still allowed a full window every 4 ms | A saturated card spent 15-23% of its time copying | `CopyPacer`: 0.28 M entries/s while requests queue for 1 ms; slow start | Not measured alone |
+| The backlog test (768 requests per cycle) still allowed a full window every 4 ms | A saturated card spent 15-23% of its time copying | `CopyPacer`: 0.28 M entries/s while requests queue for 1 ms; slow start | Still 12% of a core that three cards share, so copying now stops for the first 250 ms |
 | Incomplete copies took their planned size at the first write, which exhausted resident memory | New connections held for 150 ms, for 1.5 s | They grow in small steps; at most 262,144 records await a backfill | Did not recur |
 | Resizing backfilled tables faulted in more memory than the backfill had | 50 ms at the end of a return | Resizing waits for 12% growth | Not measured alone |
 | A resumed card rejoined while still applying 115 old entries | Its leases were 35 ms late | It must be within 4 entries | Did not recur |
@@ -66,8 +66,8 @@ the worst pause, which is that of a stalled card.
 ## Wrong guesses
 
 - "Serializing a partition in one step stalls the card": 47 ns per entry, 0.16 ms for 3,400.
-- "Evaluating the policy again overloads a joining card": it adds about 10% to that card's time for a few
-  seconds, and no trace showed that card as the bottleneck for this reason. Nothing is carried.
+- "Evaluating the policy again overloads a joining card": by estimate it adds 10% to that card's time for
+  a few seconds, and no trace showed that card as the bottleneck for this reason. Nothing is carried.
 - Two pauses took 180 ms to detect, and the stall allowance was suspected. `up` had seen other work on the
   machine, and had chosen a 150 ms timeout.
 - A fixed rate taken from another run is not 70% of the peak. Just after the generator has opened its

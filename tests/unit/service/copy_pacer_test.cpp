@@ -27,7 +27,8 @@ class CopyPacerTest : public testing::Test {
 };
 
 TEST_F(CopyPacerTest, copying_slows_down_but_continues_while_packets_are_delayed) {
-  EXPECT_NEAR(copy_for_one_second(true), 0.28e6, 0.01e6);
+  EXPECT_NEAR(copy_for_one_second(true), 0.17e6, 0.01e6);
+  EXPECT_NEAR(copy_for_one_second(true), 0.22e6, 0.01e6);
   now_ += 1min;  // Idle time earns no burst.
   EXPECT_NEAR(copy_for_one_second(false), 6.67e6, 0.01e6);
 }
