@@ -62,3 +62,45 @@ cycle, which no shift removes, so its busy time may stay above the mean even on 
 One seed of the model converged at 8.8% above the mean, just over the 8% trigger, and noise moved the
 ring again 34 s later. Only the sanitizer build showed it. After a shift has settled, the trigger is now
 10%. A first attempt tied that to the back-off counter, which resets after 30 s, and changed nothing.
+
+## Chasing noise
+
+On 16 + 12 cards with a core each, the ring kept moving. A trace with the speed estimate turned off showed why.
+At 5.6 M packets/s a card is over 90% busy with 10 to 20 packets per poll, and on single cards that number is 1.6
+to 2 times the median for many seconds. So small a batch measures the latency of a cycle, and that of a card at
+half speed looks the same. Neither is short of time.
+
+| Change | Effect |
+|---|---|
+| A card is slow from 55% instead of 35% | In the model, with speeds that drift within a factor of 1.5, 0 of 12 seeds move instead of 3. The window is narrow: at 50% one seed moves, and at 60% one misses the slow card. |
+| It must also be 10% busier than the median, or 40% utilized. A card that shed records for hot connections does not get the lower threshold, and one that is still slow gets records back only below 70% of the even load. | See below. |
+
+`hot-connections` and `slow-card` on 32 quiet cores, 5 M connections, 20 s, three alternating runs for each pair
+of rows. Cells are the time of the last move, in seconds.
+
+| Version | Packets/s | Hot connections | Slow card |
+|---|---|---|---|
+| Before | 60 M | 17, 15, 5 | 17, 15, 3 |
+| First change | 60 M | 3, 19, 14 | 4, 14, 18 |
+
+Wrong guess: that the first change would do, because the model passed.
+
+## Cards that share a core
+
+`up` had turned all shifts off there, because busy time follows the neighbours. But packet counts are exact,
+and the hottest connection of the `mobile` workload alone put one of 24 cards 22% above the mean. Now only the
+speed estimate is off. One shift brings the packets within 5%, and raises the fullest card from 0.4% to between
+2.5% and 3.5% above the mean.
+
+## Slowing a card for the benchmark
+
+| Method | Outcome |
+|---|---|
+| SIGSTOP and SIGCONT from Python | Unsteady: the card alternated between a standing queue and nearly full speed. |
+| A spinning process on the card's CPU | The card got 8% of the CPU. The scheduler divides the weight of the cards' session among all their CPUs. |
+| A process that spins until it has used half of the elapsed time | The card got 50%, and then 50% of the others' packets. On a later commit it got 79%, and the benchmark passed without a slow card. |
+| **The same at real-time priority, failing below 45%** | The card got 49%. |
+
+On 8 cards the record bound stops a half-speed card above half of its share. At 5.6 M packets/s a card, one run
+moved once, after 3 s. At 7.5 M, one took three shifts in 9 s, and at 15 s shifted load from a card on a slow
+virtual CPU: closer to the peak, the ring still follows real but temporary differences in speed.

@@ -16,9 +16,9 @@ CONVERGENCE_LIMIT_S = 10
 
 
 def occupy_half_of_cpu(cpu: int, duration_s: float) -> None:
-    """Counts its own CPU time, so that its share does not depend on the scheduler's weights."""
+    """Runs in short turns, and exits with an error if it got too little of the CPU."""
     os.sched_setaffinity(0, {cpu})
-    # A user who may not raise this priority could not raise the cards' either.
+    # At equal priority, a process that sleeps between its turns may get less than half.
     with suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     start_time, start_cpu_time = time.monotonic(), time.process_time()
