@@ -25,10 +25,11 @@ std::pair<Bytes, Bytes> make_connection(std::mt19937& random) {
                                     : encode_integers(2, {0x6440, random()}),
                             is_ipv6 ? encode_integers(2, {0x2001, 0xDB8, 0x8000, random()})
                                     : encode_integers(2, {0xC612, random()})};
+  static constexpr IpFields kFields{.source_host = 1, .destination_host = 1};
   const auto make_packet = [&](std::size_t side) {
     const Bytes header = make_udp_header(ports[side], ports[1 - side]);
-    Bytes packet =
-        is_ipv6 ? make_ip_packet<Ipv6Address>({}, header) : make_ip_packet<Ipv4Address>({}, header);
+    Bytes packet = is_ipv6 ? make_ip_packet<Ipv6Address>(kFields, header)
+                           : make_ip_packet<Ipv4Address>(kFields, header);
     std::ranges::copy(prefixes[side], packet.begin() + (is_ipv6 ? 8 : 12));
     std::ranges::copy(prefixes[1 - side], packet.begin() + (is_ipv6 ? 24 : 16));
     return packet;
