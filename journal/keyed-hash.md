@@ -52,3 +52,25 @@ machine. The differences are within the noise.
 | Random | 0.59, 0.59, 0.91 | 1.6% |
 | Only the source port differs | 0.82, 0.76, 0.60 | 1.2% |
 | All in one quarter of another cluster's ring, in hash order | 0.74, 0.75, 0.66 | 0.8% |
+
+## IPv6 through a universal hash
+
+The hash was 8% of an interface card, and service cards compute it one key at a time, where the latency of 30
+rounds counts in full. An IPv6 key is now compressed to one block by carry-less NH, and that block is encrypted:
+
+    block = (a0 ^ k0) * (a1 ^ k1) ^ (b0 ^ k2) * (b1 ^ k3) ^ tail
+
+a and b are the addresses in 64-bit halves, k is secret, and * multiplies polynomials over GF(2). Keys that
+differ only in the tail never collide. If they differ in a0, their blocks differ by (a0 ^ a0') * k1 plus terms
+without k1; polynomials have no zero divisors, so at most one of the 2^64 values of k1 makes that zero. The
+other halves are symmetric. A pseudorandom function of a universal hash is pseudorandom up to its collisions,
+here 2^-64 per pair, far below the 2^-32 of the output itself.
+
+Best of 2,000 passes over 256 cached keys, ns per key, three alternating runs:
+
+| | CBC-MAC | NH and one block |
+|---|---|---|
+| A batch with VAES, ordering included | 3.14, 2.88, 3.06 | 1.75, 1.87, 1.73 |
+| One key at a time, AES-NI | 9.13, 8.73, 9.18 | 2.09, 2.14, 2.07 |
+
+The pinned IPv6 value comes from OpenSSL's AES and a multiplication by shifts.

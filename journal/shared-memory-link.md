@@ -75,3 +75,8 @@ So polled links check the mutex every millisecond, and the socket covers idle li
 When both sides connect at once there are two links, and the first version polled both from the
 start. A wrote on its own link, removed the peer, then accepted B's link and wrote there; B read the
 second message first. Now a link is first read only after a check that the peer has closed no other.
+
+## Streaming stores, second attempt
+
+With one fence per duty cycle and the header's line written normally, they gain 10% of a cluster's throughput.
+See `interface-and-client-speed.md`.

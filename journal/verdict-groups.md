@@ -74,3 +74,16 @@ The cost: moving 50,000 queued packets in a failover now copies their requests, 
   data packet then looked up a hash map. A bitmap filter in front of the map took that case from 41.5
   (32.4 to 48.4) to 26.8 (24.5 to 31.5); with no failure the same runs gave 23.6.
 - Sampling at 20 kHz doubled the card's cycle time in this virtual machine.
+
+## Coalescing
+
+With 48 service cards, about 35 reply messages answer one batch, so an interface card with short cycles sent
+groups of one or two packets. A batch with at least 16 pending packets now keeps its verdicts until only
+deferred replies are missing, or until its age reaches three times (the upper quartile of the reply time minus
+20 us), at most 250 us. The limit is an age, so it adds nothing to latencies above it. `accept established` has
+its own mask, so one other verdict no longer splits the group. A generator core gains 9-15%.
+
+Not built: flushing on a timer, which leaves several groups per batch and delays the slowest packets too; and
+a limit that grows with the pending count, which one stalled card would raise for all.
+
+`interface-and-client-speed.md` has the measurements, and the third layout, which queues handles only.

@@ -29,7 +29,8 @@ struct TransportConfig {
   /// If true, the relay sends this node's messages at once, without combining them with later ones.
   bool sends_urgent_messages = false;
   /// If true, a backlogged cycle reads twice as much from shared memory, even from one link. An
-  /// interface card then sends larger messages (journal/packet-path-speed.md).
+  /// interface card then sends larger messages and gains 10%. Other nodes need short cycles for
+  /// their timers. See journal/interface-and-client-speed.md.
   bool has_long_cycles = false;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
