@@ -107,14 +107,9 @@ void ClusterDirectory::save_host_state(const HostState& state) const {
   sync_path(path_);
 }
 
-void ClusterDirectory::sync_files() const {
+void ClusterDirectory::sync_directories() const {
   for (const fs::path& directory :
        {path_ / kProcessDirectoryName, get_tls_files().authority.parent_path(), path_}) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      // The store syncs its own files, and its journal can disappear at any time.
-      const bool is_store_file = entry.path().filename().string().starts_with("metadata.db");
-      if (entry.is_regular_file() && !is_store_file) sync_path(entry.path());
-    }
     sync_path(directory);
   }
 }

@@ -37,8 +37,9 @@ class ClusterDirectory {
   bool has_host_state() const;
   HostState load_host_state() const;
   void save_host_state(const HostState& state) const;
-  /// Makes the files that a restart needs survive a power loss. The caller holds the lock.
-  void sync_files() const;
+  /// Makes the names of the files that a restart needs survive a power loss.
+  /// The caller holds the lock.
+  void sync_directories() const;
 
   /// Returns the daemons of this host, running or not, by id.
   std::vector<DaemonConfig> load_daemon_configs() const;

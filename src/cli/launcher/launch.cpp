@@ -221,7 +221,7 @@ void update_client_config(const ClusterDirectory& directory, const HostState& st
   }
   seeds.resize(std::min(seeds.size(), kMaxSeedCount));
   save_client_config(directory.get_path(), config);
-  directory.sync_files();
+  directory.sync_directories();
 }
 
 }  // namespace flowring
