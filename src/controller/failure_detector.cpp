@@ -50,7 +50,27 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   const bool is_credible =
       state_.is_reachable(reporter) && get_history(peer, now).probe_reply_time < now - timeout;
   start_probe(peer, is_credible ? timeout / 4 : timeout, now);
+  if (is_credible && probes_.at(peer).send_time == now &&
+      !std::exchange(probes_.at(peer).includes_siblings, true)) {
+    proto::ControlMessage message;
+    message.mutable_probe();  // Any reply shows that the host is up.
+    channel_.send_message(list_remote_siblings(peer), message);
+  }
   start_probe(reporter, timeout, now);
+}
+
+std::vector<NodeId> FailureDetector::list_remote_siblings(NodeId node) const {
+  const std::string& host = state_.find_member(node)->address.host;
+  std::vector<NodeId> siblings;
+  if (host != state_.find_member(self_)->address.host) {
+    for (const Member& member : state_.get_members()) {
+      if (member.address.host == host && member.node_id != node &&
+          member.role != MemberRole::kController && member.is_reachable()) {
+        siblings.push_back(member.node_id);
+      }
+    }
+  }
+  return siblings;
 }
 
 void FailureDetector::start_probe(NodeId node, Duration timeout, TimePoint now) {
@@ -316,11 +336,32 @@ void FailureDetector::find_unanswered_probes(const MemberTable& members, TimePoi
           fmt::format("{} reported it overdue by {} ms, and it did not answer a probe",
                       format_member_name(*members.find_member(reporter)),
                       to_milliseconds(state_.get_settings().suspicion_timeout));
+      find_silent_siblings(peer, members, suspicions);
     }
     if (is_unanswered(reporter)) {
       suspicions[reporter] =
           fmt::format("it reported {} overdue, but did not answer a probe itself",
                       format_member_name(*members.find_member(peer)));
+    }
+  }
+}
+
+// One entry for a whole host keeps the repair from placing new replicas on its other cards.
+void FailureDetector::find_silent_siblings(NodeId node, const MemberTable& members,
+                                           Suspicions& suspicions) const {
+  const TimePoint failure_time =
+      probes_.at(node).send_time - state_.get_settings().suspicion_timeout / 2;
+  const std::vector<NodeId> siblings = list_remote_siblings(node);
+  const auto is_silent = [&](NodeId sibling) {
+    return peers_.get_record(sibling).last_message_time < failure_time;
+  };
+  if (!probes_.at(node).includes_siblings ||
+      !std::all_of(siblings.begin(), siblings.end(), is_silent)) {
+    return;
+  }
+  for (const NodeId sibling : siblings) {
+    if (members.is_reachable(sibling)) {
+      suspicions.emplace(sibling, "no card of its host answered a probe");
     }
   }
 }

@@ -47,6 +47,8 @@ class FailureDetector {
     TimePoint deadline;
     int extension_count = 0;
     Duration runnable_extension{};
+    /// The other cards of its host were probed at the same time.
+    bool includes_siblings = false;
   };
   struct OverdueLink {
     TimePoint first_report_time;
@@ -74,6 +76,8 @@ class FailureDetector {
 
   History& get_history(NodeId node, TimePoint now);
   void start_probe(NodeId node, Duration timeout, TimePoint now);
+  /// Returns the other unsuspected cards of the host of `node`, unless this controller is there.
+  std::vector<NodeId> list_remote_siblings(NodeId node) const;
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times(TimePoint now);
@@ -90,6 +94,7 @@ class FailureDetector {
   double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
+  void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   bool has_stalled(NodeId node, TimePoint now);

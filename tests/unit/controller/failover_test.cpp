@@ -203,6 +203,26 @@ TEST_F(FailoverTest, host_failure_is_one_entry_and_loses_nothing) {
   EXPECT_EQ(get_status().same_host_partition_count, 0);
 }
 
+TEST_F(FailoverTest, interface_card_is_suspected_only_with_its_whole_host) {
+  host_count_ = 4;
+  start_cluster(12);
+  const CardId interface_card_id = kInterfaceCardId + 1;
+  for (const std::vector<CardId>& card_ids :
+       {std::vector<CardId>{2, 6, 10}, {2, 6, 10, interface_card_id}}) {
+    const RingVersion version = get_state().get_version();
+    for (const CardId card_id : card_ids) {
+      get_card(card_id).set_paused(true);
+    }
+    EXPECT_LE(measure_failover({2, 6, 10}), 40ms);
+    EXPECT_EQ(get_state().get_version(), version + 1);
+    EXPECT_THAT(list_suspected_cards(), testing::UnorderedElementsAreArray(card_ids));
+    for (const CardId card_id : card_ids) {
+      get_card(card_id).set_paused(false);
+    }
+    wait_until_balanced(card_ids);
+  }
+}
+
 TEST_F(FailoverTest, stalled_controller_suspects_nobody) {
   start_cluster(6);
   const RingVersion version = get_state().get_version();
