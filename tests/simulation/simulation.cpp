@@ -55,6 +55,8 @@ void Simulation::finish_run() {
   const std::chrono::milliseconds longest_timeout(
       cluster.config.settings.timeouts.tcp_established_ms);
   wait_until_no_defect(find_leak, longest_timeout + 3s);
+  // A report from the last fault can cause a suspicion, and so a rebalance, after the first wait.
+  wait_until_recovered();
   wait_until_no_defect(find_imbalance, {});
   count_probes();
 }
