@@ -1,5 +1,6 @@
 #include "base/text_file.h"
 
+#include <dirent.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -50,6 +51,11 @@ void write_text_file(const std::filesystem::path& path, std::string_view text) {
     throw_file_error("write", path);
   }
   std::filesystem::rename(temporary_path, path);
+}
+
+void sync_directory(const std::filesystem::path& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(path.c_str()), ::closedir);
+  if (!directory || ::fsync(::dirfd(directory.get())) != 0) throw_file_error("sync", path);
 }
 
 }  // namespace flowring

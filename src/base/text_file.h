@@ -13,7 +13,10 @@ std::string read_text_file(const std::filesystem::path& path,
                            std::size_t max_bytes = std::size_t{1} << 20U);
 
 /// Replaces `path` atomically with a file of mode 0600. A power loss leaves the old or the new
-/// content; sync the directory to exclude the old. Throws std::runtime_error.
+/// content; sync_directory() excludes the old. Throws std::runtime_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text);
+
+/// Makes the entries of the directory `path` survive a power loss. Throws std::runtime_error.
+void sync_directory(const std::filesystem::path& path);
 
 }  // namespace flowring

@@ -216,6 +216,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   void record_cluster_start() override {
     write_text_file(get_start_record_path(config_.controller),
                     format_start_record(config_.controller));
+    sync_directory(config_.controller.data_directory);
   }
 
   void handle_admin_result(AdminResult result) override {
