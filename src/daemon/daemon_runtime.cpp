@@ -41,7 +41,8 @@ SharedMapping<CpuLoadTable> map_cpu_load_file(const std::string& path) {
       ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
       operation));
   if (::lseek(file.get(), 0, SEEK_END) == 0) {
-    check_system_call(::ftruncate(file.get(), sizeof(CpuLoadTable)), operation);
+    // In a full file system, the first access to a page of a sparse file would raise SIGBUS.
+    check_system_call(::fallocate(file.get(), 0, 0, sizeof(CpuLoadTable)), operation);
   }
   return map_memory_file<CpuLoadTable>(file);
 }
