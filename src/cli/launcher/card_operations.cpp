@@ -15,6 +15,19 @@ namespace {
 
 using nlohmann::json;
 
+/// Throws if the running processes would refuse those of this executable. A replaced controller
+/// would leave the cluster without failover.
+HostState load_compatible_host_state(const ClusterDirectory& directory) {
+  HostState state = directory.load_host_state();
+  if (state.wire_version != kWireProtocolVersion) {
+    throw std::runtime_error(
+        fmt::format("the cluster uses wire protocol version {}, but this release uses version {}: "
+                    "run `down` on every host, then `up` and `join`",
+                    state.wire_version, kWireProtocolVersion));
+  }
+  return state;
+}
+
 std::set<CardId> list_selected_ids(const json& members, const CardSelection& selection) {
   std::set<CardId> ids(selection.ids.begin(), selection.ids.end());
   for (const json& member : members) {
@@ -148,7 +161,7 @@ std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
 
 json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
   AdminClient client = directory.connect();
-  const HostState state = directory.load_host_state();
+  const HostState state = load_compatible_host_state(directory);
   check_memory(inspect_machine(), counts, 0, kMinServiceCardCount);
   const CardId first_id =
       client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
@@ -203,7 +216,7 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
 json restart_card(const ClusterDirectory& directory, CardId id) {
   const TimePoint start_time = Clock::now();
   AdminClient client = directory.connect();
-  const HostState state = directory.load_host_state();
+  const HostState state = load_compatible_host_state(directory);
   const DaemonConfig daemon = find_local_daemon(directory, id);
   std::uint64_t drained_record_count = 0;
   if (daemon.role != MemberRole::kController &&
@@ -228,7 +241,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
 
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
-  const HostState state = directory.load_host_state();
+  const HostState state = load_compatible_host_state(directory);
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;
@@ -266,7 +279,7 @@ std::size_t restart_host(const ClusterDirectory& directory) {
   // This restores the redundancy that the other restarts need.
   restart_crashed_processes(directory);
   AdminClient client = directory.connect();
-  const HostState state = directory.load_host_state();
+  const HostState state = load_compatible_host_state(directory);
   std::vector<std::pair<std::string, std::function<void()>>> steps;
   for (const std::size_t index : list_local_etcd_members(state)) {
     steps.emplace_back(get_etcd_process_name(index),

@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CpuLayout, service_cpus, interfa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
-                                   controllers, uses_etcd, etcd_members)
+                                   controllers, uses_etcd, etcd_members, wire_version)
 
 namespace {
 
@@ -30,15 +30,6 @@ constexpr std::string_view kHostStateFileName = "host.json";
 /// Replaces the host state where a service manager runs the daemons.
 constexpr std::string_view kControllerConfigFileName = "controller.toml";
 constexpr std::string_view kProcessDirectoryName = "processes";
-
-void sync_path(const std::filesystem::path& path) {
-  const std::string operation = "cannot sync " + path.string();
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  // A daemon has renamed its temporary file since it was listed, and synced it before that.
-  if (descriptor < 0 && errno == ENOENT) return;
-  const FileDescriptor file(check_system_call(descriptor, operation));
-  check_system_call(::fsync(file.get()), operation);
-}
 
 }  // namespace
 
@@ -94,7 +85,9 @@ HostState ClusterDirectory::load_host_state() const {
                     path_.string()));
   }
   try {
-    return nlohmann::json::parse(read_text_file(path));
+    nlohmann::json state = nlohmann::json::parse(read_text_file(path));
+    state.emplace("wire_version", 1);  // Release 0.1.0 does not record it.
+    return state;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
   }
@@ -104,13 +97,13 @@ void ClusterDirectory::save_host_state(const HostState& state) const {
   write_text_file(path_ / kHostStateFileName, nlohmann::json(state).dump(2) + "\n");
   // The next `up` finds the store through this file, also after a power loss. The directory also
   // has the entry of the key file.
-  sync_path(path_);
+  sync_directory(path_);
 }
 
 void ClusterDirectory::sync_directories() const {
   for (const fs::path& directory :
        {path_ / kProcessDirectoryName, get_tls_files().authority.parent_path(), path_}) {
-    sync_path(directory);
+    sync_directory(directory);  // Each file was synced when it was written.
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/launcher/cpu_layout.h"
+#include "wire/message.h"
 
 namespace flowring {
 
@@ -16,6 +17,8 @@ struct EtcdMember {
 
 /// What `up` or `join` decided, and later commands on this host need.
 struct HostState {
+  /// Of the release that started the processes.
+  std::uint16_t wire_version = kWireProtocolVersion;
   /// `port` is the first port to allocate, or 0 for a random one.
   NodeAddress address;
   std::string transport;
