@@ -13,14 +13,13 @@ import pytest
 from cluster import finish_traffic, wait_until
 from synthetic_packets import ACK, SYN, Direction, pack_capture
 
-# A loaded machine may cause neither a failover nor a refusal, and no half-open record may expire.
+# No failover may begin on a loaded machine, and no half-open record may expire during a test.
 SETTINGS = [
     f"--set={assignment}"
     for assignment in (
         "suspicion_timeout_ms=1000", "lease_duration_ms=500", "max_hold_ms=3000",
         "heartbeat_timeout_ms=3000", "fragment_record_timeout_ms=6000",
         "tcp_half_open_timeout_ms=600000", "udp_unreplied_timeout_ms=600000",
-        "overload_queue_length=100000",
     )
 ]
 FLOOD_CAPACITY = 200_000

@@ -144,6 +144,9 @@ class Checker {
 
   void check_result(Step& result) {
     add_rollback_candidates(result);
+    if (!result.may_lack_replica) {
+      single_copy_candidates_.clear();  // The copies that held those states have been dropped.
+    }
     for (const auto& [key, candidate] : candidates_) {
       unexpanded_.push_back(candidate);
     }

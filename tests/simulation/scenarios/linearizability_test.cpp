@@ -48,6 +48,18 @@ TEST_F(LinearizabilityTest, rollback_undoes_only_a_write_that_one_card_held) {
   EXPECT_TRUE(is_accepted());
 }
 
+TEST_F(LinearizabilityTest, rollback_restores_no_state_from_before_the_last_complete_replica) {
+  partition_.single_copy.set_condition(true, TimePoint(5ms));
+  add_operation(kLookup, kDropUnknown, 10ms);
+  partition_.single_copy.set_condition(false, TimePoint(20ms));
+  add_operation(kSyn, kAcceptNew, 30ms);
+  partition_.single_copy.set_condition(true, TimePoint(50ms));
+  partition_.rollbacks.set_condition(true, TimePoint(100ms));
+  EXPECT_TRUE(is_accepted());
+  add_operation(kLookup, kDropUnknown, 200ms);
+  EXPECT_FALSE(is_accepted());
+}
+
 TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_handoff) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kLookup, kAcceptEstablished, 470ms);
