@@ -5,18 +5,10 @@
 #include <boost/container/flat_set.hpp>
 
 #include "base/check.h"
+#include "cluster/partition_step.h"
 #include "interface/packet_router.h"
 
 namespace flowring {
-namespace {
-
-bool holds_live_copy(const Assignment& assignment, NodeId card) {
-  return assignment.owner.holder == card ||
-         std::any_of(assignment.replicas.begin(), assignment.replicas.end(),
-                     [&](const Copy& replica) { return replica.holder == card; });
-}
-
-}  // namespace
 
 void PacketRouter::apply_assignments(RingVersion ring_version, std::uint32_t partition_count,
                                      std::span<const PartitionRange> ranges,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/peer_clock.h"
+
 namespace flowring {
 namespace {
 
@@ -95,7 +97,7 @@ RepliesHeader ReplyWriter::make_header(MessageType type, std::uint32_t batch_id,
           batch_id,
           static_cast<std::uint16_t>(count),
           static_cast<std::uint16_t>(deferred_count),
-          now.time_since_epoch() / std::chrono::nanoseconds(1)};
+          to_clock_ns(now)};
 }
 
 void ReplyWriter::remove_dead_members() {

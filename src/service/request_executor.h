@@ -86,12 +86,10 @@ class RequestExecutor {
 
   /// Grouped by partition.
   HeldRequests held_;
-  TimePoint next_retry_time_ = TimePoint::min();
   /// Later fragments without a fragment record, grouped by hash.
   HeldRequests fragments_;
   /// Hashes of fragment records written since the last retry.
   std::vector<FlowHash> written_fragment_hashes_;
-  TimePoint next_fragment_check_time_ = TimePoint::min();
   std::uint64_t orphan_fragment_count_ = 0;
 };
 

@@ -11,7 +11,7 @@
 #include "transport/transport_config.h"
 #include "wire/state_machine.h"
 
-// What the shared memory links and the UDP links have in common.
+// What shared memory, UDP and relayed links have in common.
 
 namespace flowring {
 
@@ -104,7 +104,7 @@ struct TransportCounters {
   std::map<std::string, std::uint64_t> to_map() const;
 };
 
-/// The state that a Transport shares with its two endpoints.
+/// The state that a Transport shares with its endpoints.
 struct LinkContext {
   /// Each kind is logged at most once in 10 seconds.
   enum class Warning : std::uint8_t { kVersion, kAuthentication, kAddress, kSend, kOpen };

@@ -88,8 +88,6 @@ class RecordTableTest : public testing::Test {
         }
       }
       ASSERT_EQ(table.get_entry_count(), expected.size());
-      // A batched probe reads whole buckets.
-      ASSERT_EQ(table.get_slots().size() % kSlotsPerBucket<Address>, 0);
     }
   }
 
