@@ -73,10 +73,36 @@ the worst pause, which is that of a stalled card.
 - A fixed rate taken from another run is not 70% of the peak. Just after the generator has opened its
   connections, a fifth of the packets take the slow path, so T6 and T7 now warm up for longer.
 
+## Results
+
+`bench/run.py T7 --roles service --events 2 --connections 16M --capacity 40M`, dedicated layout, on an idle
+32-core guest: three alternating runs, each at 70% of its own peak. The new commit also has the faster packet
+path and the lighter benchmark driver. Cells are each run's worst delay in ms.
+
+| Commit | M packets/s | Crash | Pause | Return | Undisturbed | Refused |
+|---|---|---|---|---|---|---|
+| 2a43fa6 | 97-110 | 86, 198, 469 | 112, 496, 837 | 220, 1,406, 1,447 | 96, 488, 815 | 0, 23,413, 23,772 |
+| 2b88c69 | 156-158 | 16, 13, 18 | 126, 75, 72 | 74, 19, 10 | 14, 18, 9 | 0 |
+| 2b88c69, round trip | | 15, 13, 17 | 79, 49, 55 | 14, 18, 9 | 8, 10, 8 | |
+
+Two copies were restored within 0.7 s, against 0.43 s before: pacing costs that time. Single runs on the
+noisier guest, none with a refusal:
+
+| Run | Worst delay, ms |
+|---|---|
+| T7, chassis, etcd, 40 M connections, 135 M packets/s, 3 events | Crash 43, pause 48, return 36 |
+| T7, dedicated, 30 M connections, 175 M packets/s, 3 events, before entries were spaced | Crash 22, pause 96, return 86 |
+| T6, half a chassis, 30 M connections, 70% of the peak, 4 events, two runs | Addition 230 and 322 (medians 46 and 50), removal 121 and 70. Handoff pause: mean 1.5, worst 31 |
+
 ## What remains
 
+- A pause still misses 50 ms. Its repair arrives after 22-25 ms. An interface card then takes 200-300 ns per
+  withheld packet, in one cycle, to mark, sort and send them, and the successors need about 8 ms more.
+  Doing that in steps, oldest first, is the next thing to try.
 - The host stalls single virtual CPUs for 15-35 ms every few seconds. One such stall during an event, plus
   the time to drain its backlog, exceeds 50 ms; undisturbed intervals of 0.3 s reached 35 and 106 ms.
 - The dedicated layout's peak is the generator's. At 70% of it the slowest worker has almost no spare time,
   and its lag, up to 600 ms in one run, counts as delay. The benchmark prints the round trip beside it.
 - With no spare core, a returning card's page faults take 4-5 ms at a time from whichever core runs them.
+  Half a chassis has one spare core, which the added card takes; in its two worst additions the generator
+  lost its core for up to 24 and 105 ms at a time.
