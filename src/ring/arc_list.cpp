@@ -5,10 +5,10 @@
 
 namespace flowring::ring_internal {
 
-ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens,
-                 const PartitionLoads& partition_loads, LoadModel& model)
-    : cards_(cards), partition_loads_(partition_loads), model_(model), card_arcs_(cards.size()) {
-  link_arcs(tokens);
+ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens, std::uint32_t partition_count,
+                 LoadModel& model)
+    : cards_(cards), model_(model), card_arcs_(cards.size()) {
+  link_arcs(tokens, partition_count);
   assign_ownerless_arcs();
   // Where the flag has no effect yet, set it, so that a single move can create a same-host replica.
   for (Arc& arc : arcs_) {
@@ -31,7 +31,7 @@ ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens,
   }
 }
 
-void ArcList::link_arcs(std::span<const Token> tokens) {
+void ArcList::link_arcs(std::span<const Token> tokens, std::uint32_t partition_count) {
   arcs_.reserve(tokens.size() * 2);
   PartitionId begin = 0;
   const auto append_arc = [&](const Token& token, PartitionId end) {
@@ -53,7 +53,7 @@ void ArcList::link_arcs(std::span<const Token> tokens) {
   for (const Token& token : tokens) {
     append_arc(token, token.position + 1);
   }
-  append_arc(tokens.front(), partition_loads_.get_partition_count());
+  append_arc(tokens.front(), partition_count);
   arcs_.front().previous = size() - 1;
   arcs_.back().next = 0;
 }
@@ -159,9 +159,8 @@ Arc ArcList::derive_arc(Arc arc) const {
 }
 
 double ArcList::account_arc(const Arc& arc, double sign) {
-  return model_.account_arc({arc.get_holders(), arc.original_holders,
-                             partition_loads_.sum_range(arc.range), arc.has_token},
-                            sign);
+  return model_.account_arc(
+      {arc.get_holders(), arc.original_holders, arc.get_load(), arc.has_token}, sign);
 }
 
 std::vector<Token> ArcList::build_tokens() const {

@@ -7,7 +7,6 @@
 
 #include "ring/card_set.h"
 #include "ring/load_model.h"
-#include "ring/partition_loads.h"
 
 namespace flowring::ring_internal {
 
@@ -25,6 +24,7 @@ struct Arc {
   bool allows_same_host_replica = false;
   bool has_token = false;
 
+  double get_load() const { return range.end - range.begin; }
   Holders get_holders() const { return {card, successors.get_replica(allows_same_host_replica)}; }
 };
 
@@ -44,8 +44,8 @@ class ArcList {
  public:
   /// `tokens` names at least two of `cards`. The arcs of other cards go to the next card clockwise,
   /// and have no original owner.
-  ArcList(const CardSet& cards, std::span<const Token> tokens,
-          const PartitionLoads& partition_loads, LoadModel& model);
+  ArcList(const CardSet& cards, std::span<const Token> tokens, std::uint32_t partition_count,
+          LoadModel& model);
 
   /// Makes every later move free of the movement penalty.
   void clear_original_holders();
@@ -64,7 +64,7 @@ class ArcList {
   std::vector<Token> build_tokens() const;
 
  private:
-  void link_arcs(std::span<const Token> tokens);
+  void link_arcs(std::span<const Token> tokens, std::uint32_t partition_count);
   void assign_ownerless_arcs();
   /// Returns `arc` with the fields that depend on the next arc recomputed.
   Arc derive_arc(Arc arc) const;
@@ -75,7 +75,6 @@ class ArcList {
   ArcIndex split_arc(ArcIndex index, PartitionId position);
 
   const CardSet& cards_;
-  const PartitionLoads& partition_loads_;
   LoadModel& model_;
   /// Index 0 begins at partition 0.
   std::vector<Arc> arcs_;

@@ -8,26 +8,23 @@
 
 namespace flowring {
 
-Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement,
-                            std::span<const double> partition_costs) {
+Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement) {
   const ring_internal::CardSet cards(up_cards);
-  const auto add_cost = [&](std::vector<double>& loads, CardId id, double cost) {
+  const auto add_partition = [&](std::vector<double>& loads, CardId id) {
     if (id != kNoCard) {
-      loads.at(cards.find_index(id)) += cost;
+      loads.at(cards.find_index(id)) += 1;
     }
   };
   std::vector<double> owned_loads(cards.size());
   std::vector<double> replica_loads(cards.size());
-  double total_cost = 0;
-  for (PartitionId partition = 0; partition < placement.partitions.size(); ++partition) {
-    const double cost = partition_costs.empty() ? 1 : partition_costs[partition];
-    add_cost(owned_loads, placement.partitions[partition].owner, cost);
-    add_cost(replica_loads, placement.partitions[partition].replica, cost);
-    total_cost += cost;
+  for (const auto& [owner, replica] : placement.partitions) {
+    add_partition(owned_loads, owner);
+    add_partition(replica_loads, replica);
   }
   Imbalance imbalance;
   for (ring_internal::CardIndex card = 0; card < cards.size(); ++card) {
-    const double fair_load = cards[card].owned_share * total_cost;
+    const double fair_load =
+        cards[card].owned_share * static_cast<double>(placement.partitions.size());
     imbalance.owned = std::max(imbalance.owned, owned_loads[card] / fair_load - 1);
     imbalance.held =
         std::max(imbalance.held, (owned_loads[card] + replica_loads[card]) / (2 * fair_load) - 1);

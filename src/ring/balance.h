@@ -13,10 +13,8 @@ struct Imbalance {
   double held = 0;
 };
 
-/// Measures `placement`, whose holders must all be among `up_cards`. `partition_costs` is empty or
-/// has one value per partition, with a positive sum.
-Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement,
-                            std::span<const double> partition_costs = {});
+/// Measures `placement`, whose holders must all be among `up_cards`.
+Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement& placement);
 
 /// Returns the highest Imbalance::owned just after the replicas of any one card are promoted.
 double measure_failover_imbalance(std::span<const RingCard> up_cards, const Placement& placement);

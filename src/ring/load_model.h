@@ -15,7 +15,7 @@ struct Holders {
   CardIndex replica = kNoCardIndex;
 };
 
-/// What one arc contributes to the loads. The unit of load is the cost of a mean partition.
+/// What one arc contributes to the loads. The unit of load is one partition.
 struct ArcLoad {
   Holders holders;
   /// The holders before planning. kNoCardIndex: that copy moves in any case.

@@ -68,7 +68,6 @@ std::vector<Token> plan_tokens(std::span<const RingCard> cards,
                                std::span<const Token> current_tokens,
                                const PlannerOptions& options) {
   ring_internal::validate_tokens(current_tokens, options.partition_count);
-  const ring_internal::PartitionLoads loads(options.partition_count, options.partition_costs);
   const CardSet card_set(cards);
   if (cards.empty()) {
     return {};
@@ -79,12 +78,14 @@ std::vector<Token> plan_tokens(std::span<const RingCard> cards,
   const std::vector<std::uint32_t> token_counts = compute_token_counts(card_set, options);
   ring_internal::Sampler sampler(compute_seed(card_set, current_tokens));
   if (has_two_remaining_cards(card_set, current_tokens)) {
-    return ring_internal::RingOptimizer(card_set, current_tokens, token_counts, loads, sampler)
+    return ring_internal::RingOptimizer(card_set, current_tokens, token_counts,
+                                        options.partition_count, sampler)
         .rebalance_ring();
   }
   const std::vector<Token> initial_tokens =
       build_initial_tokens(card_set, token_counts, options.partition_count, sampler);
-  return ring_internal::RingOptimizer(card_set, initial_tokens, token_counts, loads, sampler)
+  return ring_internal::RingOptimizer(card_set, initial_tokens, token_counts,
+                                      options.partition_count, sampler)
       .balance_new_ring();
 }
 

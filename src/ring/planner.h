@@ -16,8 +16,6 @@ struct PlannerOptions {
   /// Tokens for a card of mean weight. The planner uses more where balance needs them, and fewer
   /// where the ring has too few partitions.
   std::uint32_t virtual_node_count = kDefaultVirtualNodeCount;
-  /// The non-negative load of each partition, in any unit. Empty: all partitions are equal.
-  std::span<const double> partition_costs = {};
 };
 
 /// Returns a balanced ring for `cards` that moves as little of `current_tokens` as it can.
@@ -29,7 +27,7 @@ struct PlannerOptions {
 ///
 /// Pure and deterministic; the order of `cards` is irrelevant. Call it when an input changes, not
 /// until a fixed point: where the bounds are infeasible, each call may refine the ring further.
-/// Throws std::invalid_argument for a duplicate id, or an invalid weight, cost or token order.
+/// Throws std::invalid_argument for a duplicate id, or an invalid weight or token order.
 std::vector<Token> plan_tokens(std::span<const RingCard> cards,
                                std::span<const Token> current_tokens,
                                const PlannerOptions& options = {});

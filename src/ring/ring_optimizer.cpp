@@ -25,7 +25,7 @@ constexpr std::uint32_t kPartitionsPerSample = 32;
 constexpr std::uint32_t kMaxTournamentSize = 16;
 constexpr std::uint32_t kMaxRunLength = 1024;
 constexpr std::uint32_t kRedistributionPassCount = 6;
-/// Bounds the work of one repair stage where balance is infeasible, as with one dominant partition.
+/// Bounds the work of one repair stage where balance is infeasible.
 constexpr std::uint32_t kBaseAttemptLimit = 1500;
 constexpr std::uint32_t kAttemptLimitPerCard = 8;
 /// The repair stops after this many consecutive rounds without a move.
@@ -37,15 +37,14 @@ constexpr double kMinRelativeGain = 2e-5;
 
 RingOptimizer::RingOptimizer(const CardSet& cards, std::span<const Token> tokens,
                              std::span<const std::uint32_t> token_counts,
-                             const PartitionLoads& partition_loads, Sampler& sampler)
+                             std::uint32_t partition_count, Sampler& sampler)
     : cards_(cards),
-      partition_loads_(partition_loads),
       sampler_(sampler),
-      model_(cards, token_counts, partition_loads.get_partition_count()),
-      arcs_(cards, tokens, partition_loads, model_),
-      sample_count_(std::clamp(partition_loads.get_partition_count() / kPartitionsPerSample,
-                               kMinSampleCount, kMaxSampleCount)),
-      min_gain_(kMinRelativeGain * partition_loads.get_partition_count() / cards.size()) {}
+      model_(cards, token_counts, partition_count),
+      arcs_(cards, tokens, partition_count, model_),
+      sample_count_(
+          std::clamp(partition_count / kPartitionsPerSample, kMinSampleCount, kMaxSampleCount)),
+      min_gain_(kMinRelativeGain * partition_count / cards.size()) {}
 
 std::vector<Token> RingOptimizer::balance_new_ring() {
   arcs_.clear_original_holders();
@@ -272,7 +271,7 @@ Move RingOptimizer::draw_transfer(ArcIndex index, CardIndex recipient, Alignment
   const double equalizing_load = (source.get_excess() * source.penalty_factor -
                                   destination.get_excess() * destination.penalty_factor) /
                                  (source.penalty_factor + destination.penalty_factor);
-  const double arc_load = partition_loads_.sum_range(arc.range);
+  const double arc_load = arc.get_load();
   const double random_fraction = sampler_.draw_index(1024) / 1024.0;
   // A move of load 0 takes one partition. Its token redirects the replicas of the arc before it.
   const std::array loads{equalizing_load, equalizing_load * random_fraction, arc_load,
@@ -284,8 +283,7 @@ Move RingOptimizer::make_move(ArcIndex index, CardIndex recipient, Alignment ali
                               double load) {
   const Arc& arc = arcs_[index];
   const std::uint32_t arc_length = arc.range.end - arc.range.begin;
-  const double arc_load = partition_loads_.sum_range(arc.range);
-  const double fraction = arc_load > 0 ? std::clamp(load / arc_load, 0.0, 1.0) : 1.0;
+  const double fraction = std::clamp(load / arc_length, 0.0, 1.0);
   const auto length = std::max(static_cast<std::uint32_t>(std::rint(fraction * arc_length)), 1U);
   PartitionId begin = arc.range.begin;
   if (alignment == Alignment::kSuffix) {

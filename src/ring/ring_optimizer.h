@@ -17,7 +17,7 @@ class RingOptimizer {
  public:
   /// `tokens` names at least two of `cards`. `token_counts` holds each card's target.
   RingOptimizer(const CardSet& cards, std::span<const Token> tokens,
-                std::span<const std::uint32_t> token_counts, const PartitionLoads& partition_loads,
+                std::span<const std::uint32_t> token_counts, std::uint32_t partition_count,
                 Sampler& sampler);
   RingOptimizer(const RingOptimizer&) = delete;
   RingOptimizer& operator=(const RingOptimizer&) = delete;
@@ -70,7 +70,6 @@ class RingOptimizer {
   CardIndex draw_card(TargetedValue CardLoad::*dimension, double sign);
 
   const CardSet& cards_;
-  const PartitionLoads& partition_loads_;
   Sampler& sampler_;
   LoadModel model_;
   ArcList arcs_;

@@ -22,7 +22,6 @@ union SocketAddress {
   /// The result has an empty `host`.
   NodeAddress to_node_address() const;
   std::string to_string() const;
-  std::uint16_t get_port() const { return ntohs(storage.sin6_port); }
   SocketAddress with_port(std::uint16_t port) const {
     SocketAddress address = *this;
     address.storage.sin6_port = htons(port);

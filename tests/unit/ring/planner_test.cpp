@@ -160,19 +160,6 @@ TEST_P(HostCountTest, WeightChangeMovesLittleMoreThanTheChange) {
   EXPECT_NEAR(moved_fraction / (0.3 / 24), 1.2, 0.4);
 }
 
-TEST_P(HostCountTest, BalancesPartitionCosts) {
-  scenario_.add_cards(24);
-  scenario_.plan_ring();
-  std::vector<double> costs(kPartitionCount);
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    const double factor = scenario_.placement.partitions[partition].owner == 5 ? 1.5 : 1;
-    costs[partition] = factor * static_cast<double>(scenario_.random() % 100);
-  }
-  scenario_.options.partition_costs = costs;
-  ASSERT_GT(measure_imbalance(scenario_.cards, scenario_.placement, costs).owned, 0.4);
-  EXPECT_LE(plan_and_check(scenario_).movement.owner_fraction, 0.6 / 24);
-}
-
 TEST_P(HostCountTest, UnchangedInputMovesNothing) {
   scenario_.add_cards(24);
   scenario_.plan_ring();
@@ -223,16 +210,6 @@ TEST(PlannerTest, ResultIsIndependentOfCardOrder) {
   EXPECT_EQ(plan_tokens(scenario.cards, scenario.tokens), expected);
 }
 
-TEST(PlannerTest, OneDominantPartitionDoesNotDisturbTheOtherCards) {
-  RingScenario scenario(1, 1);
-  scenario.add_cards(16);
-  scenario.plan_ring();
-  std::vector<double> costs(kPartitionCount, 1);
-  costs[1234] = kPartitionCount / 4.0;
-  scenario.options.partition_costs = costs;
-  EXPECT_LE(scenario.plan_ring().movement.owner_fraction, 3.0 / 16);
-}
-
 TEST(PlannerTest, RejectsInvalidInput) {
   const std::vector<RingCard> cards{{1, "a"}, {2, "b"}};
   const auto expect_rejection = [](const std::vector<RingCard>& ring_cards,
@@ -249,9 +226,6 @@ TEST(PlannerTest, RejectsInvalidInput) {
   expect_rejection(cards, {{5, 1}, {5, 2}}, {}, "position=5");
   expect_rejection(cards, {{kPartitionCount, 1}}, {}, "position=65536");
   expect_rejection(cards, {}, {.partition_count = 1}, "partition_count=1");
-  const std::vector<double> costs{1, -1};
-  expect_rejection(cards, {}, {.partition_costs = costs}, "has 2 values");
-  expect_rejection(cards, {}, {.partition_count = 2, .partition_costs = costs}, "[1]=-1");
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ class RingScenario {
         std::chrono::steady_clock::now() - start_time;
     const Placement previous =
         std::exchange(placement, compute_placement(cards, tokens, options.partition_count));
-    return {measure_imbalance(cards, placement, options.partition_costs),
+    return {measure_imbalance(cards, placement),
             previous.partitions.empty() ? Movement{} : measure_movement(previous, placement),
             duration.count()};
   }
