@@ -75,3 +75,57 @@ had no user. `controller/peer_table.*` is now named after its class, and journal
 | `conntrack` tests: refused flows are sent again | **No.** Any refusal passed, `unavailable` too, which promise 4 forbids after one crash. Only `overload` is sent again now |
 
 The product passes the tightened tests.
+
+## Second review
+
+Read in full: `table`, `interface`, `client`, `ring`, `service` without inspection, the relay, the shared
+memory queue, the hasher and the tracker. Of the other modules, everything that changed since 0.1.0. The
+benchmark drivers were not read. Libraries were again judged without a new reading of their manuals.
+
+### Faults fixed
+
+| # | Fault | Evidence | Fix |
+|---|---|---|---|
+| 8 | `restart --rolling` on a cluster of 0.1.0 replaced the controller with one that no card accepted, and hung. The cluster then had no failover | Both executables | `host.json` records the wire version. Each command that would start a process in such a cluster refuses first. The changelog has the upgrade step |
+| 9 | The rename of `started-generation` was never synced, so a power loss could undo it | Reading | Its directory is synced. No test cuts the power |
+| 10 | `cpu_load_file` was sparse, so a full `/dev/shm` killed each card with a signal at its first access | A full tmpfs | It is allocated before it is mapped, and the error names the file |
+| 11 | No caller gave the planner partition costs; load shifts use weights | Reading | Removed, with their two tests. So were two duplicated helpers and three unused members |
+| 12 | `docs/overload.md` had a wrong threshold and buffer size | Reading | Corrected |
+
+Directories that 0.1.0 wrote, with SQLite and with etcd, open with their policy and settings. The SQLite one
+is now a fixture. The etcd one is too large, so that check was by hand.
+
+### Counterexamples that failed
+
+| Attempt | Why it is safe |
+|---|---|
+| Rule 9: the old owner of a transfer takes the partition back, and answers from stale steady flags | Before its release the new owner wrote nothing, and the release clears the flags |
+| Rule 9: `may_lack_writes` is cleared by a second repair while a suspected owner's copy is still retired | That needs an acknowledged backfill, whose complete copy ends any recovery before the older one is a source |
+| A rollback restores a record whose deletion two cards held | The old copy becomes a source only for a copy that covers every later write, tombstones included |
+| Rollbacks repeat without end | Each one leaves no interval without a replica after any retired copy |
+| A reused lookup slot is stale | Between lookup and use only a write moves entries, and every write raises `last_write_number` |
+| A relay's restart repeats a nonce | Its UDP node id is random for each incarnation. Only the shared memory id is derived |
+| A control message arrives between two control polls, and the reader sleeps | `begin_sleep()` checks both channels and forces the next poll |
+
+### Left as it is
+
+- A partition that is rolled back and then declared lost counts twice in `lost_partition_count`.
+- A cluster that ends without `down` leaves its 128 KiB `cpu_load_file` until the next boot.
+- `RelayedEndpoint` and `UdpEndpoint` keep one number for each peer incarnation that they have ever had.
+- `failure_detector.cpp` has 453 lines, and both probes members and decides on rejoins.
+
+### Changes to tests since 0.1.0
+
+| Change | As strict as before? |
+|---|---|
+| `test_overload.py`: `overload_queue_length=100000` | **No.** It disabled overload refusals in the commit that made them more eager. Removed; the tests pass with the default, the flood tests also on two cores |
+| History check: a rollback may restore an earlier state | **No.** The state could be from any earlier time without a replica. It is now limited to the current one |
+| `sizing_test`: only the suspicion timeout was compared | **No.** All settings are compared again |
+| Loss check: the last reachable card's death no longer excuses a loss | Stricter |
+| Single faults: three cards, and real restarts with downtime | Stricter. A seed now gives another schedule |
+| Soak: convergence needs healthy etcd members | Yes for single faults. A fault no longer overlaps a member's catch-up |
+| `test_hosts.py`: `down --no-wait` | Yes. It is the earlier `down` |
+| `backlog_monitor_test`: no immediate second refusal, and the state passes between all cards | The behaviour was replaced, and new tests cover its hysteresis and its end |
+| `record_table_test`: updates the plan and waits for resident pages | Yes. The card does both, and the bounds are unchanged |
+| `relay_test`: ten envelopes per datagram. `transport_test`: also relayed links, with one more sleep for them alone | Stricter |
+| `deferred_packets_test`, `classifier_test`, `request_pool_test`, client tests, the IPv6 hash value | Yes. They add cases or follow a changed interface |

@@ -1,8 +1,11 @@
 """Daemons in the foreground, with hand-written configuration files."""
 
+import os
+import subprocess
+
 import pytest
 
-from cluster import wait_until
+from cluster import Cluster, wait_until
 
 CONFIG = """id = 100  # Unique in the cluster.
 key_file = "cluster.key"
@@ -49,3 +52,17 @@ def test_errors_name_the_line_and_key(cluster):
         assert message in cluster.run_failing("service-card", "--config", path)
     path.write_text("")
     assert "'id' is required" in cluster.run_failing("controller", "--config", path)
+
+
+def test_cpu_load_file_in_a_full_file_system_is_an_error(cluster, tmp_path):
+    mount_point = tmp_path / "full"
+    mount_point.mkdir()
+    script = 'mount -t tmpfs -o size=4k none "$0" && echo > "$0/filler" && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, mount_point]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("requires a mount namespace")
+    cpus = [min(os.sched_getaffinity(0))]
+    path = write_config(
+        cluster, f'cpus = {cpus}\nshared_cpus = {cpus}\ncpu_load_file = "{mount_point}/loads"')
+    errors = Cluster(cluster.directory, prefix).run_failing("service-card", "--config", path)
+    assert f"cpu_load_file={mount_point}/loads: No space left on device" in errors

@@ -39,5 +39,16 @@ TEST(TextFileTest, new_content_is_synced_before_it_replaces_the_old) {
   std::filesystem::remove(path);
 }
 
+TEST(TextFileTest, sync_directory_syncs_the_directory_itself_or_throws) {
+  std::filesystem::path synced_path;
+  fsync_observer = [&](int descriptor) {
+    synced_path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
+  };
+  sync_directory(testing::TempDir());
+  fsync_observer = nullptr;
+  EXPECT_EQ(synced_path, std::filesystem::canonical(testing::TempDir()));
+  EXPECT_THROW(sync_directory(synced_path / "no such directory"), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace flowring
