@@ -58,6 +58,7 @@ class Load:
     settings: Sequence[str] = ()
     is_above_peak: bool = False
     # The load starts only when the cards have resized their tables for the open connections.
+    # It then opens no connections of its own, unless `connection_count` is set.
     awaits_resizing: bool = False
     # Runs during the measured interval, and receives its duration in seconds.
     observe_cluster: Callable[[LocalCluster, float], None] | None = None
@@ -105,7 +106,7 @@ class Benchmark:
             if load.awaits_resizing:
                 self.open_connections(cluster, connection_count)
                 cluster.wait_for_constant_memory()
-                connection_count = 0
+                connection_count = load.connection_count or 0
             output = cluster.run_generator(
                 lambda: load.observe_cluster and load.observe_cluster(cluster, load.duration_s),
                 f"--connections={connection_count}",

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import flood, layout, overload, redis_peer
+from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_failovers, measure_membership_changes
 from .measurement import Measurement
@@ -85,6 +85,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
+    "workloads": workloads.measure_workloads,
     "soak": run_soak,
     "redis": redis_peer.measure_redis,
 }

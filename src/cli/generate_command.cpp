@@ -133,8 +133,13 @@ void add_workload_options(CLI::App& command, GeneratorOptions& options) {
           [](const std::string& text) { return text == "max" ? "inf" : expand_count(text); })
       ->type_name("COUNT|max")
       ->default_str("1M");
-  add_count_option(command, "--connection-rate", options.connection_rate,
-                   "New connections a second; by default the packet rate over 150");
+  add_count_option(
+      command, "--connection-rate", options.connection_rate,
+      "New connections a second; by default the packet rate over --packets-per-connection");
+  command
+      .add_option("--packets-per-connection", options.packets_per_connection,
+                  "Packets sent for each new connection")
+      ->excludes("--connection-rate");
   command.add_option("--ipv6-fraction", options.ipv6_fraction, "IPv6 share of the connections");
   add_count_option(command, "--hot-connections", options.hot_connection_count,
                    "Connections that share --hot-fraction; 0 keeps the profile's distribution");

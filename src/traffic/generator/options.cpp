@@ -21,7 +21,7 @@ std::optional<double> get_requested_connection_rate(const GeneratorOptions& opti
   if (options.connection_rate || options.packet_rate == kMaxRate || !options.has_data_packets()) {
     return options.connection_rate;
   }
-  return options.packet_rate / kDefaultPacketsPerConnection;
+  return options.packet_rate / options.packets_per_connection;
 }
 
 void validate_options(const GeneratorOptions& options) {
@@ -29,6 +29,7 @@ void validate_options(const GeneratorOptions& options) {
   check_range("--connections", static_cast<double>(options.connection_count), 0, 2e9);
   check_range("--packet-rate", options.packet_rate == kMaxRate ? 0 : options.packet_rate, 0, 1e11);
   check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
+  check_range("--packets-per-connection", options.packets_per_connection, 5, 1e9);
   check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
   check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
   check_range("--hot-connections", options.hot_connection_count, 0,

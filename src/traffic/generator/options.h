@@ -42,6 +42,8 @@ struct GeneratorOptions {
   std::uint64_t connection_count = 100'000;
   double packet_rate = 1e6;
   std::optional<double> connection_rate;
+  /// Gives the connection rate, if that is not set.
+  std::uint32_t packets_per_connection = 150;
   double ipv6_fraction = 0.7;
   /// If positive, this many connections share `hot_packet_fraction` of the data packets equally, in
   /// place of the profile's distribution.
@@ -83,8 +85,6 @@ struct GeneratorOptions {
     return profile == Profile::kMobile || profile == Profile::kUniform;
   }
 };
-
-inline constexpr double kDefaultPacketsPerConnection = 150;
 
 /// Returns nothing if connections open in proportion to the packets that are sent.
 std::optional<double> get_requested_connection_rate(const GeneratorOptions& options);

@@ -46,6 +46,7 @@ StreamConfig plan_legitimate_stream(const GeneratorOptions& options, std::uint32
   config.burst_fraction = get_family_fraction(options.ipv6_fraction, is_ipv6) /
                           std::max(options.ipv6_fraction, 1 - options.ipv6_fraction);
   // The default rate follows the packets, so a generator that falls behind keeps its mix.
+  config.packets_per_connection = options.packets_per_connection;
   if (options.connection_rate) {
     config.connection_rate = *options.connection_rate * share;
   }

@@ -18,6 +18,7 @@ struct StreamConfig {
   double burst_fraction = 1;
   /// If absent, connections open in proportion to the packets sent.
   std::optional<double> connection_rate;
+  std::uint32_t packets_per_connection = 0;
   /// If present, the load consists of connections of this class and has no data packets.
   std::optional<ConnectionClass> exclusive_class;
   std::uint32_t session_count = 0;

@@ -193,8 +193,7 @@ void Workload::append_new_connections(PacketBatch& batch, std::uint32_t due_coun
     due_connection_count =
         static_cast<std::uint64_t>(to_seconds(now - load_start_) * *config_.connection_rate);
   } else if (!config_.exclusive_class) {
-    due_connection_count =
-        load_packet_count_ / static_cast<std::uint64_t>(kDefaultPacketsPerConnection);
+    due_connection_count = load_packet_count_ / config_.packets_per_connection;
   }
   while (new_connection_count_ < due_connection_count && has_room(batch, due_count)) {
     start_connection(draw_connection_class(), batch);

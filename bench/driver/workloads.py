@@ -1,0 +1,59 @@
+"""The closed-loop rate of the dedicated layout under workloads other than the default one."""
+
+import ipaddress
+import random
+import shlex
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from .benchmark import Benchmark, Load, Options, Result
+from .layout import Layout, get_scale_factor
+
+LAYOUT = Layout(16, 12, 10_000_000, 24_000_000)
+LOAD = Load(duration_s=2, warm_up_s=2)
+EXAMPLE_POLICY_PATH = Path(__file__).parents[2] / "examples/mobile_core.nft"
+RULE_COUNT = 10_000
+
+
+def make_large_policy(seed: int) -> str:
+    """Adds rules to the example policy that accept only packets which it accepts anyway."""
+    generator = random.Random(seed)
+    rules = []
+    for _ in range(RULE_COUNT):
+        family, prefix = generator.choice([("ip", "100.64.0.0/10"), ("ip6", "2001:db8:1000::/36")])
+        network = ipaddress.ip_network(prefix)
+        address = network[generator.randrange(network.num_addresses)]
+        subnet = ipaddress.ip_network(f"{address}/{network.prefixlen + generator.randint(8, 14)}",
+                                      strict=False)
+        rules.append(f"{family} saddr {subnet} {generator.choice(['tcp', 'udp'])} dport "
+                     f"{generator.randint(1, 500)}-{generator.randint(500, 9000)} accept\n")
+    next_rule = "ip saddr $subscribers_ipv4"
+    return EXAMPLE_POLICY_PATH.read_text().replace(next_rule, "".join(rules) + next_rule)
+
+
+def measure_workloads(options: Options) -> Result:
+    """packets/s of the dedicated layout under other workloads; the figure is the lowest"""
+    results = []
+
+    def measure(name: str, load: Load, variant_options: Options = options,
+                layout: Layout = LAYOUT) -> None:
+        print(f"{name}:")
+        results.append((Benchmark(variant_options, layout).measure_main_load(load), name))
+
+    for argument in ("--profile=mobile", "--ipv6-fraction=0", "--ipv6-fraction=1",
+                     "--profile=uniform", "--profile=misses"):
+        measure(argument, replace(LOAD, profile_arguments=[argument]))
+    # Ended connections keep their records for longer than the run lasts.
+    measure("10 packets per connection",
+            replace(LOAD, profile_arguments=["--packets-per-connection=10"], awaits_resizing=True,
+                    connection_count=5_000_000 * get_scale_factor(LAYOUT)),
+            layout=replace(LAYOUT, capacity=80_000_000))
+    measure("a table at capacity", replace(LOAD, profile_arguments=["--connection-rate=0"]),
+            layout=replace(LAYOUT, capacity=LAYOUT.connection_count))
+    with tempfile.NamedTemporaryFile("w", suffix=".nft") as policy_file:
+        print(make_large_policy(options.seed), file=policy_file, flush=True)
+        up_arguments = f"{options.up_arguments} --policy={shlex.quote(policy_file.name)}"
+        measure(f"{RULE_COUNT} rules", LOAD, replace(options, up_arguments=up_arguments))
+    slowest, name = min(results, key=lambda result: result[0].packet_rate)
+    return Result(slowest.packet_rate, f"packets/s with {name}", [item for item, _ in results])
