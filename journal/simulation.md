@@ -37,7 +37,7 @@ One suspected bug is none. An owner without a replica answers without a lease, e
 - **The oracle excused too much.** It let the last reachable card answer any packet without effect, as the protocol's text allows. That card accepted a SYN-ACK and forgot it, and the traffic generator found the resulting wrong verdicts on a real cluster after 50,000 seeds had passed. Now only a change after the handshake may go unrecorded.
 - **The faults were too dense and the traffic too write-heavy.** Removing the wait of rule 3 failed 0 of 3,000 seeds, and removing the lease only 7: an isolated owner blocks on its first write and gives no more answers. A profile with a read-only client and back-to-back failovers raised these to 20 of 1,305 and 20 of 332.
 - **Two checks were stricter than the promises.** Later fragments may be decided in any order. The planner's tolerance is 5.5 partitions, which exceeds 15% only below 37 partitions per card; real clusters have at least 65.
-- **The balance check could run during a rebalance.** In seed 2813 at d09be7c, the last cut caused a suspicion 19 ms after it had ended, just after the run's wait for balance. The check ran 23 ms after that card's rejoin. It now waits for the controller to report balance again, and keeps its bound.
+- **The balance check could run during a rebalance.** In seed 2813 at d09be7c, the last cut caused a suspicion 19 ms after it had ended, just after the run's wait for balance. The check ran 23 ms after that card's rejoin. It now waits for the controller to report balance again, and keeps its bound. Likewise, an append with an unknown outcome could take effect after that wait, and start a failover during the 50 ms check of the copies. Recovery is now awaited only once such appends have ended.
 - **The simulated operator broke its own premises.** It restarted one of three cards during a "single" fault, and did not remove by force a card whose join was committed after its crash.
 
 ## Mutations

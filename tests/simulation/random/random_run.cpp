@@ -156,6 +156,8 @@ void run_random_simulation(Environment& environment) {
   if (profile == Profile::kConcurrentFaults) {
     supervise_cluster(simulation.cluster);
   }
+  // An append with an unknown outcome is a fault until it can no longer take effect.
+  environment.run_for(2 * Store::kMaxUnknownOutcomeLatency);
   simulation.wait_until_recovered();
   workload.stop_traffic();
   simulation.finish_run();

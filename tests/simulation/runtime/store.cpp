@@ -6,7 +6,8 @@ void Store::start_request(const StoreRequest& request,
                           const std::function<void(const StoreResult&)>& handle_result) {
   Random& random = environment_.random;
   const bool is_unknown = outage_count > 0 || random.draw_boolean(unknown_outcome_probability);
-  const Duration latency = random.draw_duration(100us, is_unknown ? 30ms : max_latency);
+  const Duration latency =
+      random.draw_duration(100us, is_unknown ? kMaxUnknownOutcomeLatency : max_latency);
   const auto result = std::make_shared<StoreResult>();
   result->kind = request.kind;
   result->outcome = StoreResult::Outcome::kUnknown;

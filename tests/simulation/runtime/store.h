@@ -11,6 +11,9 @@ class Store {
  public:
   using Observer = std::function<void(const StateChange&)>;
 
+  /// Until the result. The request may take effect until twice as late.
+  static constexpr Duration kMaxUnknownOutcomeLatency = 30ms;
+
   explicit Store(Environment& environment) : environment_(environment) {}
 
   /// Runs `request` after a delay, and calls `handle_result` after another.
