@@ -22,6 +22,8 @@ constexpr Duration kElectionAllowance = std::chrono::seconds(2);
 /// On its own host, the controller can tell a card that waits for a CPU from one that has stopped.
 constexpr std::uint32_t kSingleHostSuspicionTimeoutMs = 16;
 constexpr std::uint32_t kSharedCoreSuspicionTimeoutMs = 150;
+/// A card sends no heartbeat while it loads its first snapshot, and all cards do so together.
+constexpr std::uint32_t kCardStartTimeMs = 200;
 /// Under load, the longest round trip is many times the median of idle hosts.
 constexpr int kRoundTripSafetyFactor = 32;
 
@@ -87,7 +89,8 @@ SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
           {"lease_duration_ms", std::to_string(suspicion_ms * 4 / 5)},
           {"max_hold_ms", std::to_string(hold_ms)},
           {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},
-          {"heartbeat_timeout_ms", std::to_string(hold_ms)},
+          {"heartbeat_timeout_ms",
+           std::to_string(std::max(hold_ms, kCardStartTimeMs * cards_per_core))},
           {"fragment_record_timeout_ms",
            std::to_string(std::max(Timeouts{}.fragment_record_ms, 2 * hold_ms))}};
 }

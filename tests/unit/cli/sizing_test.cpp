@@ -55,6 +55,11 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
   }
 }
 
+TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
+  EXPECT_EQ(choose_timeouts(make_machine(8), {960, 40}, {}).at("heartbeat_timeout_ms"), "25000");
+  EXPECT_EQ(choose_timeouts(make_machine(8), {14, 2}, {}).at("heartbeat_timeout_ms"), "1000");
+}
+
 TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
   const auto choose_timeout = [](int round_trip_us) {
     return choose_timeouts(make_machine(32), {8, 4},
