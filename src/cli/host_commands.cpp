@@ -117,7 +117,7 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       ->expected(2)
       ->type_name("ADDRESS[:PORT]");
   command.add_option("--relay-port", cluster.relay_port,
-                     "Combine the frames between two hosts, with a relay at this port of each");
+                     "Combine the messages between two hosts, with a relay at this port of each");
   command.callback([arguments, &options] { run_up_command(*arguments, options); });
 }
 

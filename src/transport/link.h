@@ -68,7 +68,7 @@ void read_links(std::vector<LinkType*>& links, std::vector<InboundMessage>& mess
       ++first_deferred;
     }
   }
-  std::ranges::rotate(links, first_deferred);
+  std::rotate(links.begin(), first_deferred, links.end());
   std::erase_if(links, [](LinkType* link) {
     link->is_readable = link->has_message(Channel::kControl) || link->has_message(Channel::kData);
     return !link->is_readable;

@@ -94,7 +94,8 @@ bool HostRelay::receive_remote_messages() {
 
 void HostRelay::handle_remote_message(const InboundMessage& message) {
   ByteReader reader(message.bytes);
-  if (const auto* source = reader.read_value<RelayMessageHeader>()) {
+  const auto* source = reader.read_value<RelayMessageHeader>();
+  if (source != nullptr && source->relay_address.has_valid_family()) {
     RemoteHost& host = find_or_add_host(source->relay_address);
     host.record_sender(message.sender);
     RelayMessageHeader header = *source;

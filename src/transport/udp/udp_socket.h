@@ -22,6 +22,9 @@ union SocketAddress {
   /// The result has an empty `host`.
   NodeAddress to_node_address() const;
   std::string to_string() const;
+  bool has_valid_family() const {
+    return storage.sin6_family == AF_INET || storage.sin6_family == AF_INET6;
+  }
   SocketAddress with_port(std::uint16_t port) const {
     SocketAddress address = *this;
     address.storage.sin6_port = htons(port);

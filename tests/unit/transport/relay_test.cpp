@@ -105,9 +105,11 @@ TEST_F(RelayTest, counts_truncated_envelopes_and_unknown_receivers) {
   for (const std::size_t size : {sizeof source - 1, message.size() - 1, message.size()}) {
     ASSERT_TRUE(sender.send_text(sender.events[0].peer, message.substr(0, size)));
   }
+  ASSERT_TRUE(
+      sender.send_text(sender.events[0].peer, "\xFF" + message.substr(1)));  // The address family.
   EXPECT_TRUE(run_with_relays_until({&sender}, [&] {
     const TransportCounters& counters = relays[0]->get_counters();
-    return counters.udp_dropped_malformed == 2 && counters.udp_dropped_wrong_receiver == 1;
+    return counters.udp_dropped_malformed == 3 && counters.udp_dropped_wrong_receiver == 1;
   }));
 }
 
