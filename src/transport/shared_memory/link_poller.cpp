@@ -41,7 +41,8 @@ void LinkPoller::read_data_messages(std::span<SharedMemoryLink* const> links,
     return;
   }
   if (const SharedMemoryLink* link = std::exchange(first_deferred_link_, nullptr)) {
-    std::ranges::rotate(ready_links, std::ranges::find(ready_links, link, &ReadyLink::link));
+    std::rotate(ready_links.begin(), std::ranges::find(ready_links, link, &ReadyLink::link),
+                ready_links.end());
   }
   for (const ReadyLink& ready : ready_links) {
     read_links_.push_back(ready.link);
