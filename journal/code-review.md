@@ -129,3 +129,5 @@ is now a fixture. The etcd one is too large, so that check was by hand.
 | `record_table_test`: updates the plan and waits for resident pages | Yes. The card does both, and the bounds are unchanged |
 | `relay_test`: ten envelopes per datagram. `transport_test`: also relayed links, with one more sleep for them alone | Stricter |
 | `deferred_packets_test`, `classifier_test`, `request_pool_test`, client tests, the IPv6 hash value | Yes. They add cases or follow a changed interface |
+| The simulator waits for delayed appends, and for balance again before its last check | Yes. An append in transit is still a fault, and no bound changed |
+| The relayed case of `control_message_overtakes_a_full_data_channel` | It raced with the relay thread, and failed 4 of 100 runs under ASan. It now steps the relays itself, with the same bound |

@@ -92,15 +92,25 @@ TEST_P(LinkTest, simultaneous_open_keeps_order_on_both_channels) {
 }
 
 TEST_P(LinkTest, control_message_overtakes_a_full_data_channel) {
+  relay_thread = {};  // It would deliver data before the control message is sent.
   std::size_t sent_count = 0;
   while (first.send_text(second.id, std::string(1000, 'd'))) {
     ASSERT_LT(++sent_count, 2000U);
   }
   EXPECT_GT(sent_count, 400U);
   ASSERT_TRUE(first.send_text(second.id, "lease", Channel::kControl));
-  ASSERT_TRUE(run_both_until([&] { return !second.control_messages.empty(); }));
+  ASSERT_TRUE(run_both_until([&] {
+    if (GetParam() == kRelayed) {
+      hosts.run_relays();
+      std::this_thread::sleep_for(1ms);  // Each cycle then polls the control channels.
+    }
+    return !second.control_messages.empty();
+  }));
   EXPECT_LE(second.data_messages.size(), kChannelByteBudget / 1000 + 1);
-  EXPECT_TRUE(run_both_until([&] { return second.data_messages.size() == sent_count; }));
+  EXPECT_TRUE(run_both_until([&] {
+    hosts.run_relays();
+    return second.data_messages.size() == sent_count;
+  }));
 }
 
 TEST_P(LinkTest, removal_resets_the_peer_and_sending_reopens) {
