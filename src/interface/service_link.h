@@ -91,6 +91,11 @@ class alignas(64) ServiceLink {
   void discard_batches();
 
   void record_timing(const RepliesHeader& header, TimePoint now) {
+    // The batches that were sent without a reading will be rejected, and no later one may overtake
+    // them. This reply has no redirect to show that if its batch is empty or cancelled.
+    if (!clock_.has_reading(now)) [[unlikely]] {
+      suspend_sending();
+    }
     clock_.record_reading(header.clock_ns, now);
     if (header.header.type == MessageType::kReplies) {
       round_trip_.record_reply(header.batch_id, now);

@@ -26,9 +26,11 @@ class PeerClock {
     reading_time_ = now;
   }
 
+  bool has_reading(TimePoint now) const { return now <= reading_time_ + kMaxReadingAge; }
+
   /// Converts `local_deadline` to the peer's clock.
   std::int64_t compute_deadline(TimePoint local_deadline, TimePoint now) const {
-    if (now > reading_time_ + kMaxReadingAge) {
+    if (!has_reading(now)) {
       return kExpiredDeadline;
     }
     const Duration max_drift = (now - reading_time_) / 100;
