@@ -84,4 +84,11 @@ Removing each new fix in turn left one scenario passing, and its trace showed bu
 
 Seed 59915 at 443de7a never converged. A card was admitted, suspected and removed before its first snapshot reached it. It still asked to join, and was admitted again as the same incarnation. It then applied messages that it had held, from streams that its peers had since started again, and one peer reported it overdue for good. Controllers now remember the members of the last 16,384 entries, and tell such a card to exit. A controller that restarts from a later snapshot does not know them.
 
+## Two failures of seeds 1 to 100,000 at 2484228
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 26670 | A packet overtook an earlier one of its ingress. A link without a reading of the service card's clock sends batches that are certain to be rejected. The first rejection suspended the link only through its packets, and those had been cancelled, so the next batch had a valid deadline | The first reading suspends the link |
+| 19126 | New cards had just been limited to fetching their snapshot from the leader. The leader died after admitting three, which could not vote without the log, so none was elected | Any controller that knows no leader offers the log |
+
 [planned-stops.md](planned-stops.md) has the death of the last reachable card, which this entry had left unfixed.

@@ -64,10 +64,8 @@ class MemberAgent::Implementation {
       agent_.removal_reason_ = message.heartbeat_reply().removal_reason();
       return;
     }
-    // Until the log lists this card, a fetch would return a state without it. Only the leader
-    // knows that a snapshot is already on its way.
-    const proto::HeartbeatReply& reply = message.heartbeat_reply();
-    if (agent_.is_joined() || (reply.is_member() && reply.is_leader())) {
+    // Until the log lists this card, a fetch would return a state without it.
+    if (agent_.is_joined() || message.heartbeat_reply().is_member()) {
       replicator_.note_peer_version(sender, message.ring_version(), now);
     }
     session_.handle_message(sender, message);

@@ -184,7 +184,9 @@ class Controller::Implementation {
     proto::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
     // A leader without a store lets the cards turn to another controller.
     reply.set_is_leader(is_leader() && store_.is_available(now));
-    reply.set_is_member(!state_.is_confirmed_dead(peer));
+    // This makes a new card fetch a snapshot, and only the leader knows whether one is on its way.
+    // Without a leader the card must fetch from here, because it needs the log to elect one.
+    reply.set_is_member(!state_.is_confirmed_dead(peer) && !has_other_leader());
     reply.set_removal_reason(std::move(removal_reason));
     if (!channel_.is_blocked(peer)) {
       channel_.send_message(peer, message);

@@ -204,6 +204,33 @@ TEST_F(EdgeCaseTest, card_that_is_removed_before_its_first_snapshot_does_not_joi
   EXPECT_FALSE(card.is_alive());
 }
 
+TEST_F(EdgeCaseTest, cards_without_a_snapshot_elect_a_successor_of_the_leader_that_admitted_them) {
+  constexpr int kNewCardCount = 8;  // More than half of all cards.
+  controller_.crash_process(false);
+  cluster_.injector.commit_entry([&](EntryBuilder& builder) {
+    for (int index = 0; index < kNewCardCount; ++index) {
+      builder.update_member(
+          make_member(cluster_.add_member(MemberRole::kServiceCard).get_config()));
+    }
+  });
+  const MemberProcess& successor = cluster_.start_member(kFirstControllerId);
+  EXPECT_TRUE(environment_.run_until(
+      [&] { return cluster_.get_state().get_leader() == successor.node_id; }, 2s));
+}
+
+TEST_F(EdgeCaseTest, no_packet_overtakes_a_batch_that_was_sent_without_a_clock_reading) {
+  const auto reply_cut = cut_data(a_, interface_);
+  const auto syn = submit_packet(kSyn);
+  const auto request_cut = cut_data(interface_, a_);
+  commit_repair(b_, c_);  // Cancels the first attempt, and sends a second one.
+  network_.remove_cut(reply_cut);
+  environment_.run_for(1ms);
+  const auto syn_ack = submit_packet(kSynAck);
+  network_.remove_cut(request_cut);
+  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
+}
+
 TEST_F(EdgeCaseTest, two_interface_cards_do_not_restart_together) {
   resume_controller();
   const auto make_restart = [](CardId card_id) {
