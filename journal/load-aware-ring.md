@@ -75,15 +75,27 @@ half speed looks the same. Neither is short of time.
 | A card is slow from 55% instead of 35% | In the model, with speeds that drift within a factor of 1.5, 0 of 12 seeds move instead of 3. The window is narrow: at 50% one seed moves, and at 60% one misses the slow card. |
 | It must also be 10% busier than the median, or 40% utilized. A card that shed records for hot connections does not get the lower threshold, and one that is still slow gets records back only below 70% of the even load. | See below. |
 
-`hot-connections` and `slow-card` on 32 quiet cores, 5 M connections, 20 s, three alternating runs for each pair
+`hot-connections` and `slow-card` on 32 cores, 5 M connections, 20 s, three alternating runs for each pair
 of rows. Cells are the time of the last move, in seconds.
 
 | Version | Packets/s | Hot connections | Slow card |
 |---|---|---|---|
 | Before | 60 M | 17, 15, 5 | 17, 15, 3 |
 | First change | 60 M | 3, 19, 14 | 4, 14, 18 |
+| First change | 80 M | (17), 2, 3 | (19), 19, 6 |
+| Both changes | 80 M | (19), 3, 2 | (19), 11, 18 |
+
+The versions also differ in the packet path. The runs in parentheses are invalid: the host withheld about 290 s
+of CPU time from each pair, packets timed out, and one status showed a card's records 47% above the mean, for a
+reason that was not established. In the others, busy time was within 3.5% of the mean, and packets and records
+within 10%.
 
 Wrong guess: that the first change would do, because the model passed.
+
+A slow card that has rightly shed half of its packets can still have twice the median's batches, and so looked
+overloaded again. It now sheds more only under the second change's condition. On 10 + 4 cards at 45 M packets/s, two
+runs then moved once, after 3 and 4 s, and its busy time fell from 20% and 11% above the mean to under 5%. This last
+change was not timed on 16 cards, nor against its predecessor.
 
 ## Cards that share a core
 

@@ -37,8 +37,8 @@ constexpr double kMinPacketCostSeconds = 1e-12;
 /// `min_slowdown_` on.
 constexpr double kLikelySlowdownFraction = 0.65;
 constexpr double kSaturatedUtilization = 0.9;
-/// Small batches reveal the latency of a duty cycle, not a card's capacity. So any other card is
-/// slow only above this utilization, or if its busy time is kSettledOverloadRatio times the median.
+/// Small batches reveal the latency of a duty cycle, not a card's capacity. So a slow card sheds
+/// load only above this utilization, or if its busy time is kSettledOverloadRatio times the median.
 constexpr double kMinSlowUtilization = 0.4;
 /// A slow card sheds this much more than its estimate, so that noise does not cause another shift.
 constexpr double kSlowdownMargin = 1.06;
@@ -90,16 +90,13 @@ LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
   return interval;
 }
 
-bool LoadMonitor::is_slow_card(const Interval& interval, double rate_ratio,
-                               double median_busy_fraction) const {
+bool LoadMonitor::is_slow_card(const Interval& interval, double rate_ratio) const {
   const double slowdown = interval.max_load / rate_ratio - 1;
   if ((interval.has_shed_records && rate_ratio < kUnderloadRatio) ||
       interval.utilization > kSaturatedUtilization) {
     return slowdown > kLikelySlowdownFraction * min_slowdown_;
   }
-  return slowdown > min_slowdown_ &&
-         (interval.utilization > kMinSlowUtilization ||
-          interval.busy_fraction > kSettledOverloadRatio * median_busy_fraction);
+  return slowdown > min_slowdown_ && interval.is_short_of_time;
 }
 
 void LoadMonitor::compute_loads(std::span<const CardReport> reports,
@@ -143,7 +140,10 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     interval.max_load = min_slowdown_ == 0
                             ? rate_ratio
                             : std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
-    interval.is_slow = is_slow_card(interval, rate_ratio, median_busy_fraction);
+    interval.is_short_of_time =
+        interval.utilization > kMinSlowUtilization ||
+        interval.busy_fraction > kSettledOverloadRatio * median_busy_fraction;
+    interval.is_slow = is_slow_card(interval, rate_ratio);
     interval.load = interval.is_slow ? interval.max_load : rate_ratio;
     total_rate += interval.packet_rate;
     total_speed += interval.packet_rate / interval.load;
@@ -201,8 +201,9 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     const bool is_underloaded =
         interval.has_shed_records &&
         interval.max_load < (interval.is_slow ? kSlowUnderloadRatio : kUnderloadRatio);
-    const bool is_overloaded =
-        interval.load > overload_ratio && interval.busy_fraction >= kMinBusyFraction;
+    const bool is_overloaded = interval.load > overload_ratio &&
+                               interval.busy_fraction >= kMinBusyFraction &&
+                               (!interval.is_slow || interval.is_short_of_time);
     history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;
     history.underloaded_interval_count =
         is_underloaded ? history.underloaded_interval_count + 1 : 0;

@@ -46,6 +46,7 @@ class LoadMonitor {
     /// As `load`, but without ignoring small differences in speed.
     double max_load = 0;
     bool is_slow = false;
+    bool is_short_of_time = false;
     bool has_shed_records = false;
     std::vector<PartitionLoad> hot_partitions;
   };
@@ -58,7 +59,7 @@ class LoadMonitor {
   };
 
   static Interval measure_interval(const CardStatistics& start, const CardStatistics& end);
-  bool is_slow_card(const Interval& interval, double rate_ratio, double median_busy_fraction) const;
+  bool is_slow_card(const Interval& interval, double rate_ratio) const;
   void compute_loads(std::span<const CardReport> reports, std::span<Interval> intervals) const;
   static CardTraffic summarize_history(const CardHistory& history);
   /// Returns whether a card has been overloaded, or underloaded, for long enough.
