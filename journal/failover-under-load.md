@@ -94,6 +94,9 @@ noisier guest, none with a refusal:
 | T7, dedicated, 30 M connections, 175 M packets/s, 3 events, before entries were spaced | Crash 22, pause 96, return 86 |
 | T6, half a chassis, 30 M connections, 70% of the peak, 4 events, two runs | Addition 230 and 322 (medians 46 and 50), removal 121 and 70. Handoff pause: mean 1.5, worst 31 |
 
+- "A 10 ms suspicion timeout will bring a pause under 50 ms": at 160 M packets/s the median round trip of
+  seven pauses was 43 ms and the worst 84, against 50 and 67 for five pauses with 16 ms. Not adopted.
+
 ## What remains
 
 - A pause still misses 50 ms. Its repair arrives after 22-25 ms. An interface card then takes 200-300 ns per

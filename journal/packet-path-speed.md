@@ -73,6 +73,7 @@ Compilers were running on some of the other cores during the first two rows.
 | `prefetchnta` for table lines, to protect the other state | 67, 66, 59 | 76, 67, 73 | No |
 | Link-time optimization | 51, 45 | 50, 49 | No |
 | Reuse the lookup's slot, inline the executor, build stream items in place (six-packet connections; the run also gained streaming stores) | 209, 245 | 189, 180 | Yes |
+| Prefetch for 2.5 KB of stream messages at a time, and ahead of the stream's tail (six-packet connections, cycles over 500 requests) | 288, 322, 349 | 313, 274, 320 | Yes. Unresolved; a backlogged card had missed on lines that it had prefetched too early. |
 
 Sixteen neighbours need no change to the planner's search. A new ring orders 8 tokens per card, and repeats
 that order forwards, backwards, forwards and backwards, so a card's successors are also its predecessors.
@@ -90,6 +91,12 @@ The request phase costs 35 ns with 0.2 GB of tables per core, and 60 ns with the
 host backs this guest's huge pages with small ones, so a lookup also misses in the host's page table. A
 bare loop of prefetched random updates, on four cores, took 5, 8, 9 and 16-21 ns with 32 MB, 0.2, 1 and
 3.4 GB each. The same cards cost 45-52 ns in all on 4 busy service cores, and 75-88 ns on 16.
+
+When every packet is a write (T4), the roofline is about 90 ns per packet on the service cores: two random
+slots at 18 ns, two partitions, and 2.5 lines of messages. Most cards take 200-330 ns, in a flat profile: the
+executor 20%, the state machine and policy 12%, the replica 20%, lookups 17%. But a closed loop queues at
+its slowest card, which took up to 740 ns, with even its pure computation 2.5 times slower than the others'.
+A window of 1,200 packets gave the same rate as the default one, with a p99 of 0.4 ms instead of 21.
 
 Not built: a dense cache of the hot 1% of the records. By estimate it saves 13 ns of page walks, and adds
 10 ns for the second probe.

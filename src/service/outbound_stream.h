@@ -20,6 +20,12 @@ class OutboundStream {
     if (last_chunk_ == nullptr || last_chunk_->size + size > last_chunk_->bytes.size()) {
       add_chunk();
     }
+    // A store that misses the cache blocks the next load that cannot be forwarded.
+    constexpr std::size_t kPrefetchDistance = 256;
+    if (last_chunk_->size >= kPrefetchDistance) {
+      prefetch_line_for_write(&last_chunk_->bytes[std::min(last_chunk_->size + kPrefetchDistance,
+                                                           last_chunk_->bytes.size() - 1)]);
+    }
     last_chunk_->last_write_number = appended_number_ = write_number;
     return &last_chunk_->bytes[std::exchange(last_chunk_->size, last_chunk_->size + size)];
   }

@@ -35,11 +35,14 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         policy_(state_, store_, config.uses_background_threads) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
-    prefetch_stream_state(messages);
-    for (const InboundMessage& message : messages) {
-      if (agent_.admit_message(message, now)) {
-        dispatch_message(message, now);
+    while (!messages.empty()) {
+      const std::size_t message_count = prefetch_stream_state(messages);
+      for (const InboundMessage& message : messages.first(message_count)) {
+        if (agent_.admit_message(message, now)) {
+          dispatch_message(message, now);
+        }
       }
+      messages = messages.subspan(message_count);
     }
     process_requests(now);
   }
@@ -126,10 +129,16 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
  private:
   /// The table evicts each peer's and each partition's state between two of its messages.
-  void prefetch_stream_state(std::span<const InboundMessage> messages) {
-    for (const InboundMessage& message : messages) {
+  /// Returns how many of `messages` it has covered: no more than stay in the L1 cache.
+  std::size_t prefetch_stream_state(std::span<const InboundMessage> messages) {
+    constexpr std::size_t kMaxStreamByteCount = 2560;
+    std::size_t message_count = 0;
+    for (std::size_t byte_count = 0;
+         message_count < messages.size() && byte_count < kMaxStreamByteCount;) {
+      const InboundMessage& message = messages[message_count++];
       if (get_message_type(message) == MessageType::kStreamData &&
           message.bytes.size() >= sizeof(StreamHeader)) {
+        byte_count += message.bytes.size();
         prefetch_object(stream_senders_.emplace_back(peers_.find_peer(message.sender)));
         stream_receiver_.prefetch_partitions(
             ByteReader(message.bytes.subspan(sizeof(StreamHeader))));
@@ -143,6 +152,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       }
     }
     stream_senders_.clear();
+    return message_count;
   }
 
   void dispatch_message(const InboundMessage& message, TimePoint now) {
