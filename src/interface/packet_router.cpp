@@ -223,6 +223,11 @@ void PacketRouter::send_requests(TimePoint now) {
     verdict_latency_.record_duration(latency, pending_count - link.get_pending_count());
   }
   if (!withdrawn_packets_.empty()) [[unlikely]] {
+    // Until the next scan, an expired packet would make each batch that it joins miss its deadline.
+    std::erase_if(withdrawn_packets_, [&](PendingPacket packet) {
+      return now >= context_.pool.get_arrival_time(packet) + context_.max_hold &&
+             expire_packet(packet, false, now);
+    });
     reroute_packets();
   }
   return is_expected;

@@ -136,6 +136,23 @@ TEST_F(RouterTest, late_batches_are_sent_again_in_arrival_order) {
   EXPECT_THAT(batch.resent_flags, ElementsAre(false, false, false));
 }
 
+TEST_F(RouterTest, expired_packet_is_not_sent_again_between_scans) {
+  submit_packet(0);
+  answer_all(receive_batch(kCardA), kDeferredReply);
+  now += 1ms;
+  const std::uint32_t expired_number = submit_packet(0);
+  const Batch expired_batch = receive_batch(kCardA);
+  answer_all(expired_batch, kDeferredReply);
+  now += kMaxHold - 1ms;
+  run_duty_cycle();
+  ASSERT_EQ(verdicts.size(), 1);
+  now += 1ms;
+  const std::uint32_t new_number = submit_packet(1);
+  answer_deferred(expired_batch, 0, kRedirectReply);
+  EXPECT_THAT(receive_batch(kCardA).packet_numbers, ElementsAre(new_number));
+  EXPECT_EQ(verdicts[expired_number], make_verdict(Action::kRefused, Reason::kUnavailable));
+}
+
 TEST_F(RouterTest, stalled_card_refuses_syn_first_and_leaves_room_for_other_cards) {
   for (std::size_t index = 0; index < kPacketCapacity / 4; ++index) {
     submit_packet(0);
