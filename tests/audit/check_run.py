@@ -9,20 +9,24 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from cluster_checks import check_event, check_report, get_max_delay_ms
+from cluster_checks import check_event, check_idle_status, check_report, get_max_delay_ms
 from connection_checks import ConnectionChecker
 from recording import Violation, parse_history, parse_listing
 
 MAX_EXAMPLE_COUNT = 3
 # Faster packets are omitted from the search for each event's longest delay.
 MIN_REPORTED_DELAY_NS = 5_000_000
+AVAILABILITY_CHECKS = {"packet_timed_out", "refused_unavailable", "saved_packet_refused",
+                       "generator_unanswered_packet_count", "generator_refused_saved_packet_count"}
 
 
 def find_violations(directory: Path, allows_load_refusals: bool) -> Iterator[Violation]:
     """Also prints the size of the recording and the longest delay of each kind of event."""
     run = json.loads((directory / "run.json").read_text())
     with (directory / "history.tsv").open() as lines:
-        connections = parse_history(lines)
+        generated_connections = parse_history(lines)
+    with (directory / "scripted-history.tsv").open() as lines:
+        connections = generated_connections | parse_history(lines)
     listed_keys, records = set(), {}
     with (directory / "listing.jsonl").open() as lines:
         for key, record in parse_listing(lines):
@@ -38,8 +42,10 @@ def find_violations(directory: Path, allows_load_refusals: bool) -> Iterator[Vio
                     if not (allows_load_refusals and violation.check == "refused_under_load"))
         yield from checker.check_record(records.get(key), *run["listing_interval_ns"])
         saved_packet_count += len(checker.saved_packets)
-        slow_packets += [packet for packet in checker.saved_packets
-                         if packet.receive_ns - packet.send_ns > MIN_REPORTED_DELAY_NS]
+        # The scripted client has no core of its own, so its delays include its own stalls.
+        if key in generated_connections:
+            slow_packets += [packet for packet in checker.saved_packets
+                             if packet.receive_ns - packet.send_ns > MIN_REPORTED_DELAY_NS]
     if not saved_packet_count:
         yield Violation("history_empty", "saved_packet_count=0")
     delays_ms = defaultdict(list)
@@ -47,6 +53,7 @@ def find_violations(directory: Path, allows_load_refusals: bool) -> Iterator[Vio
         delay_ms = get_max_delay_ms(event, slow_packets)
         delays_ms[event["name"]].append(delay_ms)
         yield from check_event(event, delay_ms)
+    yield from check_idle_status(run["final_status"])
     yield from check_report(run["report"], allows_load_refusals)
     print(f"checked {sum(map(len, connections.values()))} of {run['report']['sent_packet_count']} "
           f"packets, {len(connections)} connections, {len(listed_keys)} records")
@@ -59,6 +66,8 @@ def main() -> int:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--allow-load-refusals", action="store_true",
                         help="permit refusals of new connections, as at peak load or in a flood")
+    parser.add_argument("--allow-unavailability", action="store_true",
+                        help="permit timeouts and other refusals, as after concurrent faults")
     options = parser.parse_args()
     # Collections would scan millions of packets, which have no reference cycle.
     gc.disable()
@@ -68,7 +77,8 @@ def main() -> int:
         if counts[violation.check] <= MAX_EXAMPLE_COUNT:
             print(f"{violation.check}: {violation.detail}")
     print(f"violations: {dict(counts) or 'none'}")
-    return 1 if counts else 0
+    allowed_checks = AVAILABILITY_CHECKS if options.allow_unavailability else set()
+    return 1 if set(counts) - allowed_checks else 0
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Checks the promises that concern the whole cluster: delay, balance, movement and counts."""
 
 import math
+import re
 from collections.abc import Iterator, Sequence
 
 from recording import JsonObject, Packet, Violation
@@ -8,6 +9,8 @@ from recording import JsonObject, Packet, Violation
 MAX_REBALANCING_DELAY_MS = 50
 MAX_SHARE_OF_MEAN = 1.15
 MOVEMENT_TOLERANCE = 0.1
+TRANSIENT_GAUGES = ("retired_copy_count", "held_request_count", "waiting_verdict_count",
+                    "pending_packets", "held_partitions")
 
 
 def get_sampling_margin(expected_count: float) -> float:
@@ -28,6 +31,8 @@ def check_event(event: JsonObject, max_delay_ms: float) -> Iterator[Violation]:
         yield Violation("event_failed", f"{event['name']}: {event['error']}")
         return
     yield from check_status(event["status"])
+    if len(event["replaced_processes"]) > len(re.findall("kill|restart", event["name"])):
+        yield Violation("unexpected_exit", f"{event['name']}: {event['replaced_processes']}")
     if "moved_record_fraction" in event:
         cards, record_count = event["status"]["service_cards"], event["status"]["connection_count"]
         expected_count = record_count / sum(card["weight"] for card in cards)
@@ -50,6 +55,14 @@ def check_status(status: JsonObject) -> Iterator[Violation]:
             if count > MAX_SHARE_OF_MEAN * share + get_sampling_margin(share):
                 yield Violation("balance", f"card {card['id']}: {'+'.join(fields)}={count}, "
                                            f"share={share:.0f}")
+
+
+def check_idle_status(status: JsonObject) -> Iterator[Violation]:
+    """`status` is from a cluster that has converged and has no traffic."""
+    for card in status["service_cards"] + status["interface_cards"]:
+        for name in TRANSIENT_GAUGES:
+            if value := card["gauges"].get(name):
+                yield Violation("state_leaked", f"card {card['id']}: {name}={value}")
 
 
 def check_report(report: JsonObject, allows_load_refusals: bool) -> Iterator[Violation]:

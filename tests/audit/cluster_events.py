@@ -14,9 +14,13 @@ from recording import JsonObject
 
 COMMAND_TIMEOUT_S = 90
 REBALANCING_EVENTS = ("resize", "resize-interface", "reweight", "restart")
-FAULT_EVENTS = tuple(f"{action}-{role}" for action in ("kill", "pause")
+FAULT_EVENTS = tuple(f"{action}-{role}" for action in ("kill", "pause", "throttle")
                      for role in ("service-card", "interface-card", "controller", "etcd"))
 EVENT_NAMES = (*REBALANCING_EVENTS, *FAULT_EVENTS, "reload-policy", "idle")
+# A throttled process stays live, with about a tenth of its CPU time.
+THROTTLE_RUN_S = 0.0004
+THROTTLE_STOP_S = 0.005
+THROTTLE_DURATION_S = 4
 
 
 class EventError(Exception):
@@ -29,12 +33,26 @@ def is_converged(status: JsonObject) -> bool:
             and all(member["state"] == "active" and member["fresh"] for member in members))
 
 
+def read_pid(path: Path) -> int:
+    return int(path.read_text().split()[0])
+
+
+def throttle_process(pidfd: int) -> None:
+    deadline = time.monotonic() + THROTTLE_DURATION_S
+    while time.monotonic() < deadline:
+        signal.pidfd_send_signal(pidfd, signal.SIGCONT)
+        time.sleep(THROTTLE_RUN_S)
+        signal.pidfd_send_signal(pidfd, signal.SIGSTOP)
+        time.sleep(THROTTLE_STOP_S)
+
+
 class EventRunner:
     def __init__(self, executable: Path, directory: Path, seed: int) -> None:
         self.command_prefix = [str(executable), f"--directory={directory}"]
         self._directory = directory
         self._random = random.Random(seed)
         self._enlarged_roles: set[str] = set()
+        self._chosen_paths: set[Path] = set()
 
     def run_command(self, *arguments: object) -> str:
         try:
@@ -51,6 +69,8 @@ class EventRunner:
         event = {"name": name, "is_rebalancing": name in REBALANCING_EVENTS,
                  "start_ns": time.monotonic_ns()}
         first_name, _, second_name = name.partition("+")
+        self._chosen_paths.clear()
+        old_pids = self._read_pids()
         try:
             with ThreadPoolExecutor(1) as pool:
                 delay_s = self._random.uniform(0.02, 0.2)
@@ -61,11 +81,16 @@ class EventRunner:
                     self._apply_event(second_name)
                 event |= first_result.result()
             event["status"] = self._wait_for_convergence()
+            event["replaced_processes"] = [process for process, pid in self._read_pids().items()
+                                           if pid != old_pids.get(process, pid)]
         except EventError as error:
             event["error"] = str(error)
         if second_name:
             event.pop("moved_record_fraction", None)
         return event | {"end_ns": time.monotonic_ns()}
+
+    def _read_pids(self) -> dict[str, int]:
+        return {path.stem: read_pid(path) for path in self._directory.glob("processes/*.pid")}
 
     def _wait_for_convergence(self) -> JsonObject:
         deadline = time.monotonic() + COMMAND_TIMEOUT_S
@@ -93,10 +118,13 @@ class EventRunner:
         return {}
 
     def _choose_local_id(self, role: str) -> int:
-        paths = sorted(self._directory.glob(f"processes/{role}-*.pid"))
+        """The two parts of an event get different processes."""
+        paths = sorted(set(self._directory.glob(f"processes/{role}-*.pid")) - self._chosen_paths)
         if not paths:
             raise EventError(f"directory={self._directory} has no process of role={role}")
-        return int(self._random.choice(paths).stem.rpartition("-")[2])
+        path = self._random.choice(paths)
+        self._chosen_paths.add(path)
+        return int(path.stem.rpartition("-")[2])
 
     def _resize_role(self, role: str) -> JsonObject:
         self._enlarged_roles ^= {role}
@@ -114,14 +142,17 @@ class EventRunner:
     def _inject_fault(self, action: str, role: str) -> None:
         path = self._directory / f"processes/{role}-{self._choose_local_id(role)}.pid"
         duration_s = self._random.choice((0.03, 0.1, 0.2, 0.3, 0.5, 1, 2))
-        pidfd = os.pidfd_open(int(path.read_text().split()[0]))
+        pidfd = os.pidfd_open(read_pid(path))
         try:
             signal.pidfd_send_signal(pidfd, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
-            time.sleep(duration_s)
+            if action == "throttle":
+                throttle_process(pidfd)
+            else:
+                time.sleep(duration_s)
             if action == "kill":
                 select.select([pidfd], [], [], COMMAND_TIMEOUT_S)
                 self.run_command("restart", "--crashed")
         finally:
-            if action == "pause":
+            if action != "kill":
                 signal.pidfd_send_signal(pidfd, signal.SIGCONT)
             os.close(pidfd)

@@ -67,7 +67,8 @@ class ConnectionChecker:
     """Call `check_verdicts` once and exhaust it, then `check_record`."""
 
     def __init__(self, packets: Sequence[Packet], settings: Mapping[str, int]) -> None:
-        self._packets = sorted(packets)
+        self._packets = sorted(packet for packet in packets if packet.kind != "later_fragment")
+        self._later_fragments = [packet for packet in packets if packet.kind == "later_fragment"]
         self._settings = settings
         # The upper bound: the time after which each stage is possible.
         self._possible_from_ns = dict.fromkeys(Stage, math.inf)
@@ -96,6 +97,10 @@ class ConnectionChecker:
                 self.saved_packets.append(packet)
             if check := self._find_failed_check(packet, min_stage):
                 yield Violation(check, f"{packet} at stage={min_stage.name}")
+            elif packet.verdict == "drop" and self._opener:
+                yield from self._check_drop(packet)
+        for fragment in self._later_fragments:
+            yield from self._check_later_fragment(fragment)
 
     def check_record(self, record: JsonObject | None, start_ns: int,
                      end_ns: int) -> Iterator[Violation]:
@@ -109,10 +114,39 @@ class ConnectionChecker:
             return
         stage = (TCP_STAGES[record["state"]] if record["protocol"] == "tcp"
                  else Stage.REPLIED if record["replied"] else Stage.OPENED)
+        # A FIN that acts once per attempt advances the state as the peer's FIN would.
+        cause = Stage.HALF_CLOSED if record.get("state") in ("LAST_ACK", "TIME_WAIT") else stage
         if stage < min_stage:
             yield Violation("record_rolled_back", detail)
-        elif self._possible_from_ns[stage] > end_ns:
+        elif self._possible_from_ns[cause] > end_ns:
             yield Violation("record_without_cause", detail)
+
+    def _check_drop(self, drop: Packet) -> Iterator[Violation]:
+        """`drop` found no record, which the verdicts received before it was sent permit."""
+        # A re-sent packet can be overtaken once it has waited for `max_hold_ms`.
+        max_wait_ns = min(self._min_timeout_ms, self._settings["max_hold_ms"]) * MIN_NS_PER_CARD_MS
+        for packet in self._packets:
+            if (packet.verdict == "accept" and packet.ingress == drop.ingress
+                    and drop.receive_ns - max_wait_ns < packet.send_ns < drop.send_ns):
+                yield Violation("order_violated", f"{drop} overtook {packet}")
+                return
+        for packet in self._packets:
+            may_act_later = packet.verdict == "timeout" or packet.receive_ns > drop.send_ns
+            if may_act_later and get_result_without_record(packet)[0] == "accept":
+                return
+            if packet.verdict == "accept" and packet.send_ns > drop.receive_ns:
+                yield Violation("record_returned", f"{packet} after {drop}")
+                return
+
+    def _check_later_fragment(self, fragment: Packet) -> Iterator[Violation]:
+        """Each direction has at most one fragmented datagram."""
+        first = next(packet for packet in self._packets
+                     if (packet.kind, packet.source) == ("first_fragment", fragment.source))
+        wait_ms = (fragment.receive_ns - fragment.send_ns) / MIN_NS_PER_CARD_MS
+        is_orphan = (fragment.reason == "unknown"
+                     and wait_ms >= self._settings["fragment_timeout_ms"])
+        if {first.verdict, fragment.verdict} == {"accept", "drop"} and not is_orphan:
+            yield Violation("fragment_verdicts_differ", f"{fragment} and {first}")
 
     def _classify_packet(self, packet: Packet) -> Stage:
         """Returns the lowest stage of the record once `packet` has acted. Call in send order."""

@@ -11,6 +11,8 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from cluster_events import COMMAND_TIMEOUT_S, EVENT_NAMES, EventError, EventRunner
@@ -26,6 +28,7 @@ def parse_event_name(text: str) -> str:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--executable", type=Path, default=Path("flowring"))
+    parser.add_argument("--library", type=Path, default=Path("libflowring.so.0"))
     parser.add_argument("--cluster-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--duration", type=float, default=60, help="seconds")
@@ -51,7 +54,24 @@ def run_events(runner: EventRunner, options: argparse.Namespace) -> list[JsonObj
             time.sleep(0.3)
 
 
+@contextmanager
+def record_scripted_traffic(options: argparse.Namespace, settings_json: str) -> Iterator[None]:
+    command = [sys.executable, Path(__file__).with_name("scripted_traffic.py"),
+               f"--library={options.library}", f"--cluster-directory={options.cluster_directory}",
+               f"--settings={settings_json}", f"--seed={options.seed}"]
+    with (options.output_directory / "scripted-history.tsv").open("w") as history, subprocess.Popen(
+            command, stdout=history) as process:
+        try:
+            yield
+            process.send_signal(signal.SIGINT)
+            if exit_code := process.wait(COMMAND_TIMEOUT_S):
+                raise EventError(f"scripted_traffic.py failed with exit_code={exit_code}")
+        finally:
+            process.kill()
+
+
 def record_load(runner: EventRunner, options: argparse.Namespace) -> JsonObject:
+    settings_json = runner.run_command("settings", "show", "--json")
     log_path = options.output_directory / "generate.log"
     command = [*runner.command_prefix, "generate", "--json", f"--seed={options.seed}",
                f"--duration={options.duration + 3600}",
@@ -63,12 +83,13 @@ def record_load(runner: EventRunner, options: argparse.Namespace) -> JsonObject:
                 if generator.poll() is not None:
                     raise EventError(f"generate exited early: {log_path.read_text()}")
                 time.sleep(0.05)
-            events = run_events(runner, options)
+            with record_scripted_traffic(options, settings_json):
+                events = run_events(runner, options)
             generator.send_signal(signal.SIGINT)
             report = json.loads(generator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
         finally:
             generator.kill()
-    return {"events": events, "report": report}
+    return {"settings": json.loads(settings_json), "events": events, "report": report}
 
 
 def main() -> None:
@@ -76,13 +97,13 @@ def main() -> None:
     print(f"seed={options.seed}", file=sys.stderr)
     options.output_directory.mkdir(parents=True)
     runner = EventRunner(options.executable, options.cluster_directory, options.seed)
-    run = {"settings": json.loads(runner.run_command("settings", "show", "--json")),
-           "unix_offset_ns": time.time_ns() - time.monotonic_ns(), **record_load(runner, options)}
+    run = {"unix_offset_ns": time.time_ns() - time.monotonic_ns(), **record_load(runner, options)}
     start_ns = time.monotonic_ns()
     with (options.output_directory / "listing.jsonl").open("w") as listing:
         process = subprocess.run([*runner.command_prefix, "conntrack", "-L", "--json"],
                                  stdout=listing, check=False)
     run["listing_interval_ns"] = [start_ns, time.monotonic_ns()]
+    run["final_status"] = runner.get_status()
     (options.output_directory / "run.json").write_text(json.dumps(run))
     process.check_returncode()
 

@@ -20,6 +20,7 @@ class Packet(NamedTuple):
 
     send_ns: int
     receive_ns: int
+    ingress: int
     protocol: str
     source: Endpoint
     destination: Endpoint
@@ -42,9 +43,9 @@ def parse_history(lines: Iterable[str]) -> dict[ConnectionKey, list[Packet]]:
     if (header := next(rows, None)) != HISTORY_COLUMNS:
         raise ValueError(f"header={header} must be {HISTORY_COLUMNS}")
     connections = defaultdict(list)
-    for (_, send_ns, receive_ns, _, protocol, source, source_port, destination, destination_port,
-         kind, _, _, _, verdict, reason) in rows:
-        packet = Packet(int(send_ns), int(receive_ns), intern(protocol),
+    for (_, send_ns, receive_ns, ingress, protocol, source, source_port, destination,
+         destination_port, kind, _, _, _, verdict, reason) in rows:
+        packet = Packet(int(send_ns), int(receive_ns), int(ingress), intern(protocol),
                         (intern(source), int(source_port)),
                         (intern(destination), int(destination_port)),
                         intern(kind), intern(verdict), intern(reason))

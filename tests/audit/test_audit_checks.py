@@ -5,41 +5,49 @@ import json
 import pytest
 
 from check_run import find_violations
+from cluster_checks import TRANSIENT_GAUGES
 from recording import HISTORY_COLUMNS, parse_history
 
 SETTINGS = {f"{name}_timeout_ms": seconds * 1000 for name, seconds in {
     "tcp_half_open": 10, "tcp_established": 7440, "tcp_half_closed": 240, "tcp_closed": 10,
     "udp_unreplied": 30, "udp_replied": 120, "dns": 10}.items()}
+SETTINGS |= {"max_hold_ms": 1000, "fragment_timeout_ms": 500}
 REPORT_COUNTS = ("wrong_verdict_count", "lost_connection_count", "unanswered_packet_count",
                  "refused_saved_packet_count", "refused_connection_count", "aborted")
-# A packet is: send_ms receive_ms direction kind verdict reason.
+# A packet is: send_ms receive_ms direction kind verdict reason. Each direction has its own ingress.
 SYN = ["0 1 out syn accept new"]
 HANDSHAKE = [*SYN, "1 2 in syn_ack accept established", "2 3 out data accept established"]
 HALF_CLOSED = [*HANDSHAKE, "3 4 out fin accept established"]
 RESET = [*HANDSHAKE, "3 4 out rst accept established"]
 EXCHANGE = ["0 1 out data accept new", "1 2 in data accept established"]
+EXPIRED_DNS = [*EXCHANGE, "60000 60001 in data drop policy"]
+FRAGMENT = "0 1 out first_fragment accept new"
 
 
 @pytest.fixture
 def run_checks(tmp_path):
     """Returns the failed checks of one connection. `states` are those of its listed records."""
     def run(packets=HANDSHAKE, states=("ESTABLISHED",), protocol="tcp", client="100.64.0.1",
-            port=443, events=(), report=(), allows_load_refusals=False):
+            port=443, events=(), report=(), gauges=(), history_name="history.tsv",
+            allows_load_refusals=False):
         lines, end_ns = ["\t".join(HISTORY_COLUMNS)], 0
         for packet in packets:
             send_ms, receive_ms, direction, kind, verdict, reason = packet.split()
             endpoints = [(client, 4000), ("203.0.113.1", port)][::1 if direction == "out" else -1]
             end_ns = max(end_ns, int(receive_ms) * 10**6)
             lines.append("\t".join(map(str, [
-                0, int(send_ms) * 10**6, int(receive_ms) * 10**6, 0, protocol, *endpoints[0],
-                *endpoints[1], kind, 0, "session", "data", verdict, reason])))
-        (tmp_path / "history.tsv").write_text("\n".join(lines))
+                0, int(send_ms) * 10**6, int(receive_ms) * 10**6, int(direction == "in"), protocol,
+                *endpoints[0], *endpoints[1], kind, 0, "session", "data", verdict, reason])))
+        for name in ("history.tsv", "scripted-history.tsv"):
+            (tmp_path / name).write_text("\n".join(lines if name == history_name else lines[:1]))
         (tmp_path / "listing.jsonl").write_text("\n".join(json.dumps({
             "protocol": protocol, "source_address": client, "source_port": 4000,
             "destination_address": "203.0.113.1", "destination_port": port, "state": state,
             "replied": state == "replied"}) for state in states))
         (tmp_path / "run.json").write_text(json.dumps({
             "settings": SETTINGS, "events": events, "listing_interval_ns": [end_ns, end_ns + 1],
+            "final_status": {"service_cards": [{"id": 1, "gauges": dict(gauges)}],
+                             "interface_cards": []},
             "report": dict.fromkeys([*REPORT_COUNTS, "sent_packet_count"], 0) | dict(report)}))
         checks = {item.check for item in find_violations(tmp_path, allows_load_refusals)}
         return checks - {"history_empty"} if packets else checks
@@ -76,6 +84,13 @@ def run_checks(tmp_path):
     ([*HALF_CLOSED, "4 5 in fin accept established"], ["FIN_WAIT"], "record_rolled_back"),
     (HANDSHAKE, ["CLOSE"], "record_without_cause"),
     (["0 1 in syn drop policy"], ["SYN_SENT"], "record_without_cause"),
+    (HALF_CLOSED, ["LAST_ACK"], None),
+    (HALF_CLOSED, ["CLOSE"], "record_without_cause"),
+    (HANDSHAKE, ["LAST_ACK"], "record_without_cause"),
+    (["0 5 out syn accept new", "1 2 out data drop unknown"], ["SYN_SENT"], "order_violated"),
+    (["0 1005 out syn accept new", "1 1002 out data drop unknown"], ["SYN_SENT"], None),
+    ([*RESET, "11000 11001 in data drop unknown", "11002 11003 in data accept established"],
+     ["CLOSE"], "record_returned"),
 ])
 def test_tcp_history(run_checks, packets, states, expected):
     assert run_checks(packets, states) == {expected} - {None}
@@ -90,6 +105,13 @@ def test_tcp_history(run_checks, packets, states, expected):
     ([*EXCHANGE, "60000 60001 in data drop policy"], ["replied"], 443, "saved_packet_dropped"),
     ([*EXCHANGE, "60000 60001 in data drop policy"], [], 53, None),
     ([*EXCHANGE, "130000 130001 out data accept new"], ["unreplied"], 443, None),
+    ([*EXPIRED_DNS, "60004 60005 in data accept established"], ["replied"], 53, "record_returned"),
+    ([*EXPIRED_DNS, "60002 60003 out data accept new", "60004 60005 in data accept established"],
+     ["replied"], 53, None),
+    ([FRAGMENT, "0 2 out later_fragment accept new"], ["unreplied"], 443, None),
+    ([FRAGMENT, "0 500 out later_fragment drop unknown"], ["unreplied"], 443, None),
+    ([FRAGMENT, "0 2 out later_fragment drop unknown"], ["unreplied"], 443,
+     "fragment_verdicts_differ"),
 ])
 def test_udp_history(run_checks, packets, states, port, expected):
     assert run_checks(packets, states, "udp", port=port) == {expected} - {None}
@@ -115,7 +137,8 @@ def make_event(owned_count=100_000, replica_count=100_000, lost_partition_count=
     counts = [(owned_count, replica_count), *[(100_000, 100_000)] * 3]
     cards = [{"id": index, "weight": 1, "owned_record_count": owned, "replica_record_count": held}
              for index, (owned, held) in enumerate(counts)]
-    return {"name": "resize", "is_rebalancing": True, "start_ns": 0, "end_ns": 10**7, **fields,
+    return {"name": "resize", "is_rebalancing": True, "start_ns": 0, "end_ns": 10**7,
+            "replaced_processes": [], **fields,
             "status": {"service_cards": cards, "connection_count": 400_000,
                        "lost_partition_count": lost_partition_count}}
 
@@ -131,6 +154,8 @@ def make_event(owned_count=100_000, replica_count=100_000, lost_partition_count=
     (make_event(replica_count=150_000), 1, "balance"),
     (make_event(lost_partition_count=1), 1, "partition_lost"),
     (make_event(error="no convergence"), 1, "event_failed"),
+    (make_event(name="kill-service-card", replaced_processes=["a"]), 1, None),
+    (make_event(name="kill-service-card", replaced_processes=["a", "b"]), 1, "unexpected_exit"),
 ])
 def test_event(run_checks, event, delay_ms, expected):
     packets = [*HANDSHAKE, f"5 {5 + delay_ms} in data accept established"]
@@ -140,6 +165,15 @@ def test_event(run_checks, event, delay_ms, expected):
 @pytest.mark.parametrize("name", REPORT_COUNTS)
 def test_generator_report(run_checks, name):
     assert run_checks(report={name: 1}) == {f"generator_{name}"}
+
+
+def test_scripted_history_is_checked(run_checks):
+    assert run_checks(states=[], history_name="scripted-history.tsv") == {"record_lost"}
+
+
+@pytest.mark.parametrize("name", TRANSIENT_GAUGES)
+def test_idle_status(run_checks, name):
+    assert run_checks(gauges={name: 1}) == {"state_leaked"}
 
 
 def test_history_with_other_columns_is_rejected():
