@@ -20,6 +20,10 @@ constexpr std::uint64_t kReplicaBacklogFactor = 16;
 constexpr int kMaxHoldDivisor = 10;
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
+constexpr std::uint32_t kMinStarvedWindowCount = 4;
+/// A failover waits for the lease, so it is extended only to `max_hold` over this divisor.
+constexpr int kExtendedLeaseDivisor = 8;
+
 }  // namespace
 
 bool BacklogMonitor::Window::has_long_queue(std::uint64_t limit) const {
@@ -43,6 +47,11 @@ void BacklogMonitor::finish_window(TimePoint now) {
       static_cast<std::uint8_t>((std::max(refusal_end_time_, now) - now) / kRefusalTick);
 
   const Duration delay = settings_.max_hold - window.max_remaining_hold;
+  const bool is_starved = window.cycle_count != 0 && delay > settings_.lease_duration;
+  starved_window_count_ = is_starved ? starved_window_count_ + 1 : 0;
+  min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
+                            ? settings_.max_hold / kExtendedLeaseDivisor
+                            : Duration{};
   const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
                           delay > settings_.max_hold / kMaxHoldDivisor;
   delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;

@@ -59,6 +59,10 @@ class BacklogMonitor {
   /// Returns true while packets queue for this card. Unlike get_level(), it reacts within a few
   /// cycles.
   bool are_packets_delayed(TimePoint now) const { return now < delay_end_time_; }
+  /// Returns a lower bound for the duration of this card's leases, which is 0 unless all its
+  /// packets keep waiting for a lease period. The leases of a card that is starved of CPU time
+  /// would otherwise expire between its time slices, and it would have to hold every request.
+  Duration get_min_lease_duration() const { return min_lease_duration_; }
   OverloadLevel get_level() const { return level_; }
   void fill_statistics(CardStatistics& statistics) const;
 
@@ -101,6 +105,9 @@ class BacklogMonitor {
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.
   std::uint32_t delayed_window_count_ = 0;
   Duration first_delay_{};
+  /// Consecutive windows whose lowest delay exceeds `lease_duration`.
+  std::uint32_t starved_window_count_ = 0;
+  Duration min_lease_duration_{};
 
   /// The lowest recent delay of a request, which is the network's part of it.
   Duration transit_delay_{};

@@ -60,7 +60,8 @@ bool PeerTable::renew_lease(ServicePeer& peer, TimePoint now) {
   if (!peer.lease_request_time) {
     peer.lease_request_time = now;
     ++peer.lease_request_id;
-    peer.lease_request_duration = agent_.get_state().get_settings().lease_duration;
+    peer.lease_request_duration =
+        std::max(agent_.get_state().get_settings().lease_duration, min_lease_duration_);
     peer.needs_lease_request = true;
     fresh_until_[peer.index] = peer.lease_expiry;
     queue_output(peer);

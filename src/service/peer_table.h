@@ -90,6 +90,7 @@ class PeerTable {
 
   /// Sets the `flags` of later grants.
   void set_refusal_tick_count(std::uint8_t count) { refusal_tick_count_ = count; }
+  void set_min_lease_duration(Duration duration) { min_lease_duration_ = duration; }
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
   /// Call after applying `new_items`, which the next flush_output() acknowledges.
@@ -143,6 +144,7 @@ class PeerTable {
   std::vector<ServicePeer*> output_queue_;
   WriteNumber last_write_number_ = 0;
   std::uint8_t refusal_tick_count_ = 0;
+  Duration min_lease_duration_{};
   /// The time of the last overdue check; empty while no reply is awaited.
   std::optional<TimePoint> last_check_time_;
   DurationHistogram replication_lag_;

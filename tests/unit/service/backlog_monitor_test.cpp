@@ -49,6 +49,26 @@ TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
   EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
 }
 
+TEST_F(BacklogMonitorTest, leases_outlast_the_time_slices_of_a_starved_card) {
+  for (int slice = 0; slice < 5; ++slice) {
+    now_ += 44ms;
+    run_cycles(4ms, 8000, 44ms);
+  }
+  EXPECT_GT(monitor_.get_min_lease_duration(), 2 * 48ms);
+  run_cycles(41ms, 20);
+  EXPECT_EQ(monitor_.get_min_lease_duration(), 0ms);
+}
+
+TEST_F(BacklogMonitorTest, one_stall_or_an_idle_period_extends_no_lease) {
+  now_ += 500ms;
+  run_cycles(50ms, 8000, 500ms, -10ms);
+  EXPECT_EQ(monitor_.get_min_lease_duration(), 0ms);
+  for (int window = 0; window < 10; ++window) {
+    monitor_.advance_time(now_ += 20ms);
+    EXPECT_EQ(monitor_.get_min_lease_duration(), 0ms);
+  }
+}
+
 TEST_F(BacklogMonitorTest, closed_loop_refuses_only_heavy_addresses) {
   EXPECT_EQ(run_cycles(60s, 8000, 20ms), OverloadLevel::kRefuseHeavy);
 }
