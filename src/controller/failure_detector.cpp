@@ -218,7 +218,8 @@ FailureDetector::Suspicions FailureDetector::find_suspicions(const MemberTable& 
   if (heard_fraction < kMinHeardFractionForSilence) {
     observation_time_ = now;
   }
-  if (heard_fraction < kMinHeardFractionForReports) {
+  if (heard_fraction < kMinHeardFractionForReports ||
+      (!links_.empty() && host_monitor_.detect_isolation(members, now))) {
     isolation_time_ = isolation_time_.value_or(now);
     report_acceptance_time_ =
         now + std::min(now - *isolation_time_, state_.get_settings().heartbeat_timeout / 2);

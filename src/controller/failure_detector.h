@@ -8,6 +8,7 @@
 
 #include "cluster/control_channel.h"
 #include "cluster/entry_builder.h"
+#include "controller/host_isolation_monitor.h"
 #include "controller/peer_record_table.h"
 
 namespace flowring {
@@ -106,6 +107,7 @@ class FailureDetector {
   const PeerRecordTable& peers_;
   ControlChannel& channel_;
   std::function<bool(const Member&)> is_runnable_;
+  HostIsolationMonitor host_monitor_{self_, state_, peers_, channel_};
   /// Since this time the controller has led without a long stall.
   TimePoint observation_time_;
   /// Since this time the controller has heard too few cards to act on reports.
