@@ -50,7 +50,7 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   const bool is_credible =
       state_.is_reachable(reporter) && get_history(peer, now).probe_reply_time < now - timeout;
   start_probe(peer, is_credible ? timeout / 4 : timeout, now);
-  if (is_credible && probes_.at(peer).send_time == now &&
+  if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&
       !std::exchange(probes_.at(peer).includes_siblings, true)) {
     proto::ControlMessage message;
     message.mutable_probe();  // Any reply shows that the host is up.
@@ -71,6 +71,20 @@ std::vector<NodeId> FailureDetector::list_remote_siblings(NodeId node) const {
     }
   }
   return siblings;
+}
+
+bool FailureDetector::reports_many_hosts(NodeId reporter) const {
+  constexpr std::size_t kMaxCredibleHostCount = 2;
+  std::set<std::string_view> hosts;
+  for (auto link = links_.lower_bound({reporter, kNoNode});
+       link != links_.end() && link->first.first == reporter &&
+       hosts.size() <= kMaxCredibleHostCount;
+       ++link) {
+    if (const Member* peer = state_.find_member(link->first.second)) {
+      hosts.insert(peer->address.host);
+    }
+  }
+  return hosts.size() > kMaxCredibleHostCount;
 }
 
 void FailureDetector::start_probe(NodeId node, Duration timeout, TimePoint now) {
@@ -332,7 +346,10 @@ void FailureDetector::find_unanswered_probes(const MemberTable& members, TimePoi
   };
   for (const auto& [nodes, link] : links_) {
     const auto [reporter, peer] = nodes;
-    if (is_unanswered(peer)) {
+    // Among hundreds of healthy cards, some always miss the short probe deadline.
+    if (is_unanswered(peer) &&
+        (now - probes_.at(peer).send_time >= state_.get_settings().suspicion_timeout ||
+         !reports_many_hosts(reporter))) {
       suspicions[peer] =
           fmt::format("{} reported it overdue by {} ms, and it did not answer a probe",
                       format_member_name(*members.find_member(reporter)),

@@ -79,6 +79,9 @@ class FailureDetector {
   void start_probe(NodeId node, Duration timeout, TimePoint now);
   /// Returns the other unsuspected cards of the host of `node`, unless this controller is there.
   std::vector<NodeId> list_remote_siblings(NodeId node) const;
+  /// Returns whether `reporter` has overdue links to so many hosts that its own is the likely
+  /// cause.
+  bool reports_many_hosts(NodeId reporter) const;
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times(TimePoint now);

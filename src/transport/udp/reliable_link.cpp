@@ -30,7 +30,7 @@ constexpr DelayWindow::Limits kDirectWindowLimits{
     .target_delay = 30ms, .min_size = 2048, .initial_size = std::size_t{32} * 1024};
 constexpr DelayWindow::Limits kSharedWindowLimits{.target_delay = 30ms,
                                                   .min_size = std::size_t{16} * 1024,
-                                                  .initial_size = std::size_t{256} * 1024};
+                                                  .initial_size = std::size_t{64} * 1024};
 
 /// A data segment joins a control segment only if it can be at least this large.
 constexpr std::size_t kMinJoinedSegmentSize = 256;
