@@ -78,7 +78,7 @@ The symptom of the last two, a late packet that the client had re-sent, pointed 
 
 ## A scenario that passed without its fix
 
-Removing each new fix in turn left one scenario passing, and its trace showed bug 11. An owner created a record, its replica failed before saving it, and no card was left for another. The interface card re-sent the SYN, which found the record and was **accepted with one copy**. The check for two copies exempts the last reachable card, so no seed could fail. That card now refuses an `accept/new` from a dirty record. The flag is cleared lazily, so it also refuses a saved connection that has had only one packet. Refusing all unreplied connections would be exact, but would stop every one-way UDP flow. One case remains: an unacknowledged record that reaches the last card through a merge has no flag.
+Removing each new fix in turn left one scenario passing, and its trace showed bug 11. An owner created a record, its replica failed before saving it, and no card was left for another. The interface card re-sent the SYN, which found the record and was **accepted with one copy**. The check for two copies exempts the last reachable card, so no seed could fail. That card now refuses an `accept/new` from a dirty record. The flag is cleared lazily, so it also refuses a saved connection that has had only one packet. Refusing all unreplied connections would be exact, but would stop every one-way UDP flow. A merged record gets the flag too, because its source may never have had it acknowledged.
 
 ## A removed card joined again
 

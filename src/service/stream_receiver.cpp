@@ -115,8 +115,10 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
       store_.erase_entry(*partition, slot);
     }
   } else if (!is_merge || !has_entry) {
-    store_.store_entry(*partition, slot, item.key, header.argument,
-                       {{}, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, 0, 0});
+    const std::uint8_t local_flags = is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
+    store_.store_entry(
+        *partition, slot, item.key, header.argument,
+        {{}, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, local_flags, 0});
   }
   if (is_merge) {
     executor_.handle_merge(*partition);

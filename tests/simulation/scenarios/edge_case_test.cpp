@@ -81,6 +81,17 @@ TEST_F(EdgeCaseTest, last_reachable_card_admits_no_connection_whose_write_was_in
   EXPECT_EQ(get_action(decide_packet(kSyn)), Action::kRefused);
 }
 
+TEST_F(EdgeCaseTest, last_reachable_card_admits_no_unsaved_connection_from_a_merge) {
+  cut_data(a_, b_);
+  cut_data(interface_, b_);
+  cut_data(b_, c_);
+  const auto syn = submit_packet(kSyn);
+  commit_repair(a_, c_);
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);
+  EXPECT_EQ(count_records(c_), 1);
+}
+
 TEST_F(EdgeCaseTest, last_reachable_card_accepts_no_handshake_step_that_it_would_forget) {
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
   commit_repair(b_, nullptr);
