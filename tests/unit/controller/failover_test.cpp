@@ -264,7 +264,12 @@ TEST_P(HostCountTest, leader_whose_relay_fails_suspects_no_other_host) {
   };
   network_.set_cut(
       [&](NodeId sender, NodeId receiver) { return is_cut_off(sender) != is_cut_off(receiver); });
-  network_.run_for(2s);
+  const auto has_wrong_suspicion = [&] {
+    return std::ranges::any_of(list_suspected_cards(), [&](CardId card_id) {
+      return card_id < kControllerId && !is_cut_off(get_card(card_id).get_node_id());
+    });
+  };
+  EXPECT_FALSE(network_.run_until(has_wrong_suspicion, 2s)) << get_leader().get_event_text();
   EXPECT_FALSE(is_cut_off(get_state().get_leader()));
   for (const auto& [card_id, card] : cards_) {
     EXPECT_EQ(get_state().find_card(card_id)->is_suspected, is_cut_off(card->get_node_id()))
