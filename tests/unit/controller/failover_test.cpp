@@ -223,6 +223,21 @@ TEST_F(FailoverTest, interface_card_is_suspected_only_with_its_whole_host) {
   }
 }
 
+TEST_F(FailoverTest, card_that_reports_many_hosts_gets_no_briefly_stalled_card_suspected) {
+  host_count_ = 4;
+  start_cluster(12);
+  network_.set_cut([node = get_card(kInterfaceCardId).get_node_id(),
+                    controller = get_controller().get_node_id()](NodeId sender, NodeId receiver) {
+    return receiver == node && sender != controller;
+  });
+  network_.run_for(22ms);
+  get_card(2).set_paused(true);  // Misses the short deadline of its probe.
+  network_.run_for(18ms);
+  get_card(2).set_paused(false);
+  network_.run_for(400ms);
+  EXPECT_THAT(list_suspected_cards(), ElementsAre(kInterfaceCardId));
+}
+
 TEST_F(FailoverTest, stalled_controller_suspects_nobody) {
   start_cluster(6);
   const RingVersion version = get_state().get_version();
