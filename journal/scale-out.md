@@ -2,8 +2,8 @@
 
 [docs/deployment.md](../docs/deployment.md) has the hardware, the method and the final figures. A
 figure here is one run unless it is a range. Runs that were compared in parallel used different
-guests, which differ by up to a factor of two. The code changed between the series: the 4 to 32 host
-rows precede the mass join fixes, and only the 48 + 12 card rows follow the repair storm fixes.
+guests, which differ by up to a factor of two. The sections up to "Other findings" describe the first
+round, whose relay carried whole frames. "Second round" replaces it.
 
 ## Small datagrams
 
@@ -111,3 +111,82 @@ and the controller only raises. The results were 150 to 380 ms.
   log of that run was not kept, so this cause is inferred. No other run had a wrong verdict.
 - Two overloaded runs without the delay window showed a card owning 25% more than the mean, in a
   status taken just after repeated suspicions. This was not investigated.
+
+# Second round
+
+## The tunnels charge per datagram, and 4,400 windows cannot bound a queue
+
+Plain UDP on 12 hosts carried 61 MB/s per host in datagrams of 1,472 bytes, 194 at 8,972 and 225 in
+bursts of seven. With the frame relay at its peak, a plain echo took up to 609 ms and three healthy
+cards were suspected. Each of a host's links (4,400 at 64 hosts) had its own window, acknowledgements
+and 102 bytes of headers, and probes waited in the same queue as packets.
+
+| Option | Judgement |
+|---|---|
+| Shorter frame headers and longer coalescing | Halves the overhead, but keeps the timers, the keys and the queue. Not built. |
+| A window and priorities in the frame relay | Control frames that overtake data frames look like losses to the link. Not built. |
+| One reliable link per host pair, and 32-byte envelopes between cards | Built. The first round rejected it because a slow card blocks the others; a credit window per card pair with go-back-N, 100 lines, prevents that. |
+
+| 14 + 2 cards per host; the commit alone | Frame relay | Host link |
+|---|---|---|
+| 16 hosts, M packets/s per host, alternating | 2.99, 2.99, 2.98 | 3.99, 4.67, 4.41 |
+| Sends a second per host, as the device counts them | 17,400–18,000 | 8,100–9,600 |
+| p50 at the peak, ms | 19–21 | 11–14 |
+| p99 at the peak, ms | 56–63 | 62–74 |
+
+That commit also lets one frame carry both channels, and the delay window ignore a single stall;
+neither has its own figure. The cost is that the relay's one thread now authenticates all traffic.
+The frame relay is in `experiments/frame_relay`.
+
+| Tried on 20 hosts, two alternating runs | M packets/s per host | Kept |
+|---|---|---|
+| Default | 3.84, 4.12 | |
+| Sleeps of 300 µs in place of polling. I guessed that our own polling caused the steal time. | 3.87, 3.89; 4.4 busy cores in place of 5.9, and the same steal time | No |
+| `--relay-datagram-rate 3k` | 4.09, 4.24 | As the option. At 64 hosts, 5k gained nothing and raised the light-load p50 from 16 to 20 ms. |
+
+## The repair storm
+
+By reading: under congestion a link's window fell to 2 KB per round trip, so one 16 KB message could
+take longer than the suspicion timeout. Both cards answered probes, so the link counted as failed, and
+the repair added copies. Now a card withholds its report while the transport sees data move, and the
+receiver of a backfill halves its rate at 15 ms of queueing delay.
+
+| 48 + 12 cards on 12 hosts, direct links, 26 M packets/s offered, one host's cards killed; one run each | Before | After |
+|---|---|---|
+| Healthy cards suspected | 2, for their links | 1, for a missed probe |
+| Timeouts; refusals | 0.87 M; 2.6 M | 0.33 M; 1.5 M |
+| Worst delay | 8.5 s | 3.2 s |
+
+The builds differ in more than these changes. **The old build did not storm again**, there or with
+150 M connections, so the comparison does not prove the cure. Better evidence: with every host capped
+at 64% of its load, 128 reports were withheld and no card was suspected. And at the first storm's
+21.6 M packets/s and 150 M connections, with relays, a host's pause got only its own cards suspected.
+
+At 1,024 cards one more cause appeared. At the start of a peak, an interface card on a slow host
+reported hundreds of peers, and over 40 healthy ones missed the probe deadline of 58 ms; the cluster
+recovered in 6 s. A reporter with overdue links to more than two hosts now earns its peers a full
+timeout, and host links start at 64 KB in place of 256. A repeat at the same timeout, with a lower
+datagram rate, had 4 suspicions in place of 48. Three were of interface cards, whose reports the
+queueing delay did not explain. The cause of those is open.
+
+## Smaller findings
+
+- **A host's failure is one entry.** A report also probes the other cards of the peer's host. Before,
+  it took two or three entries, and the interface card followed a second later.
+- **Snapshots delay heartbeat replies.** In a mass join the leader changed twice, and its successor
+  allocated card ids again, so 32 cards were not added. Allocation now counts waiting cards, and all
+  512 joined. I also cut the control window to 32 KB, expecting the leader changes to end. They did
+  not, and they coincide with the growth's worst delay.
+- Letting a new card fetch its snapshot only from the leader deadlocked an election in simulator seed
+  19126. Followers now offer the log when they know no leader.
+- **A ring version waits for the slowest host's network.** Of 21 ms to reach 99% of the cards, the
+  first card of the last host took 18 ms. Passing it on within a typical host took 2 to 3 ms, so the
+  tree was left alone.
+- **1,000 cards on 8 cores** were silent for over 4 s while they loaded the first snapshot, mostly in
+  page faults, and 547 suspicions followed. With 200 ms of heartbeat timeout per card on a core there
+  were none, in two runs.
+- `join` measures its round trips against a controller that is busy starting, so the same 64 hosts got
+  suspicion timeouts of 234 to 709 ms. Not fixed.
+- Two runs reported 861,149 and 338,519 wrong verdicts. In both my driver stopped most hosts under
+  live generators; the logs show the exits and the declared loss, and only generators that ran at
+  that time were affected. That supports the first round's explanation of its 5,144.

@@ -52,8 +52,43 @@ OpenSSL 3.0's EVP interface looks up parameters by name for every nonce and tag.
 
 What remains is GHASH at 4.2 GB/s: about 40 ns per packet over two hops, signing and verifying.
 
+## io_uring against `sendmmsg`
+
+`experiments/udp_io_uring.h` replaced the socket's two system calls: one submission for a batch of
+`sendmsg`, and a multishot `recvmsg` with a buffer ring, so that an empty poll needs no system call.
+GSO and GRO stayed on. Each of 16 guests with 8 vCPUs ran both three times, alternately, on loopback.
+The table has the median and range of the guests' medians. Every verdict was right.
+
+| | `sendmmsg`, `recvmmsg` | io_uring | Ratio per guest |
+|---|---|---|---|
+| Four-hop echo, p50, µs | 27.5 (24.3–31.0) | 36.7 (33.2–41.0) | 1.35 (1.23–1.45) |
+| 3 + 2 cards on UDP, MTU 1,500, M packets/s | 21.9 (18.2–27.0) | 20.1 (16.9–23.1) | 0.93 (0.70–1.03) |
+
+`sendmmsg` stays. A cycle already needs only one call each way. My reading, not profiled, is that a
+completion adds a wake-up and task work to the same socket code. `SQPOLL` would cost a core per card
+and was not tried.
+
+## Virtual nodes against peers
+
+Each neighbour on the ring is a replication link with leases. 8 hosts of 14 + 2 cards, MTU 9,000,
+three alternating runs. The two columns used different guests.
+
+| Ring | Peers per card | Direct links, M packets/s per host | With relays | Fullest card |
+|---|---|---|---|---|
+| 32 virtual nodes in a free order | 53 | 1.80, 2.02, 1.78 | 4.59, 4.68, 4.36 | +2.1% |
+| 32 virtual nodes that repeat 16 neighbours (kept) | 16 | 2.56, 2.60, 2.56 | 4.30, 5.08, 4.51 | +1.8% |
+| `--virtual-nodes 4` | 16 | 2.28, 2.45, 2.43 | 4.18, 4.92, 4.66 | +2.4% |
+
+Peers cost throughput, and virtual nodes do not: 16 peers gain 38% on direct links, and halve the p99.
+A relay combines the small messages, so there the number does not matter. Asking for 4 virtual nodes
+gave no fewer peers.
+
+## Acknowledgements and leases in other frames
+
+Acknowledgements ride on segments, and a control segment now takes waiting data into its frame. That
+arrived with the host links of [scale-out.md](scale-out.md), and has no figure of its own.
+
 ## Not tried
 
-io_uring. [scale-out.md](scale-out.md) adds relays, coalescing and a delay window.
 Delay, duplication and reordering were tested
 only in simulation, because the test kernel had no netem.
