@@ -158,8 +158,8 @@ receiver of a backfill halves its rate at 15 ms of queueing delay.
 | Worst delay | 8.5 s | 3.2 s |
 
 The builds differ in more than these changes. **The old build did not storm again**, there or with
-150 M connections, so the comparison does not prove the cure. Better evidence: with every host capped
-at 64% of its load, 128 reports were withheld and no card was suspected. And at the first storm's
+150 M connections, so the comparison does not prove the cure. Better evidence: with one host, then all, capped
+at 64% of the load, 128 reports were withheld and no card was suspected. And at the first storm's
 21.6 M packets/s and 150 M connections, with relays, a host's pause got only its own cards suspected.
 
 At 1,024 cards one more cause appeared. At the start of a peak, an interface card on a slow host
