@@ -85,3 +85,81 @@ counts. The candidate confirmed all of them in each run, with no wrong verdict, 
   each round are 1.73, 1.50 and 1.47 for T2, and 1.12, 1.10 and 1.06 for T4.
 - In the baseline's first T2 run, the virtual CPUs waited 247 s in total for the host's, against at
   most 4 s in every other run. The ratio of 1.73 is therefore likely too high.
+
+## Second comparison: against version 0.1.0
+
+"Old" is `2a43fa6`; each part names its "new" commit. Each part had its own idle guest with 32 virtual
+CPUs (AMD EPYC, family 25, model 1), so compare figures only within a part. Each commit was built with
+`scripts/build.sh` and ran its own driver and generator, with default settings and a new random seed
+for each run. The commits alternated, old first, for three rounds with no warm-up round. Cells list
+runs 1, 2 and 3, ratios are of medians, and no run is omitted. Latency is that of saved packets, and
+memory is the service cards' resident memory after the load.
+
+### T2 with 150 M connections
+
+New is `eb2007b`. All six runs are valid, with no wrong verdict, lost connection, refusal or timeout.
+
+```sh
+bench/run.py T2 --warm-up 10 --duration 15
+```
+
+| | Old | New | Ratio |
+|---|---|---|---|
+| M packets/s | 88.36, 84.79, 112.44 | 167.27, 152.86, 182.77 | 1.89 |
+| M new connections/s | 0.583, 0.560, 0.742 | 1.104, 1.009, 1.206 | 1.89 |
+| p50, ms | 0.37, 0.41, 0.44 | 0.77, 0.78, 0.72 | 1.90 |
+| p99, ms | 8.2, 9.7, 7.1 | 3.4, 3.6, 3.5 | 0.43 |
+| Maximum, ms | 59.4, 23.2, 19.1 | 8.7, 10.0, 13.3 | 0.43 |
+| Card CPU, ns per packet (22 and 26 cores) | 249, 260, 196 | 155, 169, 142 | 0.62 |
+| Generator CPU, ns per packet (6 and 5 cores) | 67.9, 70.8, 53.4 | 29.9, 32.7, 27.4 | 0.44 |
+| Opening the connections, s | 32.9, 28.5, 26.4 | 12.4, 12.5, 11.0 | 0.44 |
+| Memory, GiB | 59.6, 59.7, 59.6 | 59.7, 59.7, 59.8 | 1.00 |
+
+Every new run exceeds T2's minimum of 150 M packets/s, and misses its target of 300 M. The runs are
+shorter than T2's definition (130 s of warm-up, 120 s of load), so expiry has not reached its steady
+state.
+
+### T1, T4 and T5
+
+New is `ae8ae86`. All 36 runs are valid, with no wrong verdict, lost connection, refusal or timeout.
+The old driver has no `--cold`, and always starts T4 without waiting for the tables to be resized.
+
+```sh
+bench/run.py T1 --rate max --connections 20M --capacity 48M --warm-up 6
+bench/run.py T1 --rate 84M --connections 20M --capacity 48M --warm-up 6
+bench/run.py T4 --connections 16M --capacity 112M       # New: with --cold, then without.
+bench/run.py T4-tcp --connections 16M --capacity 112M   # Likewise.
+bench/run.py T5 --duration 6
+```
+
+| | Old | New | Ratio |
+|---|---|---|---|
+| T1 in a closed loop, M packets/s | 111.56, 141.37, 132.97 | 195.12, 208.25, 217.59 | 1.57 |
+| T1 at 84 M/s, p50 in µs | 40.4, 34.3, 36.4 | 25.1, 24.6, 21.0 | 0.68 |
+| T1 at 84 M/s, p99 in µs | 1,491, 217, 195 | 148, 154, 129 | 0.68 |
+| T4, M first packets/s per card core | 0.239, 0.323, 0.329 | 1.018, 1.024, 0.847 | 3.15 |
+| T4 after resizing | | 0.831, 0.971, 1.048 | |
+| T4-tcp, M connections/s | 2.94, 2.50, 2.33 | 5.23, 6.01, 6.54 | 2.40 |
+| T4-tcp after resizing | | 5.38, 6.25, 6.17 | |
+| T5, M verdicts/s per core | 2.234, 2.232, 2.311 | 2.555, 2.599, 2.868 | 1.16 |
+
+The old and new ranges overlap in no row. Waiting for the resizing gains nothing on this guest. T4 has
+a third of its defined size, and its new runs last only 1.1 to 1.4 s. T1's latency (15 and 50 µs) and
+T4 (2 M and 10 M) still miss their targets.
+
+| Load | Commit | p50, ms | p99, ms | Maximum, ms | Opening, s | Memory, GiB |
+|---|---|---|---|---|---|---|
+| T1 in a closed loop | old | 0.12, 0.10, 0.11 | 3.60, 0.28, 0.53 | 19, 30, 46 | 6.0, 3.3, 3.8 | 9.61, 9.92, 9.97 |
+| | new | 0.25, 0.29, 0.19 | 1.87, 3.08, 3.21 | 26, 21, 27 | 2.1, 1.9, 1.9 | 9.90, 9.81, 10.29 |
+| T1 at 84 M/s | old | above | above | 28, 17, 29 | 4.0, 3.3, 4.2 | 8.87, 8.90, 8.81 |
+| | new | above | above | 7, 14, 17 | 2.2, 1.9, 1.7 | 9.74, 9.70, 9.75 |
+| T4 | old | 3.70, 0.20, 0.24 | 65, 122, 134 | 186, 334, 204 | 2.9, 2.6, 3.2 | 19.93, 20.00, 19.95 |
+| | new | 0.27, 0.28, 0.17 | 44, 34, 40 | 61, 76, 64 | 2.1, 2.3, 2.0 | 20.18, 20.17, 20.16 |
+| | new, after resizing | 0.20, 0.28, 0.12 | 53, 47, 42 | 68, 65, 57 | 2.6, 2.4, 1.9 | 20.17, 20.21, 20.16 |
+| T4-tcp | old | 0.24, 0.12, 0.13 | 72, 104, 72 | 160, 153, 529 | 3.2, 3.1, 3.6 | 20.01, 19.94, 19.93 |
+| | new | 0.17, 0.25, 0.27 | 53, 36, 35 | 92, 70, 57 | 2.6, 2.4, 2.0 | 20.17, 20.17, 20.18 |
+| | new, after resizing | 0.19, 0.29, 0.26 | 51, 35, 38 | 73, 58, 63 | 2.6, 2.4, 2.1 | 20.16, 20.20, 20.20 |
+| T5 | old | 0.75, 0.76, 0.91 | 8.5, 7.4, 7.9 | 24, 14, 11 | 10.0, 9.2, 9.2 | 11.45, 11.44, 11.46 |
+| | new | 0.75, 0.79, 0.78 | 6.2, 5.2, 4.0 | 9, 9, 9 | 5.7, 5.3, 4.9 | 11.67, 11.67, 11.67 |
+
+Memory is 9.8% higher for T1 at 84 M/s, and within 2% in the other medians.
