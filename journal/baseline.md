@@ -163,3 +163,61 @@ T4 (2 M and 10 M) still miss their targets.
 | | new | 0.75, 0.79, 0.78 | 6.2, 5.2, 4.0 | 9, 9, 9 | 5.7, 5.3, 4.9 | 11.67, 11.67, 11.67 |
 
 Memory is 9.8% higher for T1 at 84 M/s, and within 2% in the other medians.
+
+### Equal windows, and partly filled tables
+
+The new generator's closed loop has a larger default window (1 ms of traffic, against 16,384 packets
+per worker). It was suspected of causing the higher p50 and a part of the gain, so these runs give both
+commits the old window. New is `48cb87e`. All 18 runs are valid.
+
+```sh
+window='--generate-arguments=--window=16384'
+bench/run.py T2 --connections 40M --capacity 95M --warm-up 6 --duration 5 $window
+bench/run.py T1 --rate max --connections 20M --capacity 48M --warm-up 6 --duration 5 $window
+bench/run.py T1 --rate 1M --connections 5M --capacity 48M --warm-up 2 --duration 2
+```
+
+| Load | Figure | Old | New | Ratio |
+|---|---|---|---|---|
+| T2 | M packets/s | 80.52, 83.93, 75.27 | 135.48, 157.29, 143.70 | 1.78 |
+| | p50, µs | 541, 250, 414 | 512, 434, 500 | 1.21 |
+| | p99, µs | 6,488, 9,568, 8,061 | 2,064, 1,671, 1,688 | 0.21 |
+| | Memory, GiB | 17.07, 17.10, 17.11 | 19.65, 19.60, 19.57 | 1.15 |
+| T1 in a closed loop | M packets/s | 136.26, 146.62, 146.60 | 208.43, 232.82, 221.47 | 1.51 |
+| | p50, µs | 114, 106, 110 | 266, 227, 215 | 2.07 |
+| | p99, µs | 340, 360, 260 | 975, 631, 1,114 | 2.87 |
+| | Memory, GiB | 9.21, 9.56, 9.33 | 9.78, 9.77, 10.28 | 1.05 |
+| T1 at 1 M/s | p50, µs | 5.8, 5.4, 4.9 | 3.9, 3.6, 3.6 | 0.67 |
+| | p99, µs | 70.7, 53.2, 53.8 | 48.1, 46.1, 44.5 | 0.86 |
+| | Memory, GiB | 2.64, 2.62, 2.62 | 9.61, 9.62, 9.61 | 3.67 |
+
+The gain in rate remains with equal windows. Two costs remain too:
+
+- **Memory.** A card now takes the memory for its whole record limit once it holds 5% of that limit.
+  With connections at a tenth of `--capacity`, that is 3.7 times the old memory.
+- **Latency in a closed loop.** For T1 the window was a wrong guess. The likely cause, not verified, is
+  that the bottleneck moved from the generator to the cards. By Little's law, four full windows mean an
+  average latency of 447 µs at the old rate and 296 µs at the new one: the old generator did not fill
+  its window, and the new one nearly does. At the fixed rates of 1 M and 84 M packets/s, p50 is a third
+  lower than before.
+
+### Cards that move between cores
+
+All three layouts ran `185462f`, in turn. Explicit CPU lists pin the cards. The second layout separates
+the gain of moving from that of four more cores. All nine runs are valid.
+
+```sh
+command='bench/run.py T2 --connections 50M --capacity 120M --warm-up 6 --duration 10'
+$command --up-arguments '--service-cpus 0-15 --interface-cpus 16-21 --client-cpus 27-31'
+$command --up-arguments '--service-cpus 0-19 --interface-cpus 20-25 --client-cpus 27-31'
+$command
+```
+
+| Cards | M packets/s | p50, ms | p99, ms | Maximum, ms | Card CPU, ns per packet |
+|---|---|---|---|---|---|
+| Pinned to 22 cores | 113.02, 125.08, 137.37 | 0.65, 0.63, 0.39 | 4.6, 5.2, 7.3 | 13, 12, 13 | 195, 176, 160 |
+| Pinned to 26 cores | 111.27, 126.62, 128.57 | 0.68, 0.60, 0.45 | 4.3, 5.4, 6.1 | 37, 11, 25 | 231, 205, 202 |
+| Moving on 26 cores | 138.38, 156.65, 164.31 | 0.70, 0.74, 0.75 | 4.3, 4.0, 4.0 | 15, 12, 14 | 186, 165, 157 |
+
+Moving gives 1.25 times the rate of 22 pinned cores (1.22, 1.25 and 1.20 within the rounds). Four more
+pinned cores gain nothing: the fullest ones still have three service cards.
