@@ -116,3 +116,9 @@ speed estimate is off. One shift brings the packets within 5%, and raises the fu
 On 8 cards the record bound stops a half-speed card above half of its share. At 5.6 M packets/s a card, one run
 moved once, after 3 s. At 7.5 M, one took three shifts in 9 s, and at 15 s shifted load from a card on a slow
 virtual CPU: closer to the peak, the ring still follows real but temporary differences in speed.
+
+## Plans that cannot help
+
+With a load that no ring can even out, the monitor asked for a plan every 2 s. Each was rejected, until noise
+let one through 35 s later in the sanitizer build, whose floating-point results differ. The monitor now
+remembers a load that a plan could not reduce, and plans again only when it has changed by 20%.

@@ -1,6 +1,7 @@
 #include "controller/load_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace flowring {
@@ -23,6 +24,10 @@ constexpr double kOverloadRatio = 1.08;
 /// A shift can end just below kOverloadRatio, where noise must not start another.
 constexpr double kSettledOverloadRatio = 1.10;
 constexpr std::uint32_t kOverloadIntervalCount = 4;
+/// If a plan cannot reduce a load above this ratio, the ring is at its record bound. Noise would
+/// eventually let another plan through, so none is made until that load changes by this fraction.
+constexpr double kMinIrreducibleLoad = 1.25;
+constexpr double kIrreducibleLoadTolerance = 0.2;
 /// Records return to a card whose load and record count are both below this fraction of the mean.
 constexpr double kUnderloadRatio = 0.9;
 /// The same for a card that is still slow, whose load is only an estimate.
@@ -191,6 +196,9 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
   compute_loads(reports, intervals);
   const bool has_settled = has_shifted_load_ && even_interval_count_ >= kOverloadIntervalCount;
   const double overload_ratio = has_settled ? kSettledOverloadRatio : kOverloadRatio;
+  max_load_ = std::ranges::max_element(intervals, {}, &Interval::load)->load;
+  const bool is_irreducible =
+      std::abs(max_load_ - irreducible_load_) < kIrreducibleLoadTolerance * irreducible_load_;
   bool needs_plan = false;
   for (std::size_t index = 0; index < reports.size(); ++index) {
     CardHistory& history = histories_[index];
@@ -201,7 +209,7 @@ bool LoadMonitor::record_intervals(std::span<const CardReport> reports,
     const bool is_underloaded =
         interval.has_shed_records &&
         interval.max_load < (interval.is_slow ? kSlowUnderloadRatio : kUnderloadRatio);
-    const bool is_overloaded = interval.load > overload_ratio &&
+    const bool is_overloaded = !is_irreducible && interval.load > overload_ratio &&
                                interval.busy_fraction >= kMinBusyFraction &&
                                (!interval.is_slow || interval.is_short_of_time);
     history.overloaded_interval_count = is_overloaded ? history.overloaded_interval_count + 1 : 0;
@@ -239,6 +247,7 @@ CardTraffic LoadMonitor::summarize_history(const CardHistory& history) {
 
 void LoadMonitor::discard_samples(TimePoint now) {
   histories_.clear();
+  irreducible_load_ = 0;
   next_sample_time_ = std::max(next_sample_time_, now + kSettlingDuration);
 }
 
@@ -251,6 +260,9 @@ void LoadMonitor::handle_plan_result(bool has_shifted_load, TimePoint now) {
                                                    kMaxBackoffExponent));
   }
   discard_samples(now);
+  if (!has_shifted_load && max_load_ > kMinIrreducibleLoad) {
+    irreducible_load_ = max_load_;
+  }
 }
 
 }  // namespace flowring

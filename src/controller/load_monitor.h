@@ -71,6 +71,9 @@ class LoadMonitor {
   /// The shifts since the load was last even for a while. Each delays the next for longer.
   std::uint32_t recent_shift_count_ = 0;
   bool has_shifted_load_ = false;
+  /// The highest load of the last interval, and the one that the last plan could not reduce, or 0.
+  double max_load_ = 0;
+  double irreducible_load_ = 0;
   std::uint32_t even_interval_count_ = 0;
 };
 
