@@ -6,6 +6,7 @@ packets, handshakes that do not wait for verdicts, and reordered fragments.
 """
 
 import argparse
+import gc
 import heapq
 import itertools
 import json
@@ -117,6 +118,8 @@ def main() -> None:
     parser.add_argument("--settings", type=json.loads, required=True)
     parser.add_argument("--seed", type=int, required=True)
     options = parser.parse_args()
+    # A collection would scan every open connection, and stall the client meanwhile.
+    gc.disable()
     stop_event = Event()
     signal.signal(signal.SIGINT, lambda *_: stop_event.set())
     generator = random.Random(options.seed)
