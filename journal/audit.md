@@ -1,6 +1,113 @@
 # Independent audit of the promises
 
-## Problem and method
+## Second audit
+
+The auditor had written none of the code, and read the changed packet path before running it. The first
+audit, which wrote the recorder and the checker, is [below](#first-audit).
+
+**In 37 recordings on one machine with 25 G packets and over 330 events, and five runs on five or six machines,
+no saved connection got a wrong verdict, and no record was lost, duplicated or expired early.** Four defects
+were fixed. Promises 3 and 5 and the order of packets did not always hold.
+
+### The checker had gaps
+
+The generator keeps a connection within 45% of its timeout and waits for each verdict. So nothing checked
+early expiry, returning records, order or fragments, and `restart --crashed` hid any crash that the
+recorder had not caused. A scripted client now sends that traffic, with idle timeouts of 2 to 40 s.
+Each of three mutations of the product then ran for 16 s:
+
+| Mutation | Generator's wrong verdicts | Audit |
+|---|---|---|
+| A packet of an unconfirmed or closing record clears its exact age without a write | 0 | 213 saved packets dropped, 30 records lost |
+| Withdrawn packets are sent again in reverse order | 0 | 130 order violations |
+| Replicas ignore deletes | 0 | 85 records returned |
+
+### Defects fixed
+
+1. **The failure of one relay stalled the whole cluster.** The leader on that host still reached etcd. Its own
+   cards reported the remote ones, and the host probe added their siblings, which still counted as heard. It
+   suspected 13 of 16 cards, and then took the lead back twice, because its cards were the only unsuspected
+   ones. Packets waited 2.8 s, until the relay returned. A leader now acts on reports only if it has heard
+   another host within the suspicion timeout. Seven such faults then took 0.4 to 0.7 s, with no wrong suspicion.
+   The first regression test passed without the fix, because it checked only the final state.
+2. **A card with 8% of a CPU let packets time out, even in a closed loop.** It answers probes, so it is never
+   suspected. Its 20 ms leases expired between its time slices, so it held every request. The first guess,
+   grants that arrive expired, was wrong: at 1 M packets/s nothing timed out. Setting a 200 ms lease showed the
+   cause. Such a card now requests 1/8 of `max_hold_ms`. Eleven busy processes shared its core for 4 s:
+
+   | Version | Timeouts, alternating runs | Worst delay, ms |
+   |---|---|---|
+   | Before | 23,184; 11,564; 25,380 | Over 1,000 |
+   | After | 0; 0; 0 | 482; 437; 813 |
+
+   The closed loop still falls from 110 M to about 6 M packets/s meanwhile. Failing the card over would be
+   faster, but the controller cannot tell it from an overloaded cluster, where a repair makes things worse.
+3. **An expired packet was sent again until the next expiry scan,** up to 31 ms later. Every batch that it
+   joined missed its deadline. It was found by reading, after one reordered handshake in a double fault.
+4. **The last reachable card admitted a connection from an unacknowledged, merged record.** The gap was known,
+   and a scenario reproduced it. Merged records are now dirty, as rule 10 says.
+
+### The last runs, at ae8ae86
+
+One machine is 16 vCPUs, beside other work. Delays count from submission, over the sampled packets.
+
+| Cards | Packets/s + flood | Events | Timeouts | Worst delay: any event, rebalancing | Violations |
+|---|---|---|---|---|---|
+| 7 + 4 | 113 M, closed loop | 17 | 0 | 35 ms, 26 ms | Balance |
+| 24 + 6 on shared cores | 81 M + 3 M, closed loop | 19 | 0 | 79 ms, 16 ms | Balance |
+| 5 + 3, etcd and UDP | 29 M, closed loop | 18 | 0 | 192 ms | None |
+| 7 + 4, a second fault during the repair | 20 M | 13 pairs | 292,839 | 1,043 ms | Only timeouts and refusals |
+| 7 + 4, no fault, three runs | 50 M, 50 M, 70 M | 30 | 0 | 254, 535 and 204 ms | Delay; one run refused 181,363 connections |
+
+Shortly before, the store was deleted repeatedly under load, and the last reachable card was killed four
+times. Neither lost a connection.
+
+The other runs used 8-vCPU machines with 4 + 1 cards and a generator each, etcd on three, and continuous
+rebalancing. The suspicion timeout was 353 ms, and 150 ms in the last row. The figures are those of the two
+hosts that never failed. Clients on a host that was cut off got timeouts, and no wrong verdict for a saved connection.
+
+| Packets/s + flood, per host | Faults, one at a time | Timeouts | Worst delay |
+|---|---|---|---|
+| 3.1 M, closed loop | Power loss of the leader's host; pause; cut both ways, outbound and inbound; the leader's relay | 0 | 1.2 s |
+| 0.7 M + 0.25 M | Two power losses; pause; 1% loss, duplication and reordering; clock steps of 3 h; cut; cut between two hosts | 0 | 1.7 s |
+| 3.5 M + 0.2 M, closed loop | `down` (4 s); the leader's host destroyed | 0 | 0.8 s |
+| 0.7 M + 0.1 M | A host limited to 100 Mbit/s; a split into halves; a power loss during another host's pause | 387,843 | 6.0 s |
+| 2.1 M + 0.05 M, closed loop; five hosts, no relays, MTU 1,500 | Pause; cut; power loss | 0 | 0.8 s |
+
+### Still open
+
+1. **Rebalancing exceeds 50 ms at a fixed rate.** In the 535 ms run, no core was free, so the added card was not
+   pinned. In the others it shared the last core with the controller and the recorder. That cause is not proven.
+   A closed loop with 15 M connections reached 119 ms.
+2. **Balance.** While a flood is refused for lack of time, a card that has just joined or returned holds more of
+   it, and so does a card of low weight. The excess was up to 38%, and 128% at weight 0.1. The limit for heavy
+   addresses is per card, not per partition, which is the likely cause. Without a flood it was at most 16%,
+   except for 55% on a host that was cut off at the end of a burst of connections, which then fell idle. Short
+   idle timeouts enlarge all of these; with the defaults the worst was 9%. Additions moved 0.91 to 1.03 of their
+   share, and once 0.87 in a flood.
+3. **Order after an outage longer than `max_hold_ms`.** A batch has the deadline of its oldest packet, so the next
+   batch can overtake a late one. Two hosts that received nothing for 4 s reordered 60 of their 990,000 pipelined
+   handshakes; a cut of 1.5 s reordered none. `docs/client.md` has this exception.
+4. **A client that polls rarely loses its UDP window.** At 10,000 packets/s on an idle cluster, a poll every 1 or
+   10 ms gave delays under 60 ms, every 30 ms up to 1.6 s, and every 50 ms 36% refusals. `DelayWindow` counts the
+   client's own lateness as queueing. Kernel receive timestamps should remove that.
+5. **A host with too little bandwidth is not failed over,** and its packets time out for as long as that lasts.
+6. The election can still alternate between two controllers once most cards are suspected. Fix 1 removes the
+   one known way to get there.
+
+### Where the audit was wrong
+
+- On an overloaded machine, the generator reported 62 lost connections, with `idle_limit_exceeded`: it was 6.4 s
+  behind, and the timeouts were 10 s. None of them was in the sample, so the evidence is indirect. The same seed
+  with the default timeouts lost none. In an unsampled run with late keepalives, it reported 2,611, and the checker
+  found that each had been idle for its timeout.
+- The checker took `LAST_ACK` after one re-sent FIN for a record without a cause.
+- It reports a close that the last reachable card did not store as a rollback. That exception is documented.
+- The scripted client's own stalls counted as rebalancing delay.
+
+## First audit
+
+### Problem and method
 
 Every checker so far had an author who knew the implementation. An auditor who had written none of the
 code listed the promises (`docs/guarantees.md`) and wrote `tests/audit/` from them, without reading the
@@ -15,7 +122,7 @@ Speeds vary between machines, so the delays are indications.
 was wrong, and no connection was lost, duplicated or rolled back.** The generator checked every packet, and
 the audit's checker a sample of up to 3.4 M per recording. Promises 3, 4 and 5 did not always hold.
 
-## The last runs, at 38c97c6
+### The last runs, at 38c97c6
 
 | Run | Packets/s + flood | Events | Timeouts | Refused, without the flood | Worst delay | Violations |
 |---|---|---|---|---|---|---|
@@ -28,9 +135,9 @@ Earlier runs also had one-way cuts, cuts between two hosts, lossy links and slow
 both sides of a partition, or a suspicion timeout of 5 ms, packets timed out and none was wrong. After a
 power loss of all five machines, `restart --crashed` restored the policy and settings.
 
-## Faults fixed
+### Faults fixed
 
-### 1. A failover in a flood caused the refusal of all new connections
+#### 1. A failover in a flood caused the refusal of all new connections
 
 A repair restarts idle timers, so its partitions expire nothing for 10 s while the flood adds to them. The
 card that got them back was at up to 113% of its quota. The existing test killed a card and never restarted
@@ -49,14 +156,14 @@ its unit test has 39,333 refusals without it. The second lets a card hold up to 
 The exemption first ended with the records' timeout, before the sweep had deleted them. In a UDP flood that
 refused 1,176 connections, 30 s after a failover. With 10 s more, the same seed refuses none.
 
-### 2. A host could not restart after a power loss
+#### 2. A host could not restart after a power loss
 
 The first run found empty configuration files, which ce5b454 had just fixed. A later run cut one host's
 power twice: the restarted controller had rewritten the certificates without a sync, and etcd could not
 start. Later faults then had no quorum, and 127,253 packets timed out. `write_text_file` now syncs before
 it renames. The same seeds then gave no timeout.
 
-## Still open
+### Still open
 
 1. **The soak fails on etcd.** Both ran for 30 minutes at 3238201, with 300 k packets/s.
 
@@ -94,7 +201,7 @@ it renames. The same seeds then gave no timeout.
    refusals of the last flood run are not explained. Since fixed: see [idle-timers.md](idle-timers.md), and
    [fair-admission.md](fair-admission.md) for a defect that may explain those refusals.
 
-## Where the audit was wrong
+### Where the audit was wrong
 
 - It reported 2,695 records without a cause in a few-sources flood. That flood reuses tuples, and the
   history samples by connection index. An unsampled run reports none.
