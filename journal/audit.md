@@ -93,7 +93,7 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
    client's own lateness as queueing. Kernel receive timestamps should remove that.
 5. **A host with too little bandwidth is not failed over,** and its packets time out for as long as that lasts.
 6. The election can still alternate between two controllers once most cards are suspected. Fix 1 removes the
-   one known way to get there.
+   one way that was observed. By reading, a cut of only the outbound UDP of the leader's host is another; it was not tested.
 
 ### Where the audit was wrong
 
