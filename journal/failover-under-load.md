@@ -109,3 +109,6 @@ noisier guest, none with a refusal:
 - With no spare core, a returning card's page faults take 4-5 ms at a time from whichever core runs them.
   Half a chassis has one spare core, which the added card takes; in its two worst additions the generator
   lost its core for up to 24 and 105 ms at a time.
+- A T7 run at 181 M packets/s with 20 M connections and `--capacity 48M` was invalid. The capacity was too small
+  for 85 s of ended connections, so 8 M were refused as `table_full` or `replica_full`, and the generator fell
+  3 s behind. Round trips stayed within 29 ms for eight crashes and 51 ms for eight pauses.
