@@ -17,7 +17,7 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
   const std::uint32_t min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms);
   const std::uint32_t now_ms = to_tick_ms(now);
   const std::uint8_t generation = rules.policy_generation;
-  const auto has_fresh_lease = peers.make_lease_check(now);
+  const auto has_fresh_leases = peers.make_lease_check(now);
   return [=](const auto& lookup) {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     const auto& request = *lookup.request;
@@ -28,7 +28,7 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
         (idle_ms < min_timeout_ms ||
          idle_ms <
              (request.key.protocol == ip_protocol::kTcp ? tcp_timeout_ms : other_timeout_ms)) &&
-        has_fresh_lease(lookup.table_tags[0]) && has_fresh_lease(lookup.table_tags[1])) [[likely]] {
+        has_fresh_leases(lookup.table_tags)) [[likely]] {
       update_steady_record(value, request.is_reversed(), request.sequence, now_ms);
       return true;
     }
@@ -38,20 +38,6 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
     }
     return false;
   };
-}
-
-/// Requests the renewals that are due for the first of `lookups`. Otherwise every request under
-/// such a lease would leave the steady path, which costs most in the large batches of a busy card.
-template <typename Address>
-void renew_leases(std::span<const Lookup<Address>> lookups, PeerTable& peers, TimePoint now) {
-  constexpr std::size_t kSampleDivisor = 8;
-  for (const Lookup<Address>& lookup : lookups.first(lookups.size() / kSampleDivisor)) {
-    for (const PeerIndex peer : lookup.table_tags) {
-      if (peer != kNoPeer) {
-        peers.acquire_lease(peer, now);
-      }
-    }
-  }
 }
 
 }  // namespace
@@ -133,8 +119,7 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
   const std::size_t lookup_count = count_lookups();
   sampler_.sample_lookups(lookups_.ipv6.get_lookups());
   sampler_.sample_lookups(lookups_.ipv4.get_lookups());
-  renew_leases(lookups_.ipv6.get_lookups(), peers_, now);
-  renew_leases(lookups_.ipv4.get_lookups(), peers_, now);
+  peers_.renew_due_leases(lookup_count, now);
   run_lookups(make_steady_visitor(policy_.get_rules(), peers_, now), lookups_.ipv6, lookups_.ipv4);
 
   const std::size_t steady_count = lookup_count - count_lookups();
@@ -146,13 +131,12 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
 /// empty slot proves that the connection is not saved.
 void BatchProcessor::refuse_flood_lookups(Reason reason, TimePoint now) {
   const Verdict verdict = make_verdict(Action::kRefused, reason);
-  const auto has_fresh_lease = peers_.make_lease_check(now);
+  const auto has_fresh_leases = peers_.make_lease_check(now);
   std::size_t refused_count = 0;
   const auto refuse_lookup = [&](const auto& lookup) {
     const bool is_refused = lookup.slot->value.state == RecordState::kEmpty &&
                             heavy_addresses_.matches_request(*lookup.request) &&
-                            has_fresh_lease(lookup.table_tags[0]) &&
-                            has_fresh_lease(lookup.table_tags[1]);
+                            has_fresh_leases(lookup.table_tags);
     if (is_refused) {
       verdicts_[lookup.tag] = verdict;
       ++refused_count;

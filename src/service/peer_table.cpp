@@ -56,7 +56,30 @@ void PeerTable::remove_former_members() {
   }
 }
 
-bool PeerTable::renew_lease(ServicePeer& peer, TimePoint now) {
+void PeerTable::renew_due_leases(std::size_t request_count, TimePoint now) {
+  constexpr std::size_t kMinRequestCount = 16;
+  // The steady path records no use, so this ends the leases of former replicas.
+  constexpr Duration kUseTimeout = std::chrono::seconds(1);
+  if (request_count < kMinRequestCount || now < next_renewal_time_) {
+    return;
+  }
+  next_renewal_time_ = now + agent_.get_state().get_settings().lease_duration / 32;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    ServicePeer* peer = peers_[index].get();
+    if (fresh_until_[index] < next_renewal_time_ && peer != nullptr &&
+        peer->lease_use_time > now - kUseTimeout) {
+      request_lease(*peer, now);
+    }
+  }
+}
+
+bool PeerTable::renew_used_lease(ServicePeer& peer, TimePoint now) {
+  peer.lease_use_time = now;
+  request_lease(peer, now);
+  return now < peer.lease_expiry;
+}
+
+void PeerTable::request_lease(ServicePeer& peer, TimePoint now) {
   if (!peer.lease_request_time) {
     peer.lease_request_time = now;
     ++peer.lease_request_id;
@@ -66,7 +89,6 @@ bool PeerTable::renew_lease(ServicePeer& peer, TimePoint now) {
     fresh_until_[peer.index] = peer.lease_expiry;
     queue_output(peer);
   }
-  return now < peer.lease_expiry;
 }
 
 void PeerTable::handle_lease_request(ServicePeer& peer, const LeaseRequest& request) {
@@ -199,7 +221,7 @@ TimePoint PeerTable::detect_overdue_peers(TimePoint now) {
       if (peer->silence >= timeout || peer->stream_silence >= stream_timeout) {
         agent_.report_overdue(peer->node_id, now);
       } else if (peer->silence >= timeout / 4) {
-        renew_lease(*peer, now);  // A grant shows that the peer is only busy.
+        request_lease(*peer, now);  // A grant shows that the peer is only busy.
       }
     }
   }

@@ -9,6 +9,7 @@
 
 #include "cluster/member_agent.h"
 #include "service/outbound_stream.h"
+#include "table/table_view.h"
 
 namespace flowring {
 
@@ -47,6 +48,8 @@ struct alignas(64) ServicePeer {
   std::optional<TimePoint> lease_request_time;
   Duration lease_request_duration{};
   std::uint64_t lease_request_id = 0;
+  /// When a request last had to renew it.
+  TimePoint lease_use_time = TimePoint::min();
 
   // The leases that this card grants.
   std::optional<Duration> pending_grant_duration;
@@ -78,15 +81,20 @@ class PeerTable {
   /// Removes the peers that are no longer members.
   void remove_former_members();
 
-  /// Returns a predicate: the lease of a PeerIndex is valid and needs no renewal. Otherwise call
-  /// acquire_lease(). Adding a peer invalidates the predicate.
+  /// Returns a predicate: the leases that a view's TableTags name are valid and need no renewal.
+  /// Otherwise call acquire_lease(). Adding a peer invalidates the predicate.
   auto make_lease_check(TimePoint now) const {
-    return [times = fresh_until_.data(), now](PeerIndex index) { return now < times[index]; };
+    return [times = fresh_until_.data(), now](const TableTags& tags) {
+      return now < times[tags[0]] && now < times[tags[1]];
+    };
   }
   /// Requests or renews the lease if that is due. Returns whether it is valid.
   bool acquire_lease(PeerIndex index, TimePoint now) {
-    return make_lease_check(now)(index) || renew_lease(get_peer(index), now);
+    return now < fresh_until_[index] || renew_used_lease(get_peer(index), now);
   }
+  /// Call before a batch of `request_count` requests. If it is large, renews the recently used
+  /// leases that are due, because all requests under such a lease would leave the steady path.
+  void renew_due_leases(std::size_t request_count, TimePoint now);
 
   /// Sets the `flags` of later grants.
   void set_refusal_tick_count(std::uint8_t count) { refusal_tick_count_ = count; }
@@ -126,7 +134,8 @@ class PeerTable {
   const DurationHistogram& get_replication_lag() const { return replication_lag_; }
 
  private:
-  bool renew_lease(ServicePeer& peer, TimePoint now);
+  bool renew_used_lease(ServicePeer& peer, TimePoint now);
+  void request_lease(ServicePeer& peer, TimePoint now);
   void queue_output(ServicePeer& peer) {
     if (!std::exchange(peer.is_queued_for_output, true)) {
       output_queue_.push_back(&peer);
@@ -145,6 +154,7 @@ class PeerTable {
   WriteNumber last_write_number_ = 0;
   std::uint8_t refusal_tick_count_ = 0;
   Duration min_lease_duration_{};
+  TimePoint next_renewal_time_ = TimePoint::min();
   /// The time of the last overdue check; empty while no reply is awaited.
   std::optional<TimePoint> last_check_time_;
   DurationHistogram replication_lag_;
