@@ -1,7 +1,7 @@
 #include "controller/host_isolation_monitor.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 #include <string_view>
 
 namespace flowring {
@@ -9,10 +9,10 @@ namespace flowring {
 bool HostIsolationMonitor::detect_isolation(const MemberTable& members, TimePoint now) {
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const std::string& own_host = members.find_member(self_)->address.host;
-  std::set<std::string_view> remote_hosts;
-  std::vector<NodeId> probed_cards;
+  // The card that each host is probed at: the one least likely to have failed.
+  std::map<std::string_view, NodeId> last_heard_cards;
   int remote_majority = 0;
-  TimePoint message_time = TimePoint::min();
+  TimePoint reply_time = TimePoint::min();
   for (const Member& member : members.get_members()) {
     if (member.role == MemberRole::kController || !member.is_reachable()) {
       continue;
@@ -22,24 +22,28 @@ bool HostIsolationMonitor::detect_isolation(const MemberTable& members, TimePoin
       continue;
     }
     ++remote_majority;
-    message_time = std::max(message_time, peers_.get_record(member.node_id).last_message_time);
-    if (message_time >= now - timeout / 2) {
+    const PeerRecord& record = peers_.get_record(member.node_id);
+    reply_time = std::max(reply_time, record.last_probe_reply_time);
+    if (reply_time >= now - timeout / 2) {
       return false;
     }
-    if (remote_hosts.insert(member.address.host).second) {
-      probed_cards.push_back(member.node_id);
+    NodeId& card = last_heard_cards.try_emplace(member.address.host, member.node_id).first->second;
+    if (record.last_message_time > peers_.get_record(card).last_message_time) {
+      card = member.node_id;
     }
   }
-  if (remote_hosts.size() < 2 || remote_majority <= 0) {
+  if (last_heard_cards.size() < 2 || remote_majority <= 0) {
     return false;
   }
   if (probe_time_ < now - timeout / 2) {
     probe_time_ = now;
     proto::ControlMessage message;
     message.mutable_probe();
-    channel_.send_message(probed_cards, message);
+    for (const auto& [host, card] : last_heard_cards) {
+      channel_.send_message(card, message);
+    }
   }
-  return message_time < now - timeout;
+  return reply_time < now - timeout;
 }
 
 }  // namespace flowring

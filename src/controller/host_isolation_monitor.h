@@ -14,8 +14,8 @@ class HostIsolationMonitor {
                        ControlChannel& channel)
       : self_(self), state_(state), peers_(peers), channel_(channel) {}
 
-  /// Returns true if most unsuspected cards are on two or more other hosts, and none of those was
-  /// heard within `suspicion_timeout`. Heartbeats may be rarer than that, so it also probes them.
+  /// Returns true if most unsuspected cards are on two or more other hosts, and none of those has
+  /// answered a probe within `suspicion_timeout`. Their other messages cross a one-way cut.
   bool detect_isolation(const MemberTable& members, TimePoint now);
 
  private:

@@ -63,6 +63,8 @@ void PeerRecordTable::record_message(NodeId sender, const proto::ControlMessage&
   record.ring_version = message.ring_version();
   if (message.has_heartbeat()) {
     record_heartbeat(sender, message.heartbeat(), record);
+  } else if (message.has_probe_reply()) {
+    record.last_probe_reply_time = now;
   }
 }
 

@@ -15,6 +15,8 @@ namespace flowring {
 struct PeerRecord {
   TimePoint first_message_time = TimePoint::max();
   TimePoint last_message_time = TimePoint::min();
+  /// Unlike other messages, a reply shows that the process also hears this controller.
+  TimePoint last_probe_reply_time = TimePoint::min();
   RingVersion ring_version = 0;
   /// A process exit was observed, here or by a member.
   bool has_exited = false;

@@ -1,12 +1,15 @@
 """One fault of each role under load. Nothing may be lost, refused or left unanswered."""
 
 import itertools
+import re
 
 import pytest
 
 from fault_scenario import STORES, THREE_HOSTS, TRANSPORTS, run_scenario
 from faults.convergence import wait_for_convergence, wait_for_failover
-from faults.injection import FAULTS, NETWORK_FAULTS, PROCESS_FAULTS, cut_link, pause_processes
+from faults.injection import (
+    FAULTS, NETWORK_FAULTS, PROCESS_FAULTS, cut_link, cut_network, pause_processes,
+)
 from faults.traffic import check_admission
 
 
@@ -74,6 +77,20 @@ def test_host_fault(tmp_path, fault_name, transport, store):
             if fault_name != "packet_loss":
                 wait_for_failover(deployment, [
                     card for card in host.list_processes() if card.role == "service-card"])
+
+
+@pytest.mark.parametrize("is_inbound", [False, True])
+def test_udp_cut_of_the_leaders_host_spares_the_others(tmp_path, is_inbound):
+    """The leader keeps etcd, which uses TCP."""
+    with run_scenario(tmp_path, store="etcd", **THREE_HOSTS) as deployment:
+        host = deployment.get_leader().host
+        cards = [card for card in host.list_processes() if card.role == "service-card"]
+        with cut_network(deployment, host, [is_inbound], "ip protocol udp"):
+            check_admission(deployment)
+            wait_for_failover(deployment, cards)
+        log = "".join(path.read_text() for path in tmp_path.glob("*/logs/controller*.log"))
+        suspected_ids = set(map(int, re.findall(r"service card (\d+) is suspected", log)))
+        assert suspected_ids == {card.id for card in cards}
 
 
 @pytest.mark.parametrize("direction", ["both", "forward", "backward"])

@@ -268,34 +268,6 @@ TEST_F(FailoverTest, controller_that_hears_few_cards_repairs_nothing) {
   EXPECT_EQ(get_state().get_version(), version) << get_leader().get_event_text();
 }
 
-class HostCountTest : public FailoverTest, public testing::WithParamInterface<std::uint32_t> {};
-
-TEST_P(HostCountTest, leader_whose_relay_fails_suspects_no_other_host) {
-  host_count_ = GetParam();
-  start_cluster(4 * host_count_, host_count_, 3);
-  network_.run_for(2s);
-  const auto is_cut_off = [&, host = get_leader().get_address().host](NodeId node) {
-    return network_.get_node(node).get_address().host == host;
-  };
-  network_.set_cut(
-      [&](NodeId sender, NodeId receiver) { return is_cut_off(sender) != is_cut_off(receiver); });
-  const auto has_wrong_suspicion = [&] {
-    return std::ranges::any_of(list_suspected_cards(), [&](CardId card_id) {
-      return card_id < kControllerId && !is_cut_off(get_card(card_id).get_node_id());
-    });
-  };
-  EXPECT_FALSE(network_.run_until(has_wrong_suspicion, 2s)) << get_leader().get_event_text();
-  EXPECT_FALSE(is_cut_off(get_state().get_leader()));
-  for (const auto& [card_id, card] : cards_) {
-    EXPECT_EQ(get_state().find_card(card_id)->is_suspected, is_cut_off(card->get_node_id()))
-        << card_id;
-  }
-  network_.set_cut({});
-  wait_until_balanced();
-}
-
-INSTANTIATE_TEST_SUITE_P(Hosts, HostCountTest, testing::Values(3, 4, 6));
-
 TEST_F(FailoverTest, repeated_failures_double_the_rejoin_delay) {
   start_cluster(4);
   for (const Duration expected_delay : {500ms, 1000ms, 2000ms}) {
