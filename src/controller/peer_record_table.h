@@ -45,6 +45,10 @@ class PeerRecordTable {
   const PeerRecord& get_record(NodeId node) const;
   /// Returns whether `node` was heard within the last few heartbeat intervals.
   bool is_heard(NodeId node, TimePoint now) const;
+  /// Returns whether `node` and this controller, which must be the leader, hear each other.
+  bool is_following(NodeId node, TimePoint now) const {
+    return is_heard(node, now) && !get_record(node).is_seeking_leader;
+  }
   /// Returns whether a process that is heard has a later ring version than this controller.
   bool has_newer_peer(TimePoint now) const;
   /// Returns the processes that ask to join: the most recently heard one of each card id.
