@@ -1,6 +1,7 @@
 #include "interface/service_link.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "wire/silence_timer.h"
@@ -13,6 +14,7 @@ constexpr std::size_t kMaxBatchPacketCount =
 
 constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
+constexpr int kMinTicksPerMaxHold = 32;
 
 using PacketSpan = std::span<const PendingPacket>;
 
@@ -158,10 +160,18 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
     return;
   }
   if (backlog_start_time_ == TimePoint::max()) {
-    backlog_start_time_ = now;
+    backlog_start_time_ = draining_tick_time_ = now;
     backlog_start_batch_id_ = next_batch_id_;
+    draining_duration_ = {};
   }
   const Duration max_hold = context.max_hold;
+  const Duration max_opening_delay = max_hold * 3 / 40;
+  // A stall of either card makes a short queue old, so it counts only as one long tick.
+  draining_duration_ +=
+      std::min(now - std::exchange(draining_tick_time_, now), max_hold / kMinTicksPerMaxHold);
+  if (draining_duration_ <= max_opening_delay) {
+    return;
+  }
   const TimePoint oldest_arrival_time =
       std::min(get_front_arrival_time(ipv6_queue_.get_values(), context.pool),
                get_front_arrival_time(ipv4_queue_.get_values(), context.pool));
@@ -173,7 +183,7 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
     congestion_ = Congestion::kRefuseAll;
   } else {
     congestion_ =
-        queueing_delay > max_hold * 3 / 40 ? Congestion::kRefuseOpening : Congestion::kNone;
+        queueing_delay > max_opening_delay ? Congestion::kRefuseOpening : Congestion::kNone;
   }
 }
 

@@ -146,6 +146,9 @@ class alignas(64) ServiceLink {
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint backlog_start_time_ = TimePoint::max();
   std::uint32_t backlog_start_batch_id_ = 0;
+  /// The last tick that found the backlog draining, and the backlog's duration without stalls.
+  TimePoint draining_tick_time_;
+  Duration draining_duration_{};
   DeferredPackets deferred_packets_;
 };
 

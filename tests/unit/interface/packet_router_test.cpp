@@ -191,6 +191,24 @@ TEST_F(RouterTest, standing_queue_refuses_syn_only_if_the_card_is_not_silent) {
   EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
 }
 
+TEST_F(RouterTest, queue_that_drains_soon_after_a_stall_refuses_nothing) {
+  for (const Duration stall_duration : {80ms, 300ms, 800ms}) {
+    sink.blocked_peers = {kCardA};
+    submit_packet(0);
+    for (int tick = 0; tick < 10; ++tick) {
+      now += tick == 1 ? stall_duration : 3ms;
+      router.record_activity(kCardA);
+      router.process_tick(now);
+      submit_packet(0, PacketKind::kTcpSyn);
+      run_duty_cycle();
+    }
+    sink.blocked_peers.clear();
+    answer_all(receive_batch(kCardA), kAccept);
+  }
+  EXPECT_EQ(verdicts.size(), packet_count);
+  EXPECT_THAT(verdicts, testing::Each(Pair(testing::_, kAccept)));
+}
+
 TEST_F(RouterTest, twice_the_peak_load_is_refused_before_any_packet_expires) {
   // The card answers one full batch of 340 packets in 170 ms.
   sink.blocked_peers = {kCardA};
