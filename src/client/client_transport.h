@@ -12,7 +12,8 @@ inline TransportConfig make_client_transport_config(const std::filesystem::path&
           .address = {.host = config.host, .ip_address = config.ip_address},
           .cluster_key = load_cluster_key(cluster_directory / "cluster.key"),
           .uses_shared_memory = config.uses_shared_memory,
-          .mtu = config.mtu};
+          .mtu = config.mtu,
+          .uses_receive_timestamps = true};
 }
 
 }  // namespace flowring

@@ -32,6 +32,10 @@ struct TransportConfig {
   /// interface card then sends larger messages and gains 10%. Other nodes need short cycles for
   /// their timers. See journal/interface-and-client-speed.md.
   bool has_long_cycles = false;
+  /// If true, UDP round trips omit the time that a datagram waits in this node's socket, so a
+  /// client that polls rarely keeps its windows. For a daemon, that time is a sign of load, to
+  /// which its peers' timers must adapt. See journal/udp-link.md.
+  bool uses_receive_timestamps = false;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
 };

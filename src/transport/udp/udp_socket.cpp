@@ -22,6 +22,13 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   check_system_call(::setsockopt(socket.get(), level, name, &value, sizeof(value)), "setsockopt");
 }
 
+template <typename Value>
+Value read_control_value(const cmsghdr* control) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+  return value;
+}
+
 }  // namespace
 
 std::optional<SocketAddress> SocketAddress::parse_address(const NodeAddress& address) {
@@ -88,6 +95,7 @@ UdpSocket::UdpSocket(LinkContext& context)
   set_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
   set_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketBufferSize);
   set_option(socket_, SOL_UDP, UDP_GRO, 1);
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, config.uses_receive_timestamps ? 1 : 0);
   socklen_t address_size = sizeof(*address);
   check_system_call(::bind(socket_.get(), &address->generic, address_size), operation);
   check_system_call(::getsockname(socket_.get(), &address->generic, &address_size), operation);
@@ -104,23 +112,42 @@ std::span<const ReceivedDatagram> UdpSocket::receive_datagrams() {
   received_message_count_ =
       std::max(::recvmmsg(socket_.get(), receive_batch_.headers.data(), kBatchSize, 0, nullptr), 0);
   for (std::size_t index = 0; index < received_message_count_; ++index) {
-    const Batch::Message& message = receive_batch_.messages[index];
-    msghdr& header = receive_batch_.headers[index].msg_hdr;
-    ByteSpan bytes(static_cast<const std::byte*>(message.buffer.iov_base),
-                   receive_batch_.headers[index].msg_len);
-    int segment_size = static_cast<int>(bytes.size());
-    if (const cmsghdr* control = CMSG_FIRSTHDR(&header)) {  // Only UDP_GRO is enabled.
-      std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
-    }
-    do {
-      const std::size_t size = std::min<std::size_t>(segment_size, bytes.size());
-      received_datagrams_.push_back({&message.address, bytes.first(size)});
-      bytes = bytes.subspan(size);
-    } while (!bytes.empty());
-    header.msg_controllen = message.control.size();
+    split_message(receive_batch_.headers[index]);
   }
+  drain_time_ = was_batch_full() ? drain_time_ : context_.now;
   context_.counters.udp_datagrams_received += received_datagrams_.size();
   return received_datagrams_;
+}
+
+/// Appends the datagrams of `message` to `received_datagrams_`, and prepares it for reuse.
+void UdpSocket::split_message(mmsghdr& message) {
+  msghdr& header = message.msg_hdr;
+  ByteSpan bytes(static_cast<const std::byte*>(header.msg_iov->iov_base), message.msg_len);
+  int segment_size = static_cast<int>(bytes.size());
+  TimePoint arrival_time = context_.now;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_UDP) {  // Only UDP_GRO and SO_TIMESTAMPNS are enabled.
+      segment_size = read_control_value<int>(control);
+    } else {
+      arrival_time = to_arrival_time(read_control_value<timespec>(control));
+    }
+  }
+  do {
+    const std::size_t size = std::min<std::size_t>(segment_size, bytes.size());
+    received_datagrams_.push_back(
+        {static_cast<const SocketAddress*>(header.msg_name), bytes.first(size), arrival_time});
+    bytes = bytes.subspan(size);
+  } while (!bytes.empty());
+  header.msg_controllen = kControlSize;
+}
+
+/// `timestamp` is on the wall clock, which can step, so the result is limited to what is possible.
+TimePoint UdpSocket::to_arrival_time(const timespec& timestamp) const {
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
+                       std::chrono::seconds(timestamp.tv_sec) -
+                       std::chrono::nanoseconds(timestamp.tv_nsec);
+  return std::min(std::max(Clock::now() - age, drain_time_), context_.now);
 }
 
 std::byte* UdpSocket::reserve_datagram() {

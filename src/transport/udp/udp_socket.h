@@ -38,6 +38,8 @@ union SocketAddress {
 struct ReceivedDatagram {
   const SocketAddress* source = nullptr;
   ByteSpan bytes;
+  /// The time of the poll, unless TransportConfig::uses_receive_timestamps is set.
+  TimePoint arrival_time;
 };
 
 /// A non-blocking UDP socket that batches with sendmmsg(), recvmmsg(), GSO and GRO.
@@ -64,6 +66,8 @@ class UdpSocket {
 
  private:
   static constexpr std::size_t kBatchSize = 32;
+  static constexpr std::size_t kControlSize =
+      CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec));
 
   /// The arguments of sendmmsg() or recvmmsg(). One message holds consecutive datagrams of
   /// `segment_size` bytes, of which the last may be shorter.
@@ -72,7 +76,7 @@ class UdpSocket {
       SocketAddress address;
       iovec buffer{};
       std::size_t segment_size = 0;
-      alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+      alignas(cmsghdr) std::array<char, kControlSize> control{};
     };
 
     explicit Batch(std::size_t byte_count);
@@ -83,6 +87,8 @@ class UdpSocket {
     std::unique_ptr<std::byte[]> bytes;  // NOLINT(modernize-avoid-c-arrays)
   };
 
+  void split_message(mmsghdr& message);
+  TimePoint to_arrival_time(const timespec& timestamp) const;
   bool can_extend_last_message(const SocketAddress& destination, std::size_t size) const;
   void handle_send_error(const Batch::Message& message, int error_number);
 
@@ -93,6 +99,8 @@ class UdpSocket {
   std::size_t queued_message_count_ = 0;
   std::size_t queued_byte_count_ = 0;
   std::size_t received_message_count_ = 0;
+  /// When a poll last emptied the socket.
+  TimePoint drain_time_{};
   std::vector<ReceivedDatagram> received_datagrams_;
   Batch send_batch_;
   Batch receive_batch_;

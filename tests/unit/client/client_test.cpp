@@ -102,6 +102,22 @@ TEST_F(ClientTest, decides_a_descriptor_on_both_transports) {
   }
 }
 
+TEST_F(ClientTest, udp_client_that_polls_rarely_keeps_its_window) {
+  constexpr std::size_t kPollCount = 40;
+  config.uses_shared_memory = false;
+  save_client_config(directory, config);
+  Client client(directory, {.connect_timeout = 1min});
+  const std::vector<Ipv4Descriptor> descriptors(400);
+  std::vector<PacketResult> results(kPollCount * descriptors.size());
+  for (std::size_t index = 0; index < kPollCount; ++index) {
+    ASSERT_EQ(client.submit(0, descriptors, index * descriptors.size()), descriptors.size());
+    client.poll(results);
+    std::this_thread::sleep_for(50ms);
+  }
+  // The smallest window carries a fraction of one poll's packets.
+  EXPECT_LT(client.get_pending_count(), results.size() / 2);
+}
+
 TEST_F(ClientTest, wrong_key_gives_an_error_that_names_the_key_file) {
   std::filesystem::remove(directory / "cluster.key");
   save_cluster_key(generate_cluster_key(), directory / "cluster.key");
