@@ -17,7 +17,8 @@ constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 
 /// A record gets kExactAgeFlag once it has been idle for its timeout, and for the mean lifetime of
 /// a record, over this divisor. The timers that a repair restarts then add about that fraction to
-/// a partition's records, at most. See journal/idle-timers.md.
+/// a partition's records, at most. It always gets the flag at half of its timeout, because the mean
+/// lifetime reveals a burst of idle connections only as they expire. See journal/idle-timers.md.
 constexpr std::uint32_t kExactAgeDivisor = 8;
 
 /// Returns a bit for each of the at most 64 `slots` that may need work. A replied or established
@@ -112,7 +113,7 @@ void ExpirySweeper::finish_pass(TimePoint now) {
 /// Returns the idle time from which a record without kExactAgeFlag is marked or deleted.
 std::uint32_t ExpirySweeper::get_marking_age_ms(RecordState state, std::uint32_t timeout_ms) const {
   const std::uint32_t lifetime_ms = is_unconfirmed(state) ? 0 : mean_lifetime_ms_;
-  return std::min(timeout_ms, std::max(timeout_ms, lifetime_ms) / kExactAgeDivisor);
+  return std::min(timeout_ms / 2, std::max(timeout_ms, lifetime_ms) / kExactAgeDivisor);
 }
 
 /// Returns true if the cursor has reached the end of the table.

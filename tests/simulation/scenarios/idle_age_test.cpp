@@ -61,6 +61,16 @@ TEST_F(IdleAgeTest, repair_keeps_the_idle_age_of_a_connection_that_has_long_been
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
+TEST_F(IdleAgeTest, repair_keeps_an_idle_age_of_over_half_the_timeout_where_no_connection_ends) {
+  open_connection();
+  environment_.run_for(kEstablishedTimeout * 3 / 4);
+  commit_repair(a_, c_);
+  environment_.run_for(kEstablishedTimeout / 4 - 100ms);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  environment_.run_for(200ms);
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
 TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_counts_as_activity) {
   open_connection();
   run_short_connections(kEstablishedTimeout / 2);
