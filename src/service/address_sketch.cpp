@@ -37,15 +37,25 @@ AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) cons
   return indexes;
 }
 
+void AddressSketch::scale_counts(double factor) {
+  const auto scale_counter = [factor](std::int32_t& counter) {
+    counter =
+        static_cast<std::int32_t>(std::clamp<double>(counter * factor, -kMaxCounter, kMaxCounter));
+  };
+  std::ranges::for_each(counters_, scale_counter);
+  scale_counter(mean_counter_);
+}
+
 void AddressSketch::run_decay_steps(std::int64_t retained_count, TimePoint now) {
   if (next_decay_time_ < now - kMaxIdleDuration) {
     counters_.assign(kRowCount * kRowSize, 0);
     next_decay_time_ = now + kDecayInterval;
   }
   // Each connection is in every row twice: for its source and for its destination.
-  const std::int64_t row_sum =
-      std::accumulate(counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0});
-  const bool is_decaying = row_sum > 2 * retained_count * kCountUnit;
+  const std::int64_t row_sum = std::transform_reduce(
+      counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0}, std::plus(),
+      [](std::int64_t counter) { return std::max<std::int64_t>(counter, 0); });
+  const bool is_decaying = row_sum >= 2 * retained_count * kCountUnit;
   mean_counter_ = static_cast<std::int32_t>(row_sum / kRowSize);
   for (; next_decay_time_ <= now; next_decay_time_ += kDecayInterval) {
     if (is_decaying) {
@@ -56,9 +66,10 @@ void AddressSketch::run_decay_steps(std::int64_t retained_count, TimePoint now) 
   }
 }
 
-void AddressSketch::add_to_counters(const CounterIndexes& indexes, int count) {
+void AddressSketch::add_to_counters(const CounterIndexes& indexes, int count, bool is_signed) {
+  const std::int32_t min_counter = is_signed ? -kMaxCounter : 0;
   for (const std::uint16_t index : indexes) {
-    counters_[index] = std::clamp(counters_[index] + count * kCountUnit, 0, kMaxCounter);
+    counters_[index] = std::clamp(counters_[index] + count * kCountUnit, min_counter, kMaxCounter);
   }
 }
 

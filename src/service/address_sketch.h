@@ -44,6 +44,8 @@ class AddressSketch {
 
   CounterIndexes hash_key(const SketchKey& key) const;
 
+  void scale_counts(double factor);
+
   /// Applies the decay up to `now`, unless the sketch counts fewer than `retained_count`
   /// connections. The first call allocates the counters (64 KiB), and must precede any call of the
   /// methods below.
@@ -59,11 +61,12 @@ class AddressSketch {
       return (counters_[index] - mean_counter_) / kCountUnit >= count;
     });
   }
-  /// Adds `count`, which may be negative, to both addresses. A counter saturates at 0.
+  /// Adds `count`, which may be negative, to both addresses. A counter saturates at 0, unless
+  /// `is_signed`.
   template <typename Address>
-  void add_count(const FlowKey<Address>& key, bool is_reversed, int count) {
-    add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count);
-    add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count);
+  void add_count(const FlowKey<Address>& key, bool is_reversed, int count, bool is_signed) {
+    add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count, is_signed);
+    add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count, is_signed);
   }
 
  private:
@@ -71,7 +74,7 @@ class AddressSketch {
   static constexpr std::int32_t kCountUnit = 64;
 
   void run_decay_steps(std::int64_t retained_count, TimePoint now);
-  void add_to_counters(const CounterIndexes& indexes, int count);
+  void add_to_counters(const CounterIndexes& indexes, int count, bool is_signed);
 
   Aes128 cipher_;
   /// Fixed-point values, row by row.

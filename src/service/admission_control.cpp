@@ -18,8 +18,10 @@ constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
 constexpr std::int64_t kHeavyRoomDivisor = 16;
 
 /// While the card is falling behind, an address is heavy from this count, which is reached by
-/// about 500 unconfirmed connections a second on one card.
-constexpr std::int64_t kOverloadHeavyCount = 2048;
+/// about 500 unconfirmed connections a second on a card with the mean number of partitions.
+constexpr double kOverloadHeavyCount = 2048;
+/// A card with very few partitions still needs several samples to find a heavy address.
+constexpr double kMinOverloadHeavyCount = 128;
 /// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
 constexpr std::uint32_t kOverloadSamplePeriod = 16;
 
@@ -50,6 +52,10 @@ void AdmissionControl::update_capacity(std::span<const Member> members,
                                        std::uint32_t partition_count, TimePoint now) {
   reduce_capacity(now);
   min_partition_count_ = static_cast<std::uint32_t>(partition_count / (4 * members.size() + 1));
+  const auto card_count = std::ranges::count_if(members, [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
+  });
+  mean_partition_count_ = partition_count / std::max(static_cast<double>(card_count), 1.0);
   target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
   partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
   next_quota_update_time_ = TimePoint::min();
@@ -87,6 +93,19 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
   const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
   inherited_count_ =
       now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
+  update_overload_heavy_count();
+}
+
+// Every partition must admit equally much of a flood, or the cards' records become uneven. A
+// partition that moves has already admitted its part, so the counts follow the threshold.
+void AdmissionControl::update_overload_heavy_count() {
+  const auto count = static_cast<std::int64_t>(
+      std::max(kOverloadHeavyCount * owned_partition_count_ / mean_partition_count_,
+               kMinOverloadHeavyCount));
+  if (const std::int64_t old_count = std::exchange(overload_heavy_count_, count);
+      old_count != count) {
+    sketch_.scale_counts(static_cast<double>(count) / static_cast<double>(old_count));
+  }
 }
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
@@ -101,7 +120,7 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
-    limit.address_count = refuses_all ? 0 : kOverloadHeavyCount;
+    limit.address_count = refuses_all ? 0 : overload_heavy_count_;
     sample_period_ = kOverloadSamplePeriod;
   }
 

@@ -60,7 +60,7 @@ class AdmissionControl {
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
     // would keep a popular address heavy forever after one refusal.
     if (weight != 0) {
-      sketch_.add_count(request.key, request.is_reversed(), weight);
+      sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room());
     }
     return std::nullopt;
   }
@@ -73,7 +73,8 @@ class AdmissionControl {
     if (weight != 0 && is_unconfirmed(before.state) &&
         (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
       sketch_.decay_counts(retained_count_, now);
-      sketch_.add_count(request.key, before.is_origin_reversed(), -weight);
+      sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
+                        has_ample_room());
     }
   }
 
@@ -91,6 +92,9 @@ class AdmissionControl {
   /// Below this room, that includes their re-sent packets.
   static constexpr std::int64_t kResentRoomDivisor = 32;
   static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
+  /// With ample room, this many confirmations offset one more connection. A popular server then
+  /// stays light through the burst that follows a stall of up to 0.5 s.
+  static constexpr int kCreditDivisor = 8;
 
   /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
   struct Limit {
@@ -98,6 +102,7 @@ class AdmissionControl {
     Reason reason = Reason::kOverload;
   };
 
+  bool has_ample_room() const { return sample_period_ != 1; }
   /// Returns how many connections the one with `hash` represents in the sketch.
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
@@ -124,6 +129,7 @@ class AdmissionControl {
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   void reduce_capacity(TimePoint now);
   void update_quota(const Occupancy& occupancy, TimePoint now);
+  void update_overload_heavy_count();
 
   const Settings& settings_;
   BacklogMonitor& backlog_;
@@ -141,8 +147,10 @@ class AdmissionControl {
   /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
   /// handshakes cannot exhaust it.
   std::uint32_t min_partition_count_ = 0;
+  double mean_partition_count_ = 1;
   /// Of `owned_partition_count_` partitions.
   std::int64_t quota_ = 0;
+  std::int64_t overload_heavy_count_ = 1;
   TimePoint next_quota_update_time_ = TimePoint::min();
   /// Unconfirmed records that arrived with partitions, and do not count against the quota.
   std::int64_t inherited_count_ = 0;

@@ -29,6 +29,12 @@ class AdmissionControlTest : public testing::Test {
   }
 
   void update_capacity() { admission_.update_capacity(members_, 4 * kOwnedPartitionCount, now_); }
+  void remove_record_limits() {
+    for (Member& member : members_) {
+      member.record_limit = free_record_count_ = 1'000'000'000;
+    }
+    update_capacity();
+  }
   std::int64_t get_quota() const { return admission_.get_quota(kOwnedPartitionCount); }
 
   /// The interface identifiers are random.
@@ -61,14 +67,17 @@ class AdmissionControlTest : public testing::Test {
         }
       }
       for (int index = 0; index < 5; ++index) {
-        const Ipv6Request request =
-            make_request(random_(), index < 2 ? kResolverPrefix : random_());
-        if (admit_connection(request)) {
-          ++legitimate_refusal_count_;
-        } else {
-          handshakes_.emplace_back(now_ + 20ms, request);
-        }
+        open_connection(index < 2 ? kResolverPrefix : random_());
       }
+    }
+  }
+
+  void open_connection(std::uint64_t destination_prefix) {
+    const Ipv6Request request = make_request(random_(), destination_prefix);
+    if (admit_connection(request)) {
+      ++legitimate_refusal_count_;
+    } else {
+      handshakes_.emplace_back(now_ + 20ms, request);
     }
   }
 
@@ -234,6 +243,39 @@ TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
+TEST_F(AdmissionControlTest, busy_card_admits_a_flood_in_proportion_to_its_partitions) {
+  queue_length_ = 2000;
+  flood_timeout_ = 3s;
+  remove_record_limits();
+  run_traffic(8s, 320, make_spoofed_flood(16));
+  const auto full_count = static_cast<double>(flood_expiry_times_.size());
+  owned_partition_count_ = kOwnedPartitionCount / 8;
+  run_traffic(8s, 40, make_spoofed_flood(16));
+  EXPECT_NEAR(flood_expiry_times_.size(), full_count / 8, full_count / 32);
+  // A card that joins or returns gets its partitions with their part of the flood.
+  owned_partition_count_ = kOwnedPartitionCount;
+  run_traffic(3s, 320, make_spoofed_flood(16));
+  EXPECT_NEAR(flood_expiry_times_.size(), full_count, full_count / 10);
+}
+
+TEST_F(AdmissionControlTest, burst_after_a_stall_does_not_make_a_popular_server_heavy) {
+  queue_length_ = 2000;
+  const auto send_queries = [&](int query_count) {
+    for (int index = 0; index < query_count; ++index) {
+      open_connection(kResolverPrefix);
+    }
+  };
+  for (int time_ms = 0; time_ms < 8000; ++time_ms) {
+    send_queries(20);
+    run_traffic(1ms, 0, {});
+  }
+  now_ += 300ms;
+  send_queries(300 * 20);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+  run_traffic(1s, 100, [&] { return make_request(random_(), kResolverPrefix); });
+  EXPECT_GT(flood_refusal_counts_[Reason::kOverload], 80'000);
+}
+
 TEST_F(AdmissionControlTest, refused_flood_is_not_admitted_again_until_the_card_is_nearly_idle) {
   queue_length_ = 2000;
   run_traffic(1s, 20, make_spoofed_flood(1));
@@ -246,10 +288,7 @@ TEST_F(AdmissionControlTest, refused_flood_is_not_admitted_again_until_the_card_
 }
 
 TEST_F(AdmissionControlTest, millions_of_distinct_addresses_make_none_heavy) {
-  for (Member& member : members_) {
-    member.record_limit = free_record_count_ = 1'000'000'000;
-  }
-  update_capacity();
+  remove_record_limits();
   queue_length_ = 2000;
   run_traffic(2s, 4000, [&] { return make_request(random_(), random_()); });
   EXPECT_EQ(flood_refusal_counts_[Reason::kOverload], 0);
