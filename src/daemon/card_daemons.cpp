@@ -1,6 +1,7 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include "base/heap_reserve.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
 #include "daemon/process_resources.h"
@@ -10,17 +11,27 @@
 namespace flowring {
 namespace {
 
+/// The memory of a card without traffic stays small.
+void prefault_heap_under_load(std::size_t size, MemberConfig& member) {
+  constexpr std::uint64_t kMinPacketCount = 1'000'000;
+  member.fill_process_statistics =
+      [size, fill_statistics = member.fill_process_statistics](CardStatistics& statistics) mutable {
+        fill_statistics(statistics);
+        if (size != 0 && statistics.packet_count >= kMinPacketCount) {
+          prefault_heap(std::exchange(size, 0));
+        }
+      };
+}
+
 template <typename Card, typename CardConfig>
-void run_card(const DaemonConfig& config, CardConfig card_config) {
+void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t heap_reserve_size) {
   DaemonRuntime runtime(config);
   // A yield forfeits the rest of the time slice, so a long one starves a card that shares its core.
   constexpr std::uint64_t kTimeSliceNs = 400'000;
   set_time_slice(kTimeSliceNs);
-  // Each backlog would otherwise fault in again the memory that the previous one freed.
-  constexpr int kRetainedHeapSize = 32 << 20;
-  ::mallopt(M_TRIM_THRESHOLD, kRetainedHeapSize);
-  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize);
+  retain_freed_heap();
   card_config.member = runtime.make_member_config();
+  prefault_heap_under_load(heap_reserve_size, card_config.member);
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());
   const MemberAgent& agent = card.get_agent();
@@ -45,11 +56,11 @@ void run_card(const DaemonConfig& config, CardConfig card_config) {
 void run_service_card(const DaemonConfig& config) {
   ServiceCardConfig card_config;
   card_config.uses_background_threads = true;
-  run_card<ServiceCard>(config, card_config);
+  run_card<ServiceCard>(config, card_config, kMaxHeapReserveSize / 2);
 }
 
 void run_interface_card(const DaemonConfig& config) {
-  run_card<InterfaceCard>(config, InterfaceCardConfig{});
+  run_card<InterfaceCard>(config, InterfaceCardConfig{}, kMaxHeapReserveSize);
 }
 
 }  // namespace flowring

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <ctime>
 
+#include "base/heap_reserve.h"
 #include "flowring/client.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
@@ -19,6 +20,8 @@ namespace {
 
 /// A sleep may last this much longer than requested, so the worker polls for the rest of a wait.
 constexpr Duration kWakeUpMargin = std::chrono::microseconds(200);
+/// At a lower rate, and in a closed loop, a failover leaves few packets pending.
+constexpr double kMinRateForHeapReserve = 5e6;
 
 class ProcessEnvironment final : public Environment {
  public:
@@ -120,6 +123,10 @@ WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig
   }
   try {
     configure_process(config.cpus, parent_pid);
+    retain_freed_heap();
+    if (options.packet_rate >= kMinRateForHeapReserve && options.packet_rate != kMaxRate) {
+      prefault_heap(kMaxHeapReserveSize);
+    }
     ProcessEnvironment environment(options, config, control, output);
     run_worker(options, config.worker_index, environment, output.statistics);
   } catch (const std::exception& error) {
