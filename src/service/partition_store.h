@@ -136,6 +136,12 @@ class PartitionStore {
   const TableContext& get_table_context() const { return context_; }
   /// See TableContext::update_plan().
   void update_table_plan(std::uint32_t table_count) { context_.update_plan(table_count); }
+  /// See Arena::set_reserve_fraction().
+  void set_memory_reserve(double fraction) {
+    if (arena_ != nullptr) {
+      arena_->set_reserve_fraction(fraction);
+    }
+  }
   /// See Arena::get_resident_headroom().
   double get_resident_headroom() const { return context_.get_resident_headroom(); }
 

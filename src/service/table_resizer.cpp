@@ -1,6 +1,7 @@
 #include "service/table_resizer.h"
 
 #include <algorithm>
+#include <map>
 
 namespace flowring {
 namespace {
@@ -11,9 +12,25 @@ constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
 constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
 constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
 
+/// Returns the fraction by which a card's tables grow when another card fails or leaves. That is 0
+/// while one is unavailable, so that the reserve is used and not replaced under load.
+double compute_reserve_fraction(std::span<const Member> members) {
+  constexpr int kMinDivisor = 12;
+  std::map<CardId, bool> availability;  // A dead incarnation may precede a live one.
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard) {
+      availability[member.card_id] |= member.is_available();
+    }
+  }
+  return std::ranges::all_of(availability, [](const auto& card) { return card.second; })
+             ? 1.0 / std::max(static_cast<int>(availability.size()) - 1, kMinDivisor)
+             : 0;
+}
+
 }  // namespace
 
 void TableResizer::handle_member_change(std::span<const Member> members) {
+  store_.set_memory_reserve(compute_reserve_fraction(members));
   double total_weight = 0;
   for (const Member& member : members) {
     if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead) {

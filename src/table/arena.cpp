@@ -92,7 +92,9 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   if (end_offset > arena.used_size) {
     arena.used_size = end_offset;
     is_headroom_resident_ = false;
-    arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset));
+    const auto reserve_size =
+        static_cast<std::size_t>(reserve_fraction_ * static_cast<double>(end_offset));
+    arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset) + reserve_size);
   }
   return start;
 }

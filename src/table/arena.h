@@ -26,6 +26,9 @@ class Arena final : public std::pmr::memory_resource {
   double get_resident_headroom() const {
     return is_headroom_resident_ ? 1 : read_resident_headroom();
   }
+  /// Later growth also faults in `fraction` of the used size, beyond the headroom. After `fraction`
+  /// is lowered, that memory can be allocated without any page fault.
+  void set_reserve_fraction(double fraction) { reserve_fraction_ = fraction; }
   /// Returns the end offset of the highest allocation so far.
   std::size_t get_used_size() const;
 
@@ -38,6 +41,7 @@ class Arena final : public std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<Implementation> implementation_;
+  double reserve_fraction_ = 0;
   /// True until an allocation requests more pages, and again once they are resident.
   mutable bool is_headroom_resident_ = true;
 };

@@ -120,7 +120,10 @@ void RecordTable<Address>::grow_table() {
   const bool prefers_small_step =
       context_->get_resident_headroom() < kMinHeadroomForResizing &&
       view_.get_home_slot_count() < context_->get_planned_slot_count<Address>() / 5;
-  if (entry_count_ < mean_count / 4 || prefers_small_step || !resize_to_plan()) {
+  if (entry_count_ >= mean_count / 8 && entry_count_ < mean_count / 2 && !prefers_small_step) {
+    resize_for_entries(static_cast<std::uint32_t>(mean_count) + 1,
+                       context_->get_copy_load_factor());
+  } else if (entry_count_ < mean_count / 2 || prefers_small_step || !resize_to_plan()) {
     resize_for_entries(std::max(entry_count_ + 1, static_cast<std::uint32_t>(mean_count / 32)),
                        context_->choose_growth_load_factor());
   }
