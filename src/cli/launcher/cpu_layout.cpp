@@ -115,10 +115,16 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   return layout;
 }
 
-// Every polling core looks fully used to the kernel. A packet costs an interface card less than
-// half of what it costs a service card, so with this many cores the interface cards have the spare
-// time.
-std::vector<int> choose_background_cpus(const CpuLayout& layout) {
+std::vector<int> choose_background_cpus(const CpuLayout& layout, MemberRole role) {
+  if (!layout.shared_cpus.empty()) {
+    // Cards that share cores have little weight on each, and would wait for any long computation.
+    return role == MemberRole::kController && !layout.spare_cpus.empty()
+               ? std::vector{layout.spare_cpus.back()}
+               : layout.shared_cpus;
+  }
+  // Every polling core looks fully used to the kernel. A packet costs an interface card less than
+  // half of what it costs a service card, so with this many cores the interface cards have the
+  // spare time.
   const bool has_ample_interface_cores =
       !layout.service_cpus.empty() && 2 * layout.interface_cpus.size() > layout.service_cpus.size();
   return layout.uses_all_cpus && has_ample_interface_cores ? layout.interface_cpus
@@ -141,7 +147,9 @@ void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& exist
         card.role == MemberRole::kServiceCard ? layout.service_cpus : layout.interface_cpus;
     const auto is_full = [&](int cpu) { return card_counts[cpu] >= max_card_counts.at(card.role); };
     if (max_card_counts.contains(card.role) && std::all_of(cpus.begin(), cpus.end(), is_full)) {
-      cpus.insert(cpus.end(), layout.spare_cpus.begin(), layout.spare_cpus.end());
+      std::ranges::copy_if(layout.spare_cpus, std::back_inserter(cpus), [&](int cpu) {
+        return layout.shared_cpus.empty() || contains_cpu(layout.shared_cpus, cpu);
+      });
     }
     // A card with a dedicated CPU never yields it. If no other is left, the card stays unpinned.
     std::erase_if(cpus, [&](int cpu) { return dedicated_cpus.contains(cpu); });

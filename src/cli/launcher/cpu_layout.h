@@ -33,8 +33,9 @@ struct CpuOverrides {
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           const CpuOverrides& overrides = {});
 
-/// Returns the CPUs for page faults and the controller, or an empty list for any CPU.
-std::vector<int> choose_background_cpus(const CpuLayout& layout);
+/// Returns the CPUs for a controller and its store, or for the page faults of a card. An empty list
+/// means any CPU.
+std::vector<int> choose_background_cpus(const CpuLayout& layout, MemberRole role);
 
 /// Pins each of `new_cards` to the least used CPU of its role, given `existing_cards`. A card that
 /// would raise the number of cards per CPU may get a spare CPU instead.

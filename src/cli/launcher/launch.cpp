@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "admin/http_error.h"
@@ -74,7 +75,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.relay_port = state_.relay_port;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
-  config.background_cpus = choose_background_cpus(state_.cpu_layout);
+  config.background_cpus = choose_background_cpus(state_.cpu_layout, role);
   return config;
 }
 
@@ -114,13 +115,21 @@ void Launch::restart_daemon(const DaemonConfig& config) {
                    "--config", directory_.get_config_path(name)},
                   config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
+  if (config.role == MemberRole::kController) raise_session_priority(processes_.at(name).pid);
 }
 
 void Launch::restart_etcd_member(std::size_t member_index) {
   ports_.lock_port(state_.etcd_members.at(member_index).client_port);
   ports_.lock_port(state_.etcd_members.at(member_index).peer_port);
-  replace_process(get_etcd_process_name(member_index),
-                  make_etcd_arguments(directory_, state_, member_index), true);
+  const std::string name = get_etcd_process_name(member_index);
+  // A process inherits the CPUs of the thread that starts it.
+  std::async(std::launch::async, [&] {
+    const std::vector<int> cpus =
+        choose_background_cpus(state_.cpu_layout, MemberRole::kController);
+    if (!cpus.empty()) set_thread_cpus(cpus);
+    replace_process(name, make_etcd_arguments(directory_, state_, member_index), true);
+  }).get();
+  raise_session_priority(processes_.at(name).pid);
 }
 
 void Launch::restart_relay() {

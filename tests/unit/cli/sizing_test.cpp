@@ -132,9 +132,18 @@ TEST(CpuLayoutTest, AnAddedCardTakesASpareCoreOnlyIfItsRoleHasNoVacancy) {
 
 TEST(CpuLayoutTest, BackgroundThreadsUseInterfaceCoresOnlyOnAFullMachine) {
   const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
-  EXPECT_EQ(choose_background_cpus(layout), layout.interface_cpus);
-  EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(48), {16, 12})).empty());
-  EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4})).empty());
+  for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kController}) {
+    EXPECT_EQ(choose_background_cpus(layout, role), layout.interface_cpus);
+    EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(48), {16, 12}), role).empty());
+    EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4}), role).empty());
+  }
+}
+
+TEST(CpuLayoutTest, CardsThatShareCoresLeaveOneToTheController) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(16), {24, 6});
+  ASSERT_EQ(choose_background_cpus(layout, MemberRole::kController), std::vector{15});
+  EXPECT_EQ(choose_background_cpus(layout, MemberRole::kServiceCard), layout.shared_cpus);
+  EXPECT_EQ(place_cards(layout, {1, 0}, place_cards(layout, {24, 6}))[0].cpus, std::vector{0});
 }
 
 TEST(CpuLayoutTest, SmallClustersAndSmallMachinesAreNotPinned) {
