@@ -1,13 +1,14 @@
 """T6 and T7: the delay of packets while cards join, leave and fail."""
 
+import os
 import random
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, replace
 from functools import partial
 
-from faults.convergence import wait_for_convergence
+from faults.convergence import wait_for_stable_ring
 from faults.deployment import Deployment, JsonObject, Process
 from faults.injection import FAULTS
 
@@ -16,6 +17,7 @@ from .controller_log import ControllerLog
 from .fault_run import start_loaded_cluster
 from .layout import CHASSIS, DEDICATED
 from .measurement import Measurement
+from .transfer_pauses import TransferPauses
 
 LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED}
 FAILURE_KINDS = ("crash", "pause", "isolation")
@@ -47,8 +49,7 @@ class EventRecorder:
         self.log = ControllerLog(deployment)
         self.events: list[Event] = []
         self.failure_counts: Counter[str] = Counter()
-        # The latest status of every service card's process, by pid, those that have exited too.
-        self.service_cards: dict[int, JsonObject] = {}
+        self.transfer_pauses = TransferPauses(deployment.get_status())
 
     def finish_event(self, kind: str, start_ns: int) -> None:
         self.events.append(Event(kind, start_ns, time.monotonic_ns()))
@@ -57,14 +58,13 @@ class EventRecorder:
 
     def record_undisturbed_load(self) -> None:
         start_ns = time.monotonic_ns()
-        wait_for_convergence(self.deployment)
+        wait_for_stable_ring(self.deployment)
         time.sleep(0.2)
         self.finish_event(UNDISTURBED, start_ns)
 
     def record_transfer_pauses(self, role: str) -> None:
         if role == "service-card":
-            cards = self.deployment.get_status()["service_cards"]
-            self.service_cards |= {card["pid"]: card for card in cards if card["fresh"]}
+            self.transfer_pauses.record_status(self.deployment.get_status())
 
     def add_and_remove_card(self, role: str) -> None:
         host = self.random.choice(self.deployment.hosts)
@@ -98,6 +98,7 @@ class EventRecorder:
         if role == "service-card":
             self.log.wait_for_line("rebalancing has ended")
         self.finish_event(f"{role} return", start_ns)
+        self.record_transfer_pauses(role)
 
 
 def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) -> list[JsonObject]:
@@ -130,16 +131,16 @@ def print_results(results: list[JsonObject]) -> None:
               f"{round_trips_ms[-1]:15.1f} ms{round_trips_ms[len(rows) // 2]:10.1f} ms")
 
 
-def print_transfer_pauses(cards: Collection[JsonObject]) -> None:
-    if transfer_count := sum(card["counters"]["transfer_count"] for card in cards):
-        worst_us = max(card["gauges"]["max_transfer_pause_us"] for card in cards)
-        total_us = sum(card["counters"]["transfer_pause_us"] for card in cards)
-        print(f"handoff pause: worst {worst_us / 1000:.1f} ms, mean "
-              f"{total_us / transfer_count / 1000:.2f} ms, of {transfer_count} partitions")
+def leave_client_cpus(deployment: Deployment) -> None:
+    """Moves this process and its commands to the cards' background CPUs, away from the load."""
+    if cpus := deployment.list_processes("service-card")[0].read_config().get("background_cpus"):
+        os.sched_setaffinity(0, cpus)
 
 
-def measure_events(options: Options, default_layout_name: str,
-                   actions: list[Callable[[EventRecorder], None]]) -> Result:
+Action = Callable[[EventRecorder], None]
+
+
+def measure_events(options: Options, actions: list[Action], default_layout_name: str) -> Result:
     benchmark = Benchmark(options, LAYOUTS[options.layout_name or default_layout_name],
                           [f"--transport={options.transport}"])
     rate = options.rate or PEAK_FRACTION * benchmark.measure_load(PEAK_LOAD).packet_rate
@@ -151,6 +152,7 @@ def measure_events(options: Options, default_layout_name: str,
     arguments = [f"--packet-rate={rate:.0f}".replace("inf", "max"), f"--duration={duration_s}",
                  f"--warm-up={warm_up_s}", f"--timeline-interval={interval_s}"]
     with start_loaded_cluster(benchmark, arguments) as (deployment, traffic):
+        leave_client_cpus(deployment)
         recorder = EventRecorder(deployment, options.seed, interval_s)
         for index in range(options.event_count):
             print(f"round {index + 1} of {options.event_count}", flush=True)
@@ -165,7 +167,7 @@ def measure_events(options: Options, default_layout_name: str,
     measurement = Measurement({**report, "status": status, "events": results})
     print(measurement.format_summary())
     print_results(results)
-    print_transfer_pauses(recorder.service_cards.values())
+    recorder.transfer_pauses.print_summary()
     disturbed = [result for result in results if result["kind"] != UNDISTURBED]
     baseline_ms = max(result["delay_ms"] for result in results if result["kind"] == UNDISTURBED)
     unit = (f"ms worst delay ({baseline_ms:.0f} ms undisturbed), worst duration "
@@ -173,18 +175,32 @@ def measure_events(options: Options, default_layout_name: str,
     return Result(max(result["delay_ms"] for result in disturbed), unit, [measurement])
 
 
-def measure_membership_changes(options: Options) -> Result:
-    """worst delay while a card is added or removed, and the time until that is finished"""
-    return measure_events(options, "chassis", [
-        partial(EventRecorder.add_and_remove_card, role=f"{role}-card") for role in options.roles])
+def list_membership_actions(options: Options) -> list[Action]:
+    return [partial(EventRecorder.add_and_remove_card, role=f"{role}-card")
+            for role in options.roles]
 
 
-def measure_failovers(options: Options) -> Result:
-    """worst delay while a card fails, and the time until each partition has two copies"""
+def plan_failures(options: Options) -> tuple[Options, list[Action]]:
+    """Returns the options that the failures require, and one action for each role and failure."""
     can_isolate = options.host_count and options.transport == "udp"
     fault_names = options.failure_kinds or FAILURE_KINDS[:3 if can_isolate else 2]
     if "isolation" in fault_names:  # A packet filter cannot cut shared memory links.
         options = replace(options, host_count=options.host_count or 1, transport="udp")
-    return measure_events(options, "dedicated", [
-        partial(EventRecorder.fail_card, role=f"{role}-card", fault_name=fault_name)
-        for role in options.roles for fault_name in fault_names])
+    return options, [partial(EventRecorder.fail_card, role=f"{role}-card", fault_name=fault_name)
+                     for role in options.roles for fault_name in fault_names]
+
+
+def measure_membership_changes(options: Options) -> Result:
+    """worst delay while a card is added or removed, and the time until that is finished"""
+    return measure_events(options, list_membership_actions(options), "chassis")
+
+
+def measure_failovers(options: Options) -> Result:
+    """worst delay while a card fails, and the time until each partition has two copies"""
+    return measure_events(*plan_failures(options), "dedicated")
+
+
+def measure_all_events(options: Options) -> Result:
+    """the events of T6 and T7 on one chassis, which is then loaded only once"""
+    options, failure_actions = plan_failures(options)
+    return measure_events(options, list_membership_actions(options) + failure_actions, "chassis")

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
-from .disturbances import measure_failovers, measure_membership_changes
+from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
 from .measurement import Measurement
 from .soak import run_soak
 
@@ -81,6 +81,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T5": measure_udp,
     "T6": measure_membership_changes,
     "T7": measure_failovers,
+    "T6-T7": measure_all_events,
     "T9": flood.measure_floods,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,

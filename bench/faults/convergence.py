@@ -43,7 +43,14 @@ def is_etcd_healthy(member: Process) -> bool:
 
 
 def wait_for_convergence(deployment: Deployment) -> None:
-    """Waits until etcd is healthy, every member is active, nothing moves and no copy is retired."""
+    """Waits until etcd is healthy, and the ring is stable."""
+    wait_until_empty(lambda: [f"{member} is not healthy" for member
+                              in deployment.list_processes("etcd") if not is_etcd_healthy(member)])
+    wait_for_stable_ring(deployment)
+
+
+def wait_for_stable_ring(deployment: Deployment) -> None:
+    """Waits until every member is active, nothing moves and no copy is retired."""
     processes = [process for role in MEMBER_ROLES for process in deployment.list_processes(role)]
 
     def find_problems() -> list[str]:
@@ -57,8 +64,6 @@ def wait_for_convergence(deployment: Deployment) -> None:
                     problems.append(f"{process} has {name}={member.get(name)}, not {expected}")
         return problems + list_nonzero_gauges(status, "retired_copy_count")
 
-    wait_until_empty(lambda: [f"{member} is not healthy" for member
-                              in deployment.list_processes("etcd") if not is_etcd_healthy(member)])
     wait_until_empty(find_problems)
 
 

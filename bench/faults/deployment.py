@@ -105,9 +105,11 @@ class Process:
         state, thread_count, start_time = fields[0], fields[17], fields[19]
         return start_stamp.endswith(f"/{start_time}") and (state, thread_count) != ("Z", "1")
 
+    def read_config(self) -> JsonObject:
+        return tomllib.loads((self.host.directory / f"processes/{self}.toml").read_text())
+
     def get_port(self) -> int:
-        config_text = (self.host.directory / f"processes/{self}.toml").read_text()
-        return int(tomllib.loads(config_text)["port"])
+        return int(self.read_config()["port"])
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,9 @@ namespace {
 
 /// Reports that arise within this interval share a message, because each one wakes the controller.
 constexpr Duration kSendInterval = std::chrono::milliseconds(4);
+/// A transfer that follows the previous one by more than this belongs to another rebalance.
+constexpr Duration kTransferSeriesGap = std::chrono::seconds(2);
+constexpr Duration kSlowTransferPause = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxRecoveriesPerReport = 4096;
 
 }  // namespace
@@ -29,6 +32,9 @@ void ProgressReporter::report_active_transfer(const Partition& partition, TimePo
   unsent_.active_transfers.push_back(
       {partition.id, partition.term, static_cast<std::uint32_t>(partition.copy.counts.live_count)});
   measure_transfer_pauses(now);
+  if (now - release_time_ > kTransferSeriesGap) {
+    max_pause_ = {};
+  }
   pause_start_times_.push_back(partition.term_start_time);
   release_time_ = now;
 }
@@ -40,6 +46,7 @@ void ProgressReporter::measure_transfer_pauses(TimePoint now) {
   }
   for (const TimePoint start_time : std::exchange(pause_start_times_, {})) {
     ++transfer_count_;
+    slow_transfer_count_ += now - start_time > kSlowTransferPause ? 1 : 0;
     total_pause_ += now - start_time;
     max_pause_ = std::max(max_pause_, now - start_time);
   }
@@ -48,6 +55,7 @@ void ProgressReporter::measure_transfer_pauses(TimePoint now) {
 void ProgressReporter::fill_statistics(CardStatistics& statistics) const {
   constexpr std::chrono::microseconds kUnit(1);
   statistics.counters["transfer_count"] = transfer_count_;
+  statistics.counters["slow_transfer_count"] = slow_transfer_count_;
   statistics.counters["transfer_pause_us"] = total_pause_ / kUnit;
   statistics.gauges["max_transfer_pause_us"] = max_pause_ / kUnit;
 }

@@ -48,6 +48,7 @@ class ProgressReporter {
   std::vector<TimePoint> pause_start_times_;
   TimePoint release_time_;
   std::uint64_t transfer_count_ = 0;
+  std::uint64_t slow_transfer_count_ = 0;
   Duration total_pause_{};
   Duration max_pause_{};
 };
