@@ -62,6 +62,12 @@ class OutboundStream {
   }
   bool is_drained() const { return acknowledged_number_ == appended_number_; }
   bool has_unsent_items() const { return sent_number_ != appended_number_; }
+  /// Returns true if a sent item is unacknowledged, and the unsent ones make a small message.
+  bool can_defer_sending() const {
+    constexpr std::size_t kMaxDeferredSize = 2048;
+    return acknowledged_number_ != sent_number_ && send_index_ + 1 == chunks_.size() &&
+           last_chunk_->size - last_chunk_->sent_size < kMaxDeferredSize;
+  }
   /// Returns true if the link has not been taking messages as fast as they are built.
   bool is_congested() const { return chunks_.size() - send_index_ > 4; }
   WriteNumber get_appended_number() const { return appended_number_; }

@@ -8,6 +8,10 @@
 namespace flowring {
 namespace {
 
+/// The pacing of small stream messages. See journal/first-packets.md.
+constexpr int kMessagesPerRoundTrip = 4;
+constexpr Duration kMaxMessageInterval = std::chrono::microseconds(100);
+
 /// Grants and acknowledgements use different channels, so an older credit can arrive later.
 void update_credit(ServicePeer& peer, const CreateCredit& credit) {
   if (static_cast<std::int32_t>(credit.received_count - peer.credit.received_count) >= 0) {
@@ -115,7 +119,8 @@ void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& head
   if (!peer.stream.is_acknowledged(header.acknowledged_write_number)) {
     peer.stream.acknowledge_items(header.acknowledged_write_number);
     if (peer.sampled_write_number != 0 && peer.stream.is_acknowledged(peer.sampled_write_number)) {
-      replication_lag_.record_duration(now - peer.sampled_write_time);
+      peer.replication_lag = now - peer.sampled_write_time;
+      replication_lag_.record_duration(peer.replication_lag);
       peer.sampled_write_number = 0;
     }
     peer.silence = peer.stream_silence = {};
@@ -175,6 +180,11 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     }
   }
 
+  // A peer that has yet to answer would not read another small message any sooner, and each one
+  // makes a backlogged card slower still.
+  if (now < peer.next_send_time && peer.stream.can_defer_sending()) {
+    return false;
+  }
   const auto send_stream_message = [&](ByteSpan items, std::uint64_t byte_offset,
                                        WriteNumber last_write_number) {
     const StreamHeader header{make_header(MessageType::kStreamData), byte_offset, last_write_number,
@@ -182,6 +192,8 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     const bool is_sent =
         sink_.send_message(peer.node_id, Channel::kData, {to_bytes(header), items});
     peer.needs_acknowledgement &= !is_sent;
+    peer.next_send_time =
+        now + std::min(peer.replication_lag / kMessagesPerRoundTrip, kMaxMessageInterval);
     return is_sent;
   };
   if (peer.sampled_write_number == 0 && peer.stream.has_unsent_items()) {

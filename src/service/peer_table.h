@@ -42,6 +42,10 @@ struct alignas(64) ServicePeer {
   /// The one write whose replication lag is being measured; 0 for none.
   WriteNumber sampled_write_number = 0;
   TimePoint sampled_write_time;
+  /// Of the previous such write.
+  Duration replication_lag{};
+  /// Before this time, a small message waits for the acknowledgement of the previous ones.
+  TimePoint next_send_time;
 
   // The lease that this card holds.
   TimePoint lease_expiry = TimePoint::min();
