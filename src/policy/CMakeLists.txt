@@ -1,6 +1,8 @@
 find_package(pegtl 3 REQUIRED)
 flowring_add_module(policy flowring_packet)
 target_link_libraries(flowring_policy PRIVATE taocpp::pegtl)
+# Merging the loads of a query's fields defeats store forwarding. See journal/first-packets.md.
+set_source_files_properties(classifier.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 
 # Embeds the default policy as a string literal.
 set(example_path ${PROJECT_SOURCE_DIR}/examples/mobile_core.nft)

@@ -117,22 +117,27 @@ template <typename Address>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::find_match(
     const PolicyQuery<Address>& query) const {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
-  std::uint32_t source_port =
+  const std::uint32_t source_value =
       is_icmp ? std::uint32_t{query.icmp_type} << 8U | query.icmp_code : query.source_port;
-  std::uint32_t destination_port = query.destination_port;
+  const std::uint32_t source_port = query.has_transport_header ? source_value : kAbsentPort;
+  const std::uint32_t destination_port =
+      query.has_transport_header ? query.destination_port : kAbsentPort;
+  const AddressKey source_address = get_address_value(query.source_address);
+  const AddressKey destination_address = get_address_value(query.destination_address);
   const auto state = static_cast<std::uint32_t>(query.state);
-  Point<AddressKey> point{
-      {get_address_value(query.source_address), get_address_value(query.destination_address)},
-      {source_port, destination_port, query.zone, query.protocol},
-      state};
-  if (!query.has_transport_header) {
-    source_port = destination_port = kAbsentPort;
-    point.state += kAbsentHeaderStateOffset;
-  }
-  const std::uint32_t box_result = BoxIndex<AddressKey>::find_min_result(box_indexes_, point);
+  // The compiler builds a Point with loads that are wider than the preceding stores. They wait for
+  // all earlier cache misses, so a small policy builds none.
+  const std::uint32_t box_result =
+      box_indexes_.empty()
+          ? UINT32_MAX
+          : BoxIndex<AddressKey>::find_min_result(
+                box_indexes_,
+                {{source_address, destination_address},
+                 {source_value, query.destination_port, query.zone, query.protocol},
+                 state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset)});
   const auto search_fields = [&](auto search, auto combine) {
-    return combine(search(source_addresses_, point.addresses[kSourceAddress]),
-                   search(destination_addresses_, point.addresses[kDestinationAddress]),
+    return combine(search(source_addresses_, source_address),
+                   search(destination_addresses_, destination_address),
                    search(source_ports_, source_port), search(destination_ports_, destination_port),
                    search(zones_, query.zone),
                    search(states_and_protocols_, encode_state_and_protocol(state, query.protocol)));

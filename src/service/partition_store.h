@@ -111,7 +111,13 @@ class PartitionStore {
   template <typename Address, typename Updater>
   void update_table(Partition& partition, Updater&& update) {
     RecordTable<Address>& table = partition.copy.tables.get<Address>();
+    const Slot<Address>* const previous_slots = table.get_view().slots;
+    const std::uint32_t previous_bucket_count = table.get_view().bucket_count;
     update(table);
+    if (table.get_view().slots == previous_slots &&
+        table.get_view().bucket_count == previous_bucket_count) [[likely]] {
+      return;  // Saves a cache miss.
+    }
     TableView<Address>& view = views_.get<Address>()[partition.id];
     view.slots = table.get_view().slots;
     view.bucket_count = table.get_view().bucket_count;

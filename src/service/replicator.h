@@ -33,8 +33,8 @@ class Replicator {
     }
     has_written_ = true;
     const bool is_creation = value.is_live() && !slot.value.is_live();
-    value.local_flags |= RecordValue::kDirtyFlag;
     Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
+    stored.value.local_flags = value.local_flags | RecordValue::kDirtyFlag;
     if (partition.is_repairing) [[unlikely]] {
       Partition::set_repair_stamp(stored, partition.repair_stamp);
     }
