@@ -9,9 +9,10 @@ namespace {
 constexpr std::uint32_t kRowSize = 4096;
 constexpr std::int32_t kMaxCounter = 1 << 30;
 
-/// Each interval removes 1 / kDecayDivisor of every counter.
+/// Each interval removes 1/32 of every counter, or 1/128 in a slow decay.
 constexpr Duration kDecayInterval = std::chrono::milliseconds(125);
-constexpr std::int32_t kDecayDivisor = 32;
+constexpr int kDecayShift = 5;
+constexpr int kSlowDecayShift = 7;
 /// After a longer time without use, the sketch restarts from zero.
 constexpr Duration kMaxIdleDuration = std::chrono::seconds(4);
 
@@ -37,16 +38,7 @@ AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) cons
   return indexes;
 }
 
-void AddressSketch::scale_counts(double factor) {
-  const auto scale_counter = [factor](std::int32_t& counter) {
-    counter =
-        static_cast<std::int32_t>(std::clamp<double>(counter * factor, -kMaxCounter, kMaxCounter));
-  };
-  std::ranges::for_each(counters_, scale_counter);
-  scale_counter(mean_counter_);
-}
-
-void AddressSketch::run_decay_steps(std::int64_t retained_count, TimePoint now) {
+void AddressSketch::run_decay_steps(DecayPolicy policy, TimePoint now) {
   if (next_decay_time_ < now - kMaxIdleDuration) {
     counters_.assign(kRowCount * kRowSize, 0);
     next_decay_time_ = now + kDecayInterval;
@@ -55,12 +47,13 @@ void AddressSketch::run_decay_steps(std::int64_t retained_count, TimePoint now) 
   const std::int64_t row_sum = std::transform_reduce(
       counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0}, std::plus(),
       [](std::int64_t counter) { return std::max<std::int64_t>(counter, 0); });
-  const bool is_decaying = row_sum >= 2 * retained_count * kCountUnit;
+  const bool is_decaying = row_sum >= 2 * policy.retained_count * kCountUnit;
+  const int shift = policy.is_slow ? kSlowDecayShift : kDecayShift;
   mean_counter_ = static_cast<std::int32_t>(row_sum / kRowSize);
   for (; next_decay_time_ <= now; next_decay_time_ += kDecayInterval) {
     if (is_decaying) {
       for (std::int32_t& counter : counters_) {
-        counter -= (counter + kDecayDivisor - 1) / kDecayDivisor;
+        counter -= (counter + (1 << shift) - 1) >> shift;
       }
     }
   }

@@ -36,22 +36,27 @@ SketchKey make_sketch_key(const FlowKey<Address>& key, bool is_reversed, bool is
 class AddressSketch {
  public:
   static constexpr std::size_t kRowCount = 4;
+  static constexpr std::chrono::seconds kSlowTimeConstant{16};
 
   /// The counter of one address in each row.
   using CounterIndexes = std::array<std::uint16_t, kRowCount>;
+
+  struct DecayPolicy {
+    /// Nothing decays while the sketch counts fewer connections.
+    std::int64_t retained_count = 0;
+    /// Selects kSlowTimeConstant.
+    bool is_slow = false;
+  };
 
   explicit AddressSketch(const HashKey& hash_key);
 
   CounterIndexes hash_key(const SketchKey& key) const;
 
-  void scale_counts(double factor);
-
-  /// Applies the decay up to `now`, unless the sketch counts fewer than `retained_count`
-  /// connections. The first call allocates the counters (64 KiB), and must precede any call of the
-  /// methods below.
-  void decay_counts(std::int64_t retained_count, TimePoint now) {
+  /// Applies the decay up to `now`. The first call allocates the counters (64 KiB), and must
+  /// precede any call of the methods below.
+  void decay_counts(DecayPolicy policy, TimePoint now) {
     if (now >= next_decay_time_) [[unlikely]] {
-      run_decay_steps(retained_count, now);
+      run_decay_steps(policy, now);
     }
   }
 
@@ -73,7 +78,7 @@ class AddressSketch {
   /// The fixed-point value of one connection.
   static constexpr std::int32_t kCountUnit = 64;
 
-  void run_decay_steps(std::int64_t retained_count, TimePoint now);
+  void run_decay_steps(DecayPolicy policy, TimePoint now);
   void add_to_counters(const CounterIndexes& indexes, int count, bool is_signed);
 
   Aes128 cipher_;

@@ -93,19 +93,21 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
   const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
   inherited_count_ =
       now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
-  update_overload_heavy_count();
+  update_overload_heavy_count(now);
 }
 
 // Every partition must admit equally much of a flood, or the cards' records become uneven. A
-// partition that moves has already admitted its part, so the counts follow the threshold.
-void AdmissionControl::update_overload_heavy_count() {
-  const auto count = static_cast<std::int64_t>(
-      std::max(kOverloadHeavyCount * owned_partition_count_ / mean_partition_count_,
-               kMinOverloadHeavyCount));
-  if (const std::int64_t old_count = std::exchange(overload_heavy_count_, count);
-      old_count != count) {
-    sketch_.scale_counts(static_cast<double>(count) / static_cast<double>(old_count));
-  }
+// partition that moves during a flood has had its initial part. So the threshold then follows the
+// partitions as slowly as the counts decay, and only the rate of admission changes.
+void AdmissionControl::update_overload_heavy_count(TimePoint now) {
+  const double target_count = kOverloadHeavyCount * owned_partition_count_ / mean_partition_count_;
+  const Duration elapsed = now - std::min(std::exchange(heavy_count_update_time_, now), now);
+  const double fraction =
+      backlog_.is_flood_refused(now)
+          ? std::min(to_seconds(elapsed) / to_seconds(AddressSketch::kSlowTimeConstant), 1.0)
+          : 1.0;
+  overload_heavy_count_ =
+      std::max(std::lerp(overload_heavy_count_, target_count, fraction), kMinOverloadHeavyCount);
 }
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
@@ -120,7 +122,7 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
-    limit.address_count = refuses_all ? 0 : overload_heavy_count_;
+    limit.address_count = refuses_all ? 0 : static_cast<std::int64_t>(overload_heavy_count_);
     sample_period_ = kOverloadSamplePeriod;
   }
 

@@ -47,13 +47,13 @@ class AdmissionControl {
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
       return std::nullopt;
     }
-    sketch_.decay_counts(retained_count_, now);
+    decay_counts(now);
     // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
     if (check_heavy_addresses(request, limit, now) &&
         !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
       full_check_end_time_ = now + kFullCheckDuration;
       if (limit.reason == Reason::kOverload) {
-        backlog_.record_refusal();
+        backlog_.record_refusal(now);
       }
       return limit.reason;
     }
@@ -72,7 +72,7 @@ class AdmissionControl {
     const int weight = get_sample_weight(request.hash);
     if (weight != 0 && is_unconfirmed(before.state) &&
         (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
-      sketch_.decay_counts(retained_count_, now);
+      decay_counts(now);
       sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
                         has_ample_room());
     }
@@ -103,6 +103,10 @@ class AdmissionControl {
   };
 
   bool has_ample_room() const { return sample_period_ != 1; }
+  /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
+  void decay_counts(TimePoint now) {
+    sketch_.decay_counts({retained_count_, has_ample_room() && now < full_check_end_time_}, now);
+  }
   /// Returns how many connections the one with `hash` represents in the sketch.
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
@@ -129,13 +133,13 @@ class AdmissionControl {
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   void reduce_capacity(TimePoint now);
   void update_quota(const Occupancy& occupancy, TimePoint now);
-  void update_overload_heavy_count();
+  void update_overload_heavy_count(TimePoint now);
 
   const Settings& settings_;
   BacklogMonitor& backlog_;
   /// The sketch counts one connection in this many: a power of two, or 0 for none.
   std::uint32_t sample_period_ = 0;
-  /// See AddressSketch::decay_counts().
+  /// See AddressSketch::DecayPolicy.
   std::int64_t retained_count_ = 0;
   /// Shortly after a refusal, the connections outside the sample are checked too.
   TimePoint full_check_end_time_ = TimePoint::min();
@@ -150,8 +154,9 @@ class AdmissionControl {
   double mean_partition_count_ = 1;
   /// Of `owned_partition_count_` partitions.
   std::int64_t quota_ = 0;
-  std::int64_t overload_heavy_count_ = 1;
   TimePoint next_quota_update_time_ = TimePoint::min();
+  double overload_heavy_count_ = 0;
+  TimePoint heavy_count_update_time_ = TimePoint::max();
   /// Unconfirmed records that arrived with partitions, and do not count against the quota.
   std::int64_t inherited_count_ = 0;
   std::uint32_t owned_partition_count_ = 0;

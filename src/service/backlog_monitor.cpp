@@ -30,6 +30,17 @@ bool BacklogMonitor::Window::has_long_queue(std::uint64_t limit) const {
   return request_count > limit * cycle_count || max_replica_backlog > kReplicaBacklogFactor * limit;
 }
 
+void BacklogMonitor::record_peer_refusal(std::uint8_t state, TimePoint now) {
+  const int tick_count = state % kFloodFlag;
+  refusal_end_time_ = std::max(refusal_end_time_, now + (tick_count - 1) * kRefusalTick);
+  if (now < refusal_end_time_) {
+    level_ = std::max(level_, OverloadLevel::kRefuseHeavy);
+  }
+  if ((state & kFloodFlag) != 0) {
+    flood_end_time_ = now + kFloodTimeout;
+  }
+}
+
 void BacklogMonitor::finish_window(TimePoint now) {
   const Window window = std::exchange(window_, {});
   window_end_time_ = now + kWindowDuration;
@@ -43,8 +54,9 @@ void BacklogMonitor::finish_window(TimePoint now) {
   if (backlog_window_count_ >= kStandingWindowCount) {
     refusal_end_time_ = now + kHeavyRefusalDuration;
   }
-  refusal_tick_count_ =
-      static_cast<std::uint8_t>((std::max(refusal_end_time_, now) - now) / kRefusalTick);
+  static_assert(kHeavyRefusalDuration / kRefusalTick < kFloodFlag);
+  refusal_state_ = (std::max(refusal_end_time_, now) - now) / kRefusalTick |
+                   (now < own_flood_end_time_ ? kFloodFlag : 0);
 
   const Duration delay = settings_.max_hold - window.max_remaining_hold;
   const bool is_starved = window.cycle_count != 0 && delay > settings_.lease_duration;

@@ -38,16 +38,20 @@ class BacklogMonitor {
   }
 
   /// Records that a connection was refused for lack of time.
-  void record_refusal() { window_.has_refusal = true; }
-
-  /// Records another card's get_refusal_tick_count(). Lease grants pass it on, so all cards refuse
-  /// a flood at the same times and hold equally many of its records. Each hop subtracts one tick,
-  /// so cards cannot prolong each other's refusal indefinitely.
-  void record_peer_refusal(std::uint8_t tick_count, TimePoint now) {
-    refusal_end_time_ = std::max(refusal_end_time_, now + (tick_count - 1) * kRefusalTick);
+  void record_refusal(TimePoint now) {
+    window_.has_refusal = true;
+    own_flood_end_time_ = flood_end_time_ = now + kFloodTimeout;
   }
-  /// Returns for how much longer this card refuses heavy addresses.
-  std::uint8_t get_refusal_tick_count() const { return refusal_tick_count_; }
+  /// Returns true if this card or a replica has lately refused a connection for lack of time.
+  bool is_flood_refused(TimePoint now) const { return now < flood_end_time_; }
+
+  /// Records another card's get_refusal_state(). Lease grants pass it on, so all cards refuse a
+  /// flood at the same times and hold equally many of its records. Each hop subtracts one tick, so
+  /// cards cannot prolong each other's refusal indefinitely.
+  void record_peer_refusal(std::uint8_t state, TimePoint now);
+  /// Returns for how many more ticks this card refuses heavy addresses, and kFloodFlag if it has
+  /// lately found one.
+  std::uint8_t get_refusal_state() const { return refusal_state_; }
 
   /// Call once in every duty cycle.
   void advance_time(TimePoint now) {
@@ -67,7 +71,9 @@ class BacklogMonitor {
   void fill_statistics(CardStatistics& statistics) const;
 
  private:
-  static constexpr Duration kRefusalTick = std::chrono::milliseconds(25);
+  static constexpr Duration kRefusalTick = std::chrono::milliseconds(40);
+  static constexpr std::uint8_t kFloodFlag = 0x80;
+  static constexpr Duration kFloodTimeout = std::chrono::seconds(1);
 
   struct Window {
     bool has_long_queue(std::uint64_t limit) const;
@@ -101,7 +107,9 @@ class BacklogMonitor {
   /// Consecutive windows with a long queue.
   std::uint32_t backlog_window_count_ = 0;
   TimePoint refusal_end_time_ = TimePoint::min();
-  std::uint8_t refusal_tick_count_ = 0;
+  std::uint8_t refusal_state_ = 0;
+  TimePoint own_flood_end_time_ = TimePoint::min();
+  TimePoint flood_end_time_ = TimePoint::min();
   /// Consecutive windows with a long queue and a long delay, and the delay of the first.
   std::uint32_t delayed_window_count_ = 0;
   Duration first_delay_{};

@@ -28,7 +28,7 @@ struct LeaseRequest {
 
 /// kLeaseGrant, on Channel::kControl.
 struct LeaseGrant {
-  /// `flags` is the sender's BacklogMonitor::get_refusal_tick_count().
+  /// `flags` is the sender's BacklogMonitor::get_refusal_state().
   MessageHeader header;
   std::uint64_t request_id = 0;
   CreateCredit credit;

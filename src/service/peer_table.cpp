@@ -172,7 +172,7 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
   }
   if (const std::optional<Duration> duration = peer.pending_grant_duration) {
     LeaseGrant grant{make_header(MessageType::kLeaseGrant), peer.pending_grant_id, credit};
-    grant.header.flags = refusal_tick_count_;
+    grant.header.flags = refusal_state_;
     if (sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(grant)})) {
       // The holder's clock may be up to 1% slower than this one.
       peer.granted_until = std::max(peer.granted_until, now + *duration + *duration / 64);

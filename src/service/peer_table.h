@@ -101,7 +101,7 @@ class PeerTable {
   void renew_due_leases(std::size_t request_count, TimePoint now);
 
   /// Sets the `flags` of later grants.
-  void set_refusal_tick_count(std::uint8_t count) { refusal_tick_count_ = count; }
+  void set_refusal_state(std::uint8_t state) { refusal_state_ = state; }
   void set_min_lease_duration(Duration duration) { min_lease_duration_ = duration; }
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
   void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
@@ -156,7 +156,7 @@ class PeerTable {
   boost::unordered_flat_map<NodeId, ServicePeer*> peers_by_node_;
   std::vector<ServicePeer*> output_queue_;
   WriteNumber last_write_number_ = 0;
-  std::uint8_t refusal_tick_count_ = 0;
+  std::uint8_t refusal_state_ = 0;
   Duration min_lease_duration_{};
   TimePoint next_renewal_time_ = TimePoint::min();
   /// The time of the last overdue check; empty while no reply is awaited.

@@ -83,7 +83,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   TimePoint process_timeouts(TimePoint now) {
     backlog_.advance_time(now);
-    peers_.set_refusal_tick_count(backlog_.get_refusal_tick_count());
+    peers_.set_refusal_state(backlog_.get_refusal_state());
     peers_.set_min_lease_duration(backlog_.get_min_lease_duration());
     sampler_.advance_time(now);
     const RingVersion version = state_.get_version();

@@ -243,6 +243,16 @@ TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
+TEST_F(AdmissionControlTest, busy_card_admits_little_of_a_lasting_flood_and_recovers_after_it) {
+  queue_length_ = 2000;
+  run_traffic(12s, 20, make_spoofed_flood(1));
+  EXPECT_LT(flood_expiry_times_.size(), 200 * (flood_timeout_ / 1s));
+  run_traffic(2s, 0, {});
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_EQ(admit_connection(make_request(1, 1000)), std::nullopt);
+  }
+}
+
 TEST_F(AdmissionControlTest, busy_card_admits_a_flood_in_proportion_to_its_partitions) {
   queue_length_ = 2000;
   flood_timeout_ = 3s;
@@ -252,10 +262,26 @@ TEST_F(AdmissionControlTest, busy_card_admits_a_flood_in_proportion_to_its_parti
   owned_partition_count_ = kOwnedPartitionCount / 8;
   run_traffic(8s, 40, make_spoofed_flood(16));
   EXPECT_NEAR(flood_expiry_times_.size(), full_count / 8, full_count / 32);
-  // A card that joins or returns gets its partitions with their part of the flood.
   owned_partition_count_ = kOwnedPartitionCount;
   run_traffic(3s, 320, make_spoofed_flood(16));
-  EXPECT_NEAR(flood_expiry_times_.size(), full_count, full_count / 10);
+  EXPECT_NEAR(flood_expiry_times_.size(), full_count, full_count / 4);
+}
+
+TEST_F(AdmissionControlTest, card_that_joins_during_a_flood_admits_no_initial_burst) {
+  BacklogMonitor replica(settings_);
+  for (int time_ms = 0; time_ms < 3300; ++time_ms) {
+    replica.record_cycle(2000, now_ + settings_.max_hold, now_);
+    replica.record_refusal(now_);
+    replica.advance_time(now_);
+    if (time_ms < 300) {
+      now_ += 1ms;
+    } else {
+      backlog_.record_peer_refusal(replica.get_refusal_state(), now_);
+      run_traffic(1ms, 20, make_spoofed_flood(1));
+    }
+  }
+  EXPECT_LT(flood_expiry_times_.size(), 3 * 250);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
 TEST_F(AdmissionControlTest, burst_after_a_stall_does_not_make_a_popular_server_heavy) {

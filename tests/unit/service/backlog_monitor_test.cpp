@@ -97,8 +97,8 @@ TEST_F(BacklogMonitorTest, chain_of_cards_starts_and_ends_its_refusal_together) 
       cards[index].advance_time(now_);
       refusal_durations_ms[index] += cards[index].get_level() != OverloadLevel::kNone ? 1 : 0;
       if (index != 0) {
-        cards[index].record_peer_refusal(cards[index - 1].get_refusal_tick_count(), now_);
-        cards[index - 1].record_peer_refusal(cards[index].get_refusal_tick_count(), now_);
+        cards[index].record_peer_refusal(cards[index - 1].get_refusal_state(), now_);
+        cards[index - 1].record_peer_refusal(cards[index].get_refusal_state(), now_);
       }
     }
   }
