@@ -44,6 +44,7 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_copied_record_count(statistics.copied_record_count);
   message.set_compiled_policy_version(statistics.compiled_policy_version);
   message.set_busy_seconds(statistics.busy_seconds);
+  message.set_table_bytes(statistics.table_bytes);
   message.set_request_cycle_count(statistics.request_cycle_count);
   message.set_packets_per_second(statistics.packets_per_second);
   message.set_clock_seconds(statistics.clock_seconds);
@@ -80,6 +81,7 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.copied_record_count = message.copied_record_count();
   statistics.compiled_policy_version = message.compiled_policy_version();
   statistics.busy_seconds = message.busy_seconds();
+  statistics.table_bytes = message.table_bytes();
   statistics.request_cycle_count = message.request_cycle_count();
   statistics.packets_per_second = message.packets_per_second();
   statistics.clock_seconds = message.clock_seconds();

@@ -58,6 +58,7 @@ struct CardStatistics {
 
   std::uint64_t owned_record_count = 0;
   std::uint64_t replica_record_count = 0;
+  std::uint64_t table_bytes = 0;
   std::uint64_t packet_count = 0;
   /// Records that this card has sent in backfills.
   std::uint64_t copied_record_count = 0;

@@ -19,6 +19,8 @@ constexpr double kMinPacketRate = 50'000;
 
 /// While tables fill faster than this, page faults make random cards look slow.
 constexpr std::uint64_t kMinPacketsPerAddedRecord = 8;
+/// So does resizing, which can outlast the filling. Its page faults can be on any card's CPU.
+constexpr double kMaxTableGrowthBytesPerSecond = 32 << 20;
 
 constexpr double kOverloadRatio = 1.08;
 /// A shift can end just below kOverloadRatio, where noise must not start another.
@@ -91,6 +93,9 @@ LoadMonitor::Interval LoadMonitor::measure_interval(const CardStatistics& start,
   interval.busy_fraction = (end.busy_seconds - start.busy_seconds) / duration_s;
   interval.utilization = interval.busy_fraction * packet_count /
                          (packet_count + kCycleCostInPackets * std::max(cycle_count, 1.0));
+  interval.is_resizing =
+      static_cast<double>(end.table_bytes) - static_cast<double>(start.table_bytes) >
+      kMaxTableGrowthBytesPerSecond * duration_s;
   interval.hot_partitions = end.hottest_partitions;
   return interval;
 }
@@ -133,6 +138,8 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
   const double median_utilization = compute_median(utilizations);
 
   const std::vector<double> record_factors = compute_record_factors(reports);
+  const bool ignores_speed =
+      min_slowdown_ == 0 || std::ranges::any_of(intervals, &Interval::is_resizing);
   double total_rate = 0;
   double total_speed = 0;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
@@ -142,7 +149,7 @@ void LoadMonitor::compute_loads(std::span<const CardReport> reports,
     const double utilization_ratio =
         utilizations[index] / median_utilization / std::max(weights[index] / median_weight, 1.0);
     interval.has_shed_records = record_factors[index] < kUnderloadRatio;
-    interval.max_load = min_slowdown_ == 0
+    interval.max_load = ignores_speed
                             ? rate_ratio
                             : std::max(rate_ratio, std::min(utilization_ratio, kMaxSlowdownStep));
     interval.is_short_of_time =

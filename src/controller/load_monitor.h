@@ -45,6 +45,7 @@ class LoadMonitor {
     double load = 0;
     /// As `load`, but without ignoring small differences in speed.
     double max_load = 0;
+    bool is_resizing = false;
     bool is_slow = false;
     bool is_short_of_time = false;
     bool has_shed_records = false;

@@ -96,6 +96,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   void fill_statistics(CardStatistics& statistics) override {
     statistics.owned_record_count = store_.get_owned_counts().live_count;
     statistics.replica_record_count = store_.get_replica_counts().live_count;
+    statistics.table_bytes = store_.get_table_context().get_allocated_bytes();
     statistics.copied_record_count = copy_sender_.get_copied_record_count();
     statistics.compiled_policy_version = policy_.get_compiled_version();
     replies_.fill_statistics(statistics);
@@ -119,7 +120,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"unconfirmed_record_quota", admission_.get_quota(store_.get_owned_partition_count())},
         {"retired_copy_count", store_.get_retired_copy_count()},
         {"table_entry_count", store_.get_table_context().get_entry_count()},
-        {"table_bytes", store_.get_table_context().get_allocated_bytes()},
+        {"table_bytes", statistics.table_bytes},
         {"waiting_verdict_count", output_commit_.count_waiting_verdicts()},
         {"held_request_count", executor_.get_held_request_count()},
     });

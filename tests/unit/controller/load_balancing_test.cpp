@@ -207,6 +207,16 @@ TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
   expect_convergence();
 }
 
+TEST_P(LoadBalancingTest, no_card_is_slow_while_any_card_resizes_its_tables) {
+  start_cluster(16);
+  slowdowns_[3] = 2;
+  for (int heartbeat = 0; heartbeat < 200; ++heartbeat) {
+    statistics_[5].table_bytes += 7'000'000;
+    ASSERT_EQ(run_for(kHeartbeatInterval), 0);
+  }
+  expect_convergence();
+}
+
 TEST_P(LoadBalancingTest, weights_are_kept_on_equal_hardware) {
   start_cluster(8);
   cards_[0].weight = 1.5;
