@@ -43,6 +43,8 @@ struct Assignment {
   /// The entry that gives it a replica again counts as a repair.
   boost::container::static_vector<Copy, 2> replicas;
   std::vector<RetiredCopy> retired_copies;
+  /// A rollback has counted the partition as lost, and its recovery has not ended yet.
+  bool is_rolled_back = false;
 
   bool operator==(const Assignment&) const = default;
 };

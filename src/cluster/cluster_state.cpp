@@ -20,6 +20,17 @@ void apply_member_update(Member member, MemberTable& members) {
   members.update_member(std::move(member));
 }
 
+/// Returns how many partitions lose records by `step` for the first time in their recovery.
+std::uint32_t count_lost_partitions(const PartitionStep& step, const AssignmentTable& assignments) {
+  std::uint32_t count = 0;
+  if (step.kind == StepKind::kDeclareLoss || step.kind == StepKind::kRollBack) {
+    assignments.visit_range(step.range, [&](PartitionRange range, const Assignment& assignment) {
+      count += assignment.is_rolled_back ? 0 : range.end - range.begin;
+    });
+  }
+  return count;
+}
+
 }  // namespace
 
 StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
@@ -59,12 +70,10 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
     apply_member_update(std::move(member), members_);
   }
   for (const PartitionStep& step : steps) {
+    lost_partition_count_ += count_lost_partitions(step, assignments_);
     assignments_.update_range(step.range, [&](Assignment& assignment) {
       apply_step(step, version_, members_, assignment);
     });
-    if (step.kind == StepKind::kDeclareLoss || step.kind == StepKind::kRollBack) {
-      lost_partition_count_ += step.range.end - step.range.begin;
-    }
     change.partitions.push_back(step.range);
   }
   members_.remove_members(

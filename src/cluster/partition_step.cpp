@@ -117,6 +117,7 @@ RingVersion find_first_replicated_version(const Assignment& assignment, RingVers
 
 void apply_rollback(RingVersion version, const MemberTable& members, Assignment& assignment) {
   const Assignment previous = assignment;
+  assignment.is_rolled_back = true;
   for (RetiredCopy& retired : assignment.retired_copies) {
     retired.retired_version =
         find_first_replicated_version(previous, retired.retired_version, version);
@@ -223,6 +224,7 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
     case StepKind::kDeclareLoss:
       assignment.owner.is_complete = true;
       assignment.retired_copies.clear();
+      assignment.is_rolled_back = false;
       break;
     case StepKind::kTransfer:
       apply_transfer(step.node, version, assignment);

@@ -167,10 +167,13 @@ std::string ClusterState::serialize_snapshot() const {
   *snapshot.mutable_active_policy() = encode_policy(active_policy_);
   *snapshot.mutable_staged_policy() = encode_policy(staged_policy_);
   AssignmentWriter writer(members_, *snapshot.mutable_assignment_words());
-  assignments_.visit_range({0, get_partition_count()},
-                           [&](PartitionRange range, const Assignment& assignment) {
-                             writer.write_run(range, assignment);
-                           });
+  assignments_.visit_range(
+      {0, get_partition_count()}, [&](PartitionRange range, const Assignment& assignment) {
+        writer.write_run(range, assignment);
+        for (PartitionId id = range.begin; assignment.is_rolled_back && id < range.end; ++id) {
+          snapshot.add_rolled_back_partitions(id);
+        }
+      });
   return snapshot.SerializeAsString();
 }
 
@@ -204,6 +207,11 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes) {
   state.staged_policy_ = decode_policy(snapshot.staged_policy());
   state.assignments_ = AssignmentReader(state.members_, snapshot.assignment_words())
                            .read_table(snapshot.start().partition_count());
+  for (const PartitionId id : snapshot.rolled_back_partitions()) {
+    check_log_field(id < state.get_partition_count(), "rolled-back partition");
+    state.assignments_.update_range(
+        {id, id + 1}, [](Assignment& assignment) { assignment.is_rolled_back = true; });
+  }
 
   StateChange change = compare_states(*this, state);
   *this = std::move(state);

@@ -96,6 +96,27 @@ TEST_F(PartitionStepTest, third_copy_survives_the_failure_of_both_cards_of_a_tra
                                                            RetiredCopy{{kA, 1, true}, 7, true}));
 }
 
+TEST_F(PartitionStepTest, loss_after_a_rollback_counts_once_per_recovery) {
+  commit_failure(kB);
+  commit_step(StepKind::kRepair, kB);
+  commit_failure(kA, MemberState::kDead);
+  commit_step(StepKind::kRepair, kA, kC);
+  commit_step(StepKind::kRollBack);
+  EXPECT_EQ(get_state().get_lost_partition_count(), kAllPartitions.end);
+  ClusterState restored_state;
+  restored_state.apply_snapshot(get_state().serialize_snapshot());
+  EXPECT_EQ(restored_state.get_assignment(0), get_assignment());
+
+  commit_failure(kB, MemberState::kDead);
+  commit_step(StepKind::kDeclareLoss);
+  EXPECT_EQ(get_state().get_lost_partition_count(), kAllPartitions.end);
+
+  commit_failure(kC, MemberState::kDead);
+  commit_step(StepKind::kRepair, kC, kD);
+  commit_step(StepKind::kDeclareLoss);
+  EXPECT_EQ(get_state().get_lost_partition_count(), 2 * kAllPartitions.end);
+}
+
 TEST_F(PartitionStepTest, violated_precondition_never_reaches_the_log) {
   EXPECT_THROW(commit_step(StepKind::kTransfer, kC), std::logic_error);
   EXPECT_EQ(get_state().get_version(), 1);
