@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "transport/link.h"
+
 namespace flowring {
 
 DutyCycle::DutyCycle(Transport& transport, StateMachine& state_machine, const IdleConfig& config)
@@ -42,9 +44,12 @@ bool DutyCycle::run_cycle() {
   transport_.transmit_output(Clock::now());
   now_ = Clock::now();
   busy_time_ += now_ - start_time;
-  if (std::any_of(input.messages.begin(), input.messages.end(), [](const InboundMessage& message) {
-        return message.channel == Channel::kData;
-      })) {
+  std::size_t data_byte_count = 0;
+  for (const InboundMessage& message : input.messages) {
+    data_byte_count += message.channel == Channel::kData ? message.bytes.size() : 0;
+  }
+  idle_strategy_.set_backlog(data_byte_count >= kCycleByteBudget * 3 / 4);
+  if (data_byte_count != 0) {
     idle_strategy_.record_data_input(now_);
   }
   return has_work;

@@ -26,7 +26,7 @@ IdleStrategy::Action IdleStrategy::get_idle_action(TimePoint now) const {
 }
 
 bool IdleStrategy::should_yield_after_work(TimePoint now) const {
-  return !config_.has_dedicated_core &&
+  return !config_.has_dedicated_core && !(has_backlog_ && now < backlog_deadline_) &&
          (get_idle_action(now) == Action::kYield || now - run_start_time_ >= kContendedRunTime);
 }
 
@@ -45,6 +45,10 @@ void IdleStrategy::record_yield(TimePoint start_time, TimePoint end_time) {
                                     : -yield_time) -
       (start_time - run_start_time_);
   run_start_time_ = end_time;
+  if (yield_time >= kSlowYieldTime) {
+    // With a larger share, the long runs of three cards on a core would sustain each other.
+    backlog_deadline_ = end_time + std::min(yield_time / 3, kSlowYieldTime);
+  }
   excess_yield_time_ =
       std::clamp(excess_yield_time_ + change, Duration::zero(), kContentionThreshold);
   if (excess_yield_time_ == kContentionThreshold) {

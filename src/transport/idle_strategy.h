@@ -28,6 +28,8 @@ class IdleStrategy {
 
   /// Records messages on the data channel. Control messages never start polling.
   void record_data_input(TimePoint now);
+  /// Records whether the last cycle used most of its input budget.
+  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   void record_yield(TimePoint start_time, TimePoint end_time);
   void record_sleep(TimePoint end_time) { run_start_time_ = end_time; }
 
@@ -40,6 +42,10 @@ class IdleStrategy {
   /// such a process a whole time slice, whereas a thread that wakes from sleep preempts it.
   TimePoint contention_deadline_{};
   Duration excess_yield_time_{};
+  /// After a slow yield, a thread with a backlog keeps the core until then. It would otherwise get
+  /// one cycle per time slice of the other process.
+  TimePoint backlog_deadline_{};
+  bool has_backlog_ = false;
 };
 
 }  // namespace flowring

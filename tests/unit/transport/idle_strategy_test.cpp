@@ -45,5 +45,18 @@ TEST(IdleStrategyTest, repeated_slow_yields_switch_to_sleeping) {
   EXPECT_EQ(strategy.get_idle_action(now), Action::kYield);
 }
 
+TEST(IdleStrategyTest, backlog_after_a_slow_yield_keeps_the_core_for_a_third_of_that_time) {
+  for (const bool has_backlog : {false, true}) {
+    IdleStrategy strategy({});
+    const TimePoint now = record_inputs(strategy, TimePoint(1h), 10us);
+    strategy.set_backlog(has_backlog);
+    strategy.record_yield(now - 1ms, now);
+    EXPECT_TRUE(strategy.should_yield_after_work(now));
+    strategy.record_yield(now - 3ms, now);
+    EXPECT_EQ(strategy.should_yield_after_work(now + 900us), !has_backlog);
+    EXPECT_TRUE(strategy.should_yield_after_work(now + 1ms));
+  }
+}
+
 }  // namespace
 }  // namespace flowring
