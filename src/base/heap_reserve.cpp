@@ -12,9 +12,8 @@
 namespace flowring {
 
 void retain_freed_heap() {
-  constexpr int kMaxMappingThreshold = 32 << 20;  // The limit of mallopt(3).
-  ::mallopt(M_MMAP_THRESHOLD, kMaxMappingThreshold);
-  ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxMappingThreshold);
+  ::mallopt(M_MMAP_MAX, 0);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapReserveSize);
 }
 
 void prefault_heap(std::size_t size) {

@@ -7,7 +7,7 @@
 
 namespace flowring {
 
-inline constexpr std::size_t kMaxHeapReserveSize = std::size_t{30} << 20U;
+inline constexpr std::size_t kMaxHeapReserveSize = std::size_t{48} << 20U;
 
 /// Makes malloc() keep freed memory resident, for the whole process.
 void retain_freed_heap();

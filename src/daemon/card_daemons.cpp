@@ -56,7 +56,7 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
 void run_service_card(const DaemonConfig& config) {
   ServiceCardConfig card_config;
   card_config.uses_background_threads = true;
-  run_card<ServiceCard>(config, card_config, kMaxHeapReserveSize / 2);
+  run_card<ServiceCard>(config, card_config, kMaxHeapReserveSize / 4);
 }
 
 void run_interface_card(const DaemonConfig& config) {
