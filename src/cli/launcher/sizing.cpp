@@ -20,7 +20,7 @@ constexpr std::uint32_t kMaxFastCardsPerCore = 3;
 /// An etcd election starts within 1 s, and a split vote needs a second one.
 constexpr Duration kElectionAllowance = std::chrono::seconds(2);
 /// On its own host, the controller can tell a card that waits for a CPU from one that has stopped.
-constexpr std::uint32_t kSingleHostSuspicionTimeoutMs = 16;
+constexpr std::uint32_t kSingleHostSuspicionTimeoutMs = 10;
 constexpr std::uint32_t kSharedCoreSuspicionTimeoutMs = 150;
 /// A card sends no heartbeat while it loads its first snapshot, and all cards do so together.
 constexpr std::uint32_t kCardStartTimeMs = 200;

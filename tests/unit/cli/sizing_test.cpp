@@ -47,7 +47,7 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
             {}, choose_timeouts(make_machine(core_count), {card_count, 12},
                                 {std::chrono::milliseconds(is_remote ? 1 : 0)}));
         const bool has_ample_cores = core_count == 32 && card_count <= 48 && !is_remote;
-        EXPECT_EQ(settings == apply_setting_values({}, {{"suspicion_timeout_ms", "16"}}),
+        EXPECT_EQ(settings == apply_setting_values({}, {{"suspicion_timeout_ms", "10"}}),
                   has_ample_cores);
         EXPECT_EQ(settings.suspicion_timeout > Settings{}.suspicion_timeout, !has_ample_cores);
       }
