@@ -20,6 +20,7 @@ class ControllerLog:
         self._path = controller.host.directory / f"logs/{controller}.log"
         self._offset = 0
         self._lines: deque[str] = deque()
+        self._expected_lines: set[str] = set()
 
     def skip_existing_lines(self) -> None:
         self._read_new_lines()
@@ -31,10 +32,16 @@ class ControllerLog:
         while time.monotonic() < deadline:
             self._read_new_lines()
             while self._lines:
-                if re.search(pattern, self._lines.popleft()):
+                if re.search(pattern, line := self._lines.popleft()):
+                    self._expected_lines.add(line)
                     return
             time.sleep(POLL_INTERVAL_S)
         raise CheckError(f"{self._path} has no new line with {pattern=} after {HANG_TIMEOUT_S} s")
+
+    def find_unexpected_lines(self, text: str) -> list[str]:
+        """Returns the lines of the whole log that contain `text` and have ended no wait."""
+        return [line for line in self._path.read_text().splitlines()
+                if text in line and line not in self._expected_lines]
 
     def _read_new_lines(self) -> None:
         with self._path.open("rb") as file:

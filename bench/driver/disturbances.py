@@ -1,5 +1,6 @@
 """T6 and T7: the delay of packets while cards join, leave and fail."""
 
+import math
 import os
 import random
 import time
@@ -26,10 +27,12 @@ PEAK_FRACTION = 0.7
 # A connection's first packet after its handshake takes the slow path, and the generator opens all
 # of them at once. After this many packets, nine in ten have had one.
 WARM_UP_PACKETS_PER_CONNECTION = 6
-MAX_TIMELINE_LENGTH = 8000
+MAX_TIMELINE_LENGTH = 32000
 # Bounds the mean time of an event with its recovery. The load ends after the last event.
 EVENT_BUDGET_S = 10
 MIN_INTERVAL_S = 0.025
+# A failover ends within this time. Later delays come from copying, or from stalls of the host.
+ONSET_DURATION_S = 0.1
 UNDISTURBED = "undisturbed"
 
 
@@ -101,6 +104,11 @@ class EventRecorder:
         self.record_transfer_pauses(role)
 
 
+def get_worst_delay_ms(intervals: list[JsonObject]) -> float:
+    return float(max(interval[f"max_{name}_latency_us"] for interval in intervals
+                     for name in ("saved", "first_packet"))) / 1000
+
+
 def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) -> list[JsonObject]:
     """Attributes each timeline interval to the last event that started before its end."""
     results = []
@@ -111,8 +119,9 @@ def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) 
             < report["measurement_start_ns"] + (interval["start_s"] + interval_s) * 1e9 <= end_ns]
         results.append({
             **asdict(event), "duration_s": (event.end_ns - event.start_ns) / 1e9,
-            "delay_ms": max(interval[f"max_{name}_latency_us"] for interval in intervals
-                            for name in ("saved", "first_packet")) / 1000,
+            "delay_ms": get_worst_delay_ms(intervals),
+            "onset_delay_ms": get_worst_delay_ms(
+                intervals[:1 + math.ceil(ONSET_DURATION_S / interval_s)]),
             "round_trip_ms": max(interval["max_round_trip_us"] for interval in intervals) / 1000,
             "refused_count": sum(interval["refused_count"] for interval in intervals)})
     return results
@@ -120,7 +129,8 @@ def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) 
 
 def print_results(results: list[JsonObject]) -> None:
     print(f"{'kind':26}{'events':>7}{'worst delay':>15}{'median':>13}{'worst duration':>16}"
-          f"{'refused':>9}{'worst round trip':>18}{'median':>13}")
+          f"{'refused':>9}{'worst round trip':>18}{'median':>13}"
+          f"{f'worst in {ONSET_DURATION_S} s':>16}")
     for kind in sorted({result["kind"] for result in results}):
         rows = [result for result in results if result["kind"] == kind]
         delays_ms = sorted(row["delay_ms"] for row in rows)
@@ -128,7 +138,15 @@ def print_results(results: list[JsonObject]) -> None:
         print(f"{kind:26}{len(rows):7}{delays_ms[-1]:12.1f} ms{delays_ms[len(rows) // 2]:10.1f} ms"
               f"{max(row['duration_s'] for row in rows):14.2f} s"
               f"{sum(row['refused_count'] for row in rows):9}"
-              f"{round_trips_ms[-1]:15.1f} ms{round_trips_ms[len(rows) // 2]:10.1f} ms")
+              f"{round_trips_ms[-1]:15.1f} ms{round_trips_ms[len(rows) // 2]:10.1f} ms"
+              f"{max(row['onset_delay_ms'] for row in rows):13.1f} ms")
+
+
+def print_suspicions(recorder: EventRecorder) -> None:
+    settings = recorder.deployment.client_host.run_json("settings", "show")
+    lines = recorder.log.find_unexpected_lines(" is suspected")
+    print(f"{len(lines)} wrong suspicions with suspicion_timeout_ms="
+          f"{settings['suspicion_timeout_ms']}", *lines[:10], sep="\n  ")
 
 
 def leave_client_cpus(deployment: Deployment) -> None:
@@ -163,6 +181,7 @@ def measure_events(options: Options, actions: list[Action], default_layout_name:
                 traffic.check_running()
         report = traffic.finish_load()
         status = deployment.get_status()
+        print_suspicions(recorder)
     results = evaluate_events(recorder.events, report, interval_s)
     measurement = Measurement({**report, "status": status, "events": results})
     print(measurement.format_summary())

@@ -79,7 +79,7 @@ struct StageStatistics {
 
 /// The results of one worker, or of all. Trivially copyable.
 struct Statistics {
-  static constexpr std::size_t kMaxIntervalCount = 8192;
+  static constexpr std::size_t kMaxIntervalCount = 32768;
 
   Counters& get_counters(Phase phase) { return phases[static_cast<std::size_t>(phase)]; }
   const Counters& get_counters(Phase phase) const {
