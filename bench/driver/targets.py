@@ -5,6 +5,7 @@ from collections.abc import Callable
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
+from .maintenance import measure_maintenance
 from .measurement import Measurement
 from .soak import run_soak
 
@@ -86,6 +87,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
+    "maintenance": measure_maintenance,
     "workloads": workloads.measure_workloads,
     "soak": run_soak,
     "redis": redis_peer.measure_redis,

@@ -41,9 +41,15 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, const Tra
   if (value.policy_generation == rules.policy_generation) [[likely]] {
     return true;
   }
-  if (value.state != RecordState::kFragment &&
-      !evaluate_policy(*rules.policy, key, value.is_origin_reversed(), TrackingState::kNew)
-           .is_accepted) {
+  const auto is_accepted = [&](const Policy& policy) {
+    return evaluate_policy(policy, key, value.is_origin_reversed(), TrackingState::kNew)
+        .is_accepted;
+  };
+  const bool is_retained = value.state == RecordState::kFragment ||
+                           (rules.retention_filter != nullptr &&
+                            value.policy_generation == rules.previous_policy_generation &&
+                            is_accepted(*rules.retention_filter));
+  if (!is_retained && !is_accepted(*rules.policy)) {
     return false;
   }
   value.policy_generation = rules.policy_generation;

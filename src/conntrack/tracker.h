@@ -18,6 +18,9 @@ struct TrackerRules {
   const Policy* policy = nullptr;
   const Timeouts* timeouts = nullptr;
   std::uint8_t policy_generation = 1;  ///< From 1 to 255.
+  /// See PolicyChange. It applies to the records of `previous_policy_generation`.
+  const Policy* retention_filter = nullptr;
+  std::uint8_t previous_policy_generation = 0;
 };
 
 /// What the caller must do with Decision::value before it releases the verdict.

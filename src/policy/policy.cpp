@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "policy/classifier.h"
+#include "policy/retention_filter.h"
 #include "policy/ruleset.h"
 
 namespace flowring {
@@ -118,6 +119,21 @@ std::size_t Policy::get_classifier_bytes() const {
 
 std::shared_ptr<const Policy> compile_policy(std::string_view text) {
   return std::make_shared<const Policy>(policy::parse_ruleset(text));
+}
+
+PolicyChange compile_policy_change(std::string_view previous_text, std::string_view text) {
+  constexpr std::size_t kMinRuleCountRatio = 4;
+  const Ruleset ruleset = policy::parse_ruleset(text);
+  PolicyChange change{std::make_shared<const Policy>(ruleset), nullptr};
+  const Ruleset filter = make_retention_filter(policy::parse_ruleset(previous_text), ruleset);
+  try {
+    if (filter.rules.size() * kMinRuleCountRatio <= ruleset.rules.size()) {
+      change.retention_filter = std::make_shared<const Policy>(filter);
+    }
+  } catch (const PolicyError&) {
+    // The sets of two policies together can exceed the memory limit of one.
+  }
+  return change;
 }
 
 std::string_view get_example_policy_text() {

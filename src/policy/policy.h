@@ -105,6 +105,16 @@ class Policy {
 /// `text`: no file, name service or clock is read.
 std::shared_ptr<const Policy> compile_policy(std::string_view text);
 
+struct PolicyChange {
+  std::shared_ptr<const Policy> policy;
+  /// If it and the previous policy accept a query, so does `policy`. It is nullptr unless it is
+  /// much smaller than `policy`.
+  std::shared_ptr<const Policy> retention_filter;
+};
+
+/// As compile_policy(), for a `text` that replaces `previous_text`.
+PolicyChange compile_policy_change(std::string_view previous_text, std::string_view text);
+
 /// The text of examples/mobile_core.nft, the policy of a cluster started without one.
 std::string_view get_example_policy_text();
 

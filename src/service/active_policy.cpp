@@ -1,7 +1,6 @@
 #include "service/active_policy.h"
 
 #include "base/background_thread.h"
-#include "policy/policy.h"
 
 namespace flowring {
 
@@ -10,13 +9,16 @@ void ActivePolicy::handle_state_change() {
 
   const VersionedPolicy& active = state_.get_active_policy();
   if (active.version != active_version_) {
-    policy_ =
-        active.version == staged_version_ ? staged_policy_.get() : compile_policy(*active.text);
+    active_ = active.version == staged_version_
+                  ? staged_change_.get()
+                  : PolicyChange{compile_policy(*active.text), nullptr};
+    rules_.policy = active_.policy.get();
+    rules_.retention_filter =
+        staged_base_version_ == active_version_ ? active_.retention_filter.get() : nullptr;
     active_version_ = active.version;
     compiled_version_ = std::max(compiled_version_, active_version_);
-    rules_.policy = policy_.get();
-    established_rule_index_ = policy_->get_established_rule_index().value_or(kNoRule);
-    rule_hit_counts_.assign(policy_->get_rule_count() + 1, 0);
+    established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
+    rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
     advance_generation();
   }
 
@@ -28,17 +30,20 @@ void ActivePolicy::handle_state_change() {
 
 void ActivePolicy::start_compilation(const VersionedPolicy& policy) {
   staged_version_ = policy.version;
-  staged_policy_ = std::async(uses_background_threads_ ? std::launch::async : std::launch::deferred,
-                              [text = policy.text, is_new_thread = uses_background_threads_] {
+  staged_base_version_ = active_version_;
+  staged_change_ = std::async(uses_background_threads_ ? std::launch::async : std::launch::deferred,
+                              [previous_text = state_.get_active_policy().text, text = policy.text,
+                               is_new_thread = uses_background_threads_] {
                                 if (is_new_thread) {
                                   move_thread_to_background();
                                 }
-                                return compile_policy(*text);
+                                return previous_text ? compile_policy_change(*previous_text, *text)
+                                                     : PolicyChange{compile_policy(*text), nullptr};
                               });
 }
 
 bool ActivePolicy::poll_compilation() {
-  if (!is_compiling() || staged_policy_.wait_for(Duration::zero()) == std::future_status::timeout) {
+  if (!is_compiling() || staged_change_.wait_for(Duration::zero()) == std::future_status::timeout) {
     return false;
   }
   compiled_version_ = staged_version_;
@@ -51,6 +56,7 @@ void ActivePolicy::advance_generation() {
   constexpr std::uint32_t kGenerationCount = 255;
   constexpr std::uint32_t kClearingPeriod = kGenerationCount - 1;
   ++activation_count_;
+  rules_.previous_policy_generation = rules_.policy_generation;
   rules_.policy_generation = static_cast<std::uint8_t>(1 + activation_count_ % kGenerationCount);
   for (auto id = static_cast<PartitionId>(activation_count_ % kClearingPeriod);
        id < store_.get_partition_count(); id += kClearingPeriod) {

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_state.h"
 #include "conntrack/tracker.h"
+#include "policy/policy.h"
 #include "service/partition_store.h"
 
 namespace flowring {
@@ -46,12 +47,14 @@ class ActivePolicy {
   bool uses_background_threads_;
   TrackerRules rules_;
   std::uint32_t established_rule_index_ = kNoRule;
-  std::shared_ptr<const Policy> policy_;
+  PolicyChange active_;
   std::vector<std::uint64_t> rule_hit_counts_;
   RingVersion active_version_ = 0;
   RingVersion staged_version_ = 0;
   RingVersion compiled_version_ = 0;
-  std::future<std::shared_ptr<const Policy>> staged_policy_;
+  std::future<PolicyChange> staged_change_;
+  /// The version of the policy that `staged_change_` replaces.
+  RingVersion staged_base_version_ = 0;
   std::uint64_t activation_count_ = 0;
 };
 

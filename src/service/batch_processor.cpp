@@ -18,10 +18,16 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
   const std::uint32_t now_ms = to_tick_ms(now);
   const std::uint8_t generation = rules.policy_generation;
   const auto has_fresh_leases = peers.make_lease_check(now);
-  return [=](const auto& lookup) {
+  return [=, &rules](const auto& lookup) {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     const auto& request = *lookup.request;
     RecordValue& value = lookup.slot->value;
+    if (value.policy_generation != generation) [[unlikely]] {
+      // After a policy change, too many packets would leave the steady path.
+      if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
+        revalidate_policy(*lookup.slot, rules);
+      }
+    }
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
     if ((value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
         request.get_kind() == PacketKind::kData && value.policy_generation == generation &&

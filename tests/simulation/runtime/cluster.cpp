@@ -1,5 +1,7 @@
 #include "simulation/runtime/cluster.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 
 namespace flowring::simulation {
@@ -23,6 +25,8 @@ Settings make_short_settings() {
 }
 
 std::string make_policy_text(std::uint16_t denied_port) {
+  // Rules without a verdict make the policy large enough for its changes to get a retention filter.
+  const std::vector<std::string_view> padding(denied_port % 2 == 0 ? 0 : 12, "counter\n");
   return fmt::format(R"(table inet filter {{
   chain forward {{
     type filter hook forward priority 0; policy drop;
@@ -30,10 +34,10 @@ std::string make_policy_text(std::uint16_t denied_port) {
     tcp dport {0} drop
     udp dport {0} drop
     ct state new accept
-  }}
+{1}  }}
 }}
 )",
-                     denied_port);
+                     denied_port, fmt::join(padding, ""));
 }
 
 Cluster::Cluster(Environment& environment, const ClusterConfig& config)

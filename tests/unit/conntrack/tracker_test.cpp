@@ -108,6 +108,19 @@ TEST_F(TrackerTest, rule_before_the_established_rule_prevents_the_steady_path) {
   EXPECT_TRUE(is_steady());
 }
 
+TEST_F(TrackerTest, retention_filter_applies_only_to_the_previous_policy_generation) {
+  send_from_client();
+  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  tracker_.load_policy(make_chain_text("drop"));
+  const auto filter = compile_policy(make_chain_text("accept"));
+  TrackerRules rules = tracker_.get_rules();
+  rules.retention_filter = filter.get();
+  rules.previous_policy_generation = rules.policy_generation++;
+  EXPECT_FALSE(revalidate_policy(entry, rules));
+  rules.previous_policy_generation = entry.value.policy_generation;
+  EXPECT_TRUE(revalidate_policy(entry, rules));
+}
+
 TEST_F(TrackerTest, icmp_error_neither_creates_nor_refreshes_a_record) {
   send_from_client();
   advance_time(29);

@@ -1,0 +1,78 @@
+#include "policy/retention_filter.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/policy/linear_evaluation.h"
+#include "unit/policy/synthetic_policy.h"
+
+namespace flowring::policy {
+namespace {
+
+void edit_ruleset(Ruleset& ruleset, const Ruleset& other, std::mt19937& random) {
+  const auto choose_rule = [&](auto& rules) {
+    return rules.begin() + static_cast<std::ptrdiff_t>(random() % rules.size());
+  };
+  const auto rule = choose_rule(ruleset.rules);
+  switch (random() % 5) {
+    case 0:
+      ruleset.rules.erase(rule);
+      break;
+    case 1:
+      ruleset.rules.insert(rule, *choose_rule(other.rules));
+      break;
+    case 2:
+      std::iter_swap(rule, choose_rule(ruleset.rules));
+      break;
+    case 3:
+      rule->fields = choose_rule(other.rules)->fields;
+      break;
+    default:
+      ruleset.is_accepted_by_default.fill(random() % 2 == 0);
+  }
+}
+
+TEST(RetentionFilterTest, drops_every_query_that_the_change_denies) {
+  int denied_count = 0;
+  int retained_count = 0;
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random(seed);
+    SyntheticPolicy<Ipv4Address> generator(seed);
+    const std::string text = generator.generate_text(RuleShape::kWorstCase, 12);
+    const std::string other_text = generator.generate_text(RuleShape::kWorstCase, 12);
+    const Ruleset other = parse_ruleset(other_text);
+    Ruleset previous = parse_ruleset(text);
+    previous.is_accepted_by_default.fill(seed % 2 == 0);
+    Ruleset next = previous;
+    for (std::uint32_t count = 0; count <= seed % 3; ++count) {
+      edit_ruleset(next, other, random);
+    }
+    const Policy filter(make_retention_filter(previous, next));
+    for (const auto& query : generator.generate_queries(previous, 100)) {
+      if (evaluate_linearly(previous, query).is_accepted) {
+        const bool is_denied = !evaluate_linearly(next, query).is_accepted;
+        const bool is_retained = filter.evaluate(query).is_accepted;
+        ASSERT_FALSE(is_denied && is_retained) << "seed=" << seed;
+        denied_count += is_denied ? 1 : 0;
+        retained_count += is_retained ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(denied_count, 1000);
+  EXPECT_GT(retained_count, 3 * denied_count);
+}
+
+TEST(RetentionFilterTest, has_only_the_changed_rules_and_is_omitted_for_a_large_change) {
+  const std::string rules = "counter\nct zone 1 accept\nct zone 2 drop\nct zone 3 accept\n";
+  const std::string text = make_policy_text(rules);
+  const auto get_filter = [&](const std::string& next_rules) {
+    return compile_policy_change(text, make_policy_text(next_rules)).retention_filter;
+  };
+  EXPECT_EQ(get_filter("ct zone 4 accept\n" + rules)->get_rule_count(), 0);
+  EXPECT_EQ(get_filter("ct zone 4 drop\n" + rules)->get_rule_count(), 1);
+  EXPECT_EQ(get_filter("ct zone 4 accept"), nullptr);
+}
+
+}  // namespace
+}  // namespace flowring::policy
