@@ -28,6 +28,9 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoi
   const bool is_credible =
       state_.is_reachable(reporter) && replies_[peer].last_time < now - timeout;
   start_probe(peer, is_credible ? timeout / 4 : timeout, now);
+  if (Probe& probe = probes_.at(peer); probe.send_time == now) {
+    probe.was_runnable = is_runnable_(*state_.find_member(peer));
+  }
   if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&
       !std::exchange(probes_.at(peer).includes_siblings, true)) {
     proto::ControlMessage message;
@@ -148,8 +151,13 @@ void ReportVerifier::update_answer_times() {
 void ReportVerifier::extend_runnable_probes(TimePoint now) {
   const Settings& settings = state_.get_settings();
   for (auto& [node, probe] : probes_) {
-    if (now >= probe.deadline && probe.runnable_extension < settings.max_hold / 4 &&
-        state_.is_reachable(node) && is_runnable_(*state_.find_member(node))) {
+    if (now < probe.deadline || probe.runnable_extension >= settings.max_hold / 4 ||
+        !state_.is_reachable(node)) {
+      continue;
+    }
+    // A card that has only just begun to sleep may have sent a reply that is still unread.
+    const bool is_runnable = is_runnable_(*state_.find_member(node));
+    if (std::exchange(probe.was_runnable, is_runnable) || is_runnable) {
       probe.deadline = now + settings.suspicion_timeout / 4;
       probe.runnable_extension += settings.suspicion_timeout / 4;
     }

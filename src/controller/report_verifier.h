@@ -56,6 +56,7 @@ class ReportVerifier {
     TimePoint deadline;
     int extension_count = 0;
     Duration runnable_extension{};
+    bool was_runnable = false;
     /// The other cards of its host were probed at the same time.
     bool includes_siblings = false;
   };

@@ -141,7 +141,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
       const auto fields = member.address.host == host
                               ? read_process_fields(static_cast<int>(member.pid))
                               : std::vector<std::string>();
-      return !fields.empty() && fields[0] == "R";
+      // "D" is a wait in the kernel, such as for another thread's page fault.
+      return !fields.empty() && (fields[0] == "R" || fields[0] == "D");
     };
     return config;
   }

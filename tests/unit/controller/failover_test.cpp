@@ -51,6 +51,22 @@ TEST_F(FailoverTest, runnable_card_is_suspected_only_after_a_quarter_of_max_hold
   EXPECT_THAT(list_suspected_cards(), ElementsAre(2));
 }
 
+TEST_F(FailoverTest, card_that_stops_being_runnable_gets_time_for_its_reply) {
+  // The card resumes, replies and sleeps between the controller's last read and its check.
+  int check_count = 0;
+  config_.is_runnable = [&](const Member&) {
+    if (++check_count < 20) return true;
+    get_card(2).set_paused(false);
+    return false;
+  };
+  start_cluster(6);
+  const RingVersion version = get_state().get_version();
+  get_card(2).set_paused(true);
+  network_.run_for(300ms);
+  EXPECT_GE(check_count, 20);
+  EXPECT_EQ(get_state().get_version(), version);
+}
+
 TEST_F(FailoverTest, card_that_answers_the_probe_after_a_stall_is_not_suspected) {
   start_cluster(6);
   const RingVersion version = get_state().get_version();
