@@ -30,7 +30,8 @@ double compute_reserve_fraction(std::span<const Member> members) {
 }  // namespace
 
 void TableResizer::handle_member_change(std::span<const Member> members) {
-  store_.set_memory_reserve(compute_reserve_fraction(members));
+  reserve_fraction_ = compute_reserve_fraction(members);
+  store_.set_memory_reserve(0);  // Until the next step.
   double total_weight = 0;
   for (const Member& member : members) {
     if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead) {
@@ -45,6 +46,9 @@ void TableResizer::handle_member_change(std::span<const Member> members) {
 Duration TableResizer::run_step() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
+  // The copies that this card has yet to give back to a returning one occupy the reserve.
+  const double copy_ratio = std::min(1.0, expected_copy_count_ / std::max<double>(copy_count, 1));
+  store_.set_memory_reserve(std::max(0.0, (1 + reserve_fraction_) * copy_ratio - 1));
   const TableContext& context = store_.get_table_context();
   const bool has_moved = std::exchange(previous_copy_count_, copy_count) != copy_count;
   if (has_moved || context.get_entry_count() < base_entry_count_) {

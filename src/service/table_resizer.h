@@ -33,6 +33,7 @@ class TableResizer {
   double weight_;
   /// This card's share of the live copies, which it does not hold yet while it joins.
   std::uint32_t expected_copy_count_ = 0;
+  double reserve_fraction_ = 0;
   /// The number of live copies at the previous step.
   std::uint32_t previous_copy_count_ = 0;
   /// The lowest entry count since the number of live copies changed.
