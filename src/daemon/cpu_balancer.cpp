@@ -57,8 +57,7 @@ std::optional<int> CpuBalancer::record_cycle(Duration busy_time, Duration wait_t
   if (!target || !try_lock_cpu(load, now) || !try_lock_cpu(loads_[*target], now)) {
     return std::nullopt;
   }
-  cpu_ = *target;
-  mean_wait_time_ = {};
+  set_cpu(*target);
   return target;
 }
 

@@ -35,6 +35,11 @@ class CpuBalancer {
   /// Records a cycle that took `busy_time`, after other threads had the CPU for `wait_time`.
   /// Returns the CPU to which the caller must move, if any.
   std::optional<int> record_cycle(Duration busy_time, Duration wait_time, TimePoint now);
+  /// Records a move to `cpu`.
+  void set_cpu(int cpu) {
+    cpu_ = cpu;
+    mean_wait_time_ = {};
+  }
 
  private:
   std::optional<int> find_target_cpu(TimePoint now) const;

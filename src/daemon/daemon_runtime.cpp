@@ -9,9 +9,7 @@
 #include <csignal>
 
 #include "base/background_thread.h"
-#include "daemon/cpu_balancer.h"
 #include "daemon/process_resources.h"
-#include "transport/shared_memory/shared_mapping.h"
 
 namespace flowring {
 namespace {
@@ -33,28 +31,6 @@ void start_logging(const DaemonConfig& config) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(config.log_level));
   spdlog::cfg::load_env_levels();
-}
-
-SharedMapping<CpuLoadTable> map_cpu_load_file(const std::string& path) {
-  const std::string operation = "cannot open cpu_load_file=" + path;
-  const FileDescriptor file(check_system_call(
-      ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
-      operation));
-  if (::lseek(file.get(), 0, SEEK_END) == 0) {
-    // In a full file system, the first access to a page of a sparse file would raise SIGBUS.
-    check_system_call(::fallocate(file.get(), 0, 0, sizeof(CpuLoadTable)), operation);
-  }
-  return map_memory_file<CpuLoadTable>(file);
-}
-
-/// A card that has lost one of its CPUs stays where it is: an exit under load would lose a copy.
-void move_to_cpu(int cpu, std::optional<CpuBalancer>& balancer) {
-  try {
-    set_thread_cpus({cpu});
-  } catch (const std::system_error& error) {
-    spdlog::warn("shared_cpus is no longer used: {}", error.what());
-    balancer.reset();
-  }
 }
 
 }  // namespace
@@ -106,27 +82,18 @@ MemberConfig DaemonRuntime::make_member_config() {
 
 void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
                                      const std::function<bool()>& finish_cycle) {
-  if (!config_.cpus.empty()) set_thread_cpus(config_.cpus);
+  placement_.emplace(config_);
   const NodeAddress& address = transport_.get_address();
   spdlog::info("{} {} started: pid={} node_id={:016x} host={} ip_address={} port={} cpus=[{}]",
                to_string(config_.role), config_.id, ::getpid(), node_id_, address.host,
                address.ip_address, address.port, fmt::join(config_.cpus, ","));
   duty_cycle_.emplace(transport_, state_machine,
                       IdleConfig{.has_dedicated_core = config_.dedicated_cpu});
-  SharedMapping<CpuLoadTable> cpu_loads;
-  std::optional<CpuBalancer> balancer;
-  if (!config_.shared_cpus.empty()) {
-    cpu_loads = map_cpu_load_file(config_.cpu_load_file);
-    balancer.emplace(*cpu_loads, config_.shared_cpus, config_.cpus.front());
-  }
   while (!is_stop_requested && finish_cycle()) {
     const Duration busy_time = duty_cycle_->get_busy_time();
-    if (duty_cycle_->run_or_wait_until(TimePoint::max()) && balancer) {
-      if (const auto cpu =
-              balancer->record_cycle(duty_cycle_->get_busy_time() - busy_time,
-                                     duty_cycle_->get_yield_time(), duty_cycle_->get_time())) {
-        move_to_cpu(*cpu, balancer);
-      }
+    if (duty_cycle_->run_or_wait_until(TimePoint::max())) {
+      placement_->record_cycle(duty_cycle_->get_busy_time() - busy_time,
+                               duty_cycle_->get_yield_time(), duty_cycle_->get_time());
     }
   }
 }
@@ -136,6 +103,7 @@ void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {
   if (statistics.is_detailed) {
     statistics.cpu_seconds = read_process_cpu_seconds();
     statistics.resident_bytes = read_resident_bytes();
+    statistics.counters["stall_move_count"] = placement_ ? placement_->get_stall_move_count() : 0;
     statistics.counters.merge(transport_.get_counters());
     statistics.gauges.merge(transport_.get_gauges());
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/member_config.h"
+#include "daemon/cpu_placement.h"
 #include "daemon/daemon_config.h"
 #include "transport/duty_cycle.h"
 
@@ -34,6 +35,7 @@ class DaemonRuntime {
   NodeId node_id_;
   Transport transport_;
   std::optional<DutyCycle> duty_cycle_;
+  std::optional<CpuPlacement> placement_;
 };
 
 }  // namespace flowring

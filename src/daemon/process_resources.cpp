@@ -37,11 +37,23 @@ void raise_open_file_limit() {
   check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
-void set_thread_cpus(const std::vector<int>& cpus) {
+std::vector<int> get_thread_cpus() {
+  cpu_set_t cpu_set{};
+  check_system_call(::sched_getaffinity(0, sizeof cpu_set, &cpu_set), "sched_getaffinity");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpu_set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void set_thread_cpus(const std::vector<int>& cpus, pthread_t thread) {
   cpu_set_t cpu_set{};
   for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-  const std::string operation = fmt::format("cannot run on cpus=[{}]", fmt::join(cpus, ","));
-  check_system_call(::sched_setaffinity(0, sizeof cpu_set, &cpu_set), operation);
+  if (const int error = ::pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set); error != 0) {
+    throw std::system_error(error, std::generic_category(),
+                            fmt::format("cannot run on cpus=[{}]", fmt::join(cpus, ",")));
+  }
 }
 
 void request_low_scheduling_latency() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -8,8 +10,10 @@ namespace flowring {
 /// Raises the soft limit to the hard limit, since each shared memory link has descriptors.
 void raise_open_file_limit();
 
-/// Restricts the calling thread to `cpus`. Throws std::system_error if none is available.
-void set_thread_cpus(const std::vector<int>& cpus);
+/// Returns the CPUs that the calling thread may use.
+std::vector<int> get_thread_cpus();
+/// Restricts `thread` to `cpus`. Throws std::system_error if none is available.
+void set_thread_cpus(const std::vector<int>& cpus, pthread_t thread = ::pthread_self());
 
 /// Makes the calling thread, and the threads that it creates, preempt busy cards when they wake.
 /// Needs no privilege, and does as much as the kernel and the user's limits allow.

@@ -1,27 +1,17 @@
 #include "cli/launcher/machine.h"
 
-#include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <string>
 
-#include "transport/file_descriptor.h"
+#include "daemon/process_resources.h"
 
 namespace flowring {
 namespace {
 
 using std::filesystem::path;
-
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t cpu_set{};
-  check_system_call(::sched_getaffinity(0, sizeof cpu_set, &cpu_set), "sched_getaffinity");
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpu_set)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 std::uint64_t read_available_memory(const path& root) {
   std::ifstream input(root / "proc/meminfo");
@@ -81,7 +71,7 @@ void apply_cgroup_limits(const path& directory, Machine& machine) {
 
 Machine inspect_machine(const path& root) {
   Machine machine;
-  machine.cpus = list_allowed_cpus();
+  machine.cpus = get_thread_cpus();
   machine.core_count = machine.cpus.size();
   machine.available_memory_bytes = read_available_memory(root);
   machine.is_overloaded = is_overloaded(root);
