@@ -13,7 +13,7 @@ def measure_latency_us(rate_mpps: int) -> tuple[float, float]:
     """Returns p50 and p99. Raises CalledProcessError if the run is invalid."""
     output = subprocess.run(
         [str(Path(__file__).with_name("run.py")), "T1", f"--rate={rate_mpps}M", "--duration=3",
-         "--connections=10M", "--capacity=24M"],
+         "--connections=10M", "--capacity=24M", "--warm-up=4"],
         stdout=subprocess.PIPE, text=True, check=True).stdout
     p50_us, p99_us = re.findall(r"p50 ([\d.]+) us and p99 ([\d.]+) us", output)[-1]
     return float(p50_us), float(p99_us)
@@ -22,7 +22,7 @@ def measure_latency_us(rate_mpps: int) -> tuple[float, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_file", type=Path)
-    parser.add_argument("--rates", type=int, nargs="+", default=[1, 20, 50, 84, 110],
+    parser.add_argument("--rates", type=int, nargs="+", default=[1, 20, 50, 84, 120, 150, 200],
                         help="in millions of packets a second")
     arguments = parser.parse_args()
     latencies_us = [measure_latency_us(rate) for rate in arguments.rates]

@@ -1,6 +1,7 @@
 """The measurement of each target."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
@@ -8,6 +9,8 @@ from .disturbances import measure_all_events, measure_failovers, measure_members
 from .maintenance import measure_maintenance
 from .measurement import Measurement
 from .soak import run_soak
+
+MAX_RATE_OF_THREE_WORKERS = 150e6
 
 
 def count_cores(process_count: int) -> int:
@@ -17,7 +20,11 @@ def count_cores(process_count: int) -> int:
 def measure_dedicated(options: Options) -> Result:
     """packets/s of the dedicated layout at a fixed rate, 84 M by default, and their latency"""
     benchmark = Benchmark(options, layout.DEDICATED)
-    measurement = benchmark.measure_main_load(Load(rate=84e6 * benchmark.scale_factor))
+    load = Load(rate=84e6 * benchmark.scale_factor, warm_up_s=10)
+    if (options.rate or load.rate) <= MAX_RATE_OF_THREE_WORKERS and benchmark.scale_factor == 1:
+        # The fourth core takes the kernel's threads, which would stall a card for milliseconds.
+        load = replace(load, profile_arguments=["--workers=3"])
+    measurement = benchmark.measure_main_load(load)
     if options.is_full:
         benchmark.measure_load(Load(rate=1e6 * benchmark.scale_factor))
         benchmark.print_echo_latency()
