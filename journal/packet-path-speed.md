@@ -100,3 +100,44 @@ A window of 1,200 packets gave the same rate as the default one, with a p99 of 0
 
 Not built: a dense cache of the hot 1% of the records. By estimate it saves 13 ns of page walks, and adds
 10 ns for the second probe.
+
+## The tail of the dedicated layout
+
+T1's p99 was 2-4 ms, with an echo of 35 us. A trace of every cycle over 77 us, beside the scheduler's switch events,
+showed no long cycle of the product's own.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| With 28 cards and 4 workers, every other thread preempts one of them | A kernel thread took 4-7 ms at a time, and workers lost 12-18 ms once a second. The echo had three idle cores. | The benchmark uses three workers up to 150 M/s |
+| The load-aware ring moved partitions while connections were opened | 36 ring versions, and afterwards page faults in slices of 4 ms on the interface cores | `load-aware-ring.md` |
+
+p99 was 2.1, 2.5, 3.0 and 4.0 ms with four workers, and 85, 95 and 109 us with three. Those runs did not alternate, and
+had 5-50 M connections. **This is a change of the benchmark's method, not a gain of the product.**
+
+What remains is interrupts. Every core, whatever its role, stops 350-450 times a second for 30-70 us, and a packet
+passes five cores. One stalled card does not delay the others: during a stall of 4 ms the cluster's rate fell from 84
+to 78 M/s, which is that card's share.
+
+Tried for the p50, by switches in one cluster, in us. None was kept.
+
+| | Runs |
+|---|---|
+| Unchanged | 14.8, 15.9, 16.9 |
+| Prefetch the requests' slots together with the streams' | 14.2, 15.9, 16.4 |
+| Publish after every six messages | 15.4, 15.6, 16.9 |
+| No streaming stores below 760 bytes | 16.0, 16.0, 17.9 |
+| Poll the sockets every 600 us | 15.1, 15.5, 15.9 |
+| Unchanged, smaller tables | 14.7, 15.2 |
+| No pacing of requests | 15.0, 15.5 |
+| Transmit replies before the background work | 15.9, 16.4 |
+| `pause` in the idle loop | 15.9, 17.4 |
+| The generator sends both families of a burst to one interface card | 12.7, 14.0. It only makes the load easier. |
+
+Wrong guess: 41 stalls a second on each service card matched the resizer's interval of 25 ms. Steps a sixteenth as
+long changed nothing; they were the upper end of the interrupts.
+
+## The chassis with balanced cores
+
+At 204 M packets/s, with the tracer on, the 26 card cores spent 89% of their time in cycles with input, and the rest
+switching. Service cards took 74 ns per packet and interface cards 35. Of all samples, 17% were on prefetches of table
+slots, which is the page walk, and no other function had over 5%. 300 M/s would need a third less in every stage.
