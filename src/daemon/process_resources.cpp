@@ -63,10 +63,6 @@ void request_low_scheduling_latency() {
   set_time_slice(kControllerTimeSliceNs);
 }
 
-void raise_session_priority(int pid) {
-  std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << kControllerNiceValue;
-}
-
 void set_time_slice(std::uint64_t duration_ns) {
   const SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, 0),
                                         .runtime_ns = duration_ns};

@@ -19,11 +19,6 @@ void set_thread_cpus(const std::vector<int>& cpus, pthread_t thread = ::pthread_
 /// Needs no privilege, and does as much as the kernel and the user's limits allow.
 void request_low_scheduling_latency();
 
-/// Linux may schedule each session as one group, within which alone a thread's nice value counts.
-/// Raises the priority of the group of `pid`, which must lead a session, if the user's limits
-/// allow.
-void raise_session_priority(int pid);
-
 /// Applies to the calling thread and those that it starts. Linux ignores it before version 6.12.
 void set_time_slice(std::uint64_t duration_ns);
 

@@ -10,6 +10,7 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
+#include "base/session_priority.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "client/client_config.h"

@@ -10,6 +10,7 @@
 #include <ctime>
 
 #include "base/heap_reserve.h"
+#include "base/session_priority.h"
 #include "flowring/client.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
@@ -107,6 +108,8 @@ void configure_process(const std::vector<int>& cpus, pid_t parent_pid) {
     }
     check_system_call(sched_setaffinity(0, sizeof(cpu_set), &cpu_set),
                       "cannot pin a worker to client_cpus of client.toml");
+    // Workers that share a session share its weight, so other processes would prefer their CPUs.
+    raise_session_priority(check_system_call(setsid(), "setsid"));
   }
 }
 
