@@ -84,13 +84,13 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
    addresses is per card, not per partition, which is the likely cause. Without a flood it was at most 16%,
    except for 55% on a host that was cut off at the end of a burst of connections, which then fell idle. Short
    idle timeouts enlarge all of these; with the defaults the worst was 9%. Additions moved 0.91 to 1.03 of their
-   share, and once 0.87 in a flood.
+   share, and once 0.87 in a flood. The flood's part is [since fixed](fair-admission.md#the-heavy-count-follows-the-partitions).
 3. **Order after an outage longer than `max_hold_ms`.** A batch has the deadline of its oldest packet, so the next
    batch can overtake a late one. Two hosts that received nothing for 4 s reordered 60 of their 990,000 pipelined
    handshakes; a cut of 1.5 s reordered none. `docs/client.md` has this exception.
 4. **A client that polls rarely loses its UDP window.** At 10,000 packets/s on an idle cluster, a poll every 1 or
    10 ms gave delays under 60 ms, every 30 ms up to 1.6 s, and every 50 ms 36% refusals. `DelayWindow` counts the
-   client's own lateness as queueing. Kernel receive timestamps should remove that.
+   client's own lateness as queueing. [Since fixed](udp-link.md#a-client-that-polls-rarely).
 5. **A host with too little bandwidth is not failed over,** and its packets time out for as long as that lasts.
 6. The election can still alternate between two controllers once most cards are suspected. Fix 1 removes the
    one way that was observed. By reading, a cut of only the outbound UDP of the leader's host is another; it was not tested.

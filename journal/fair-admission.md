@@ -55,3 +55,33 @@ Both were predicted from the formulas, and then reproduced in `AdmissionControlT
 |---|---|---|---|---|
 | 64 destinations, records that last 40 s | The counts decayed in 4 s while the records stayed, so the flood kept taking a share of the remaining room. | While room is short, counts decay only if they add up to over half of the unconfirmed records. | 31,731 of 150,000 | At most 150, the test's limit |
 | 4 M unanswered connections a second on a busy card, all addresses distinct | Every counter exceeded the threshold. | The mean counter is subtracted from the estimate. | 1,865 of 10,000 | 0 |
+
+## The heavy count follows the partitions
+
+While time is short, a card admitted 2,048 connections of each flooded address and then 512 a second, whatever its
+size. So a card of weight 0.1 was 128% above its share, and one that returned with an empty sketch admitted the 2,048 again.
+
+5 + 2 cards, 100,000 connections, 500,000 SYN/s to 16 addresses, timeouts of 3 to 4 s and `overload_queue_length=1`.
+A card is killed and restarted. The first row alternated with each of the others.
+
+| Version | Fullest card above the mean, after the return |
+|---|---|
+| One threshold for every card | 18%, 27%, 18%, 24%, 17% |
+| Threshold and counts scaled with the partitions; slow decay | 64%, 64%, 65% |
+| **In a flood, the threshold follows the partitions as slowly as the counts decay** | 8.6%, 3.4%, 5.3%, 5.5% |
+
+The second row passed its unit test, in which the card had met the flood while it was still small. A real card with a
+small table gets its partitions before its counts fill, so it still admitted the 2,048, and the slow decay had
+removed most of the flood from the other cards.
+
+A slowly rising threshold is low at first, and could refuse a resolver on a card that joins without any flood. So it
+applies only if the card or one of its replicas has refused something in the last second, which a bit of the lease
+grant says. With 1/8 of the partitions, the unit test's card held 102% of a full card's flood records before, and holds 1/8 now.
+
+## A stall made the resolver heavy
+
+The queries that pile up during a stall are all counted before any reply. In `AdmissionControlTest`, with 20,000
+queries a second and a stall of 300 ms, 4,285 of the 6,000 were refused. Counting only connections that are 125 ms
+old would admit a flood for that much longer, and was not built. With ample room, a confirmation now subtracts 9/8
+and counters may be negative. None is then refused, and a flood to a popular server gets 0.5 s of that server's normal
+connections in addition.

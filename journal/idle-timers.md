@@ -47,8 +47,21 @@ admission changes of [fair-admission.md](fair-admission.md), which act on neithe
 
 Without the write that clears the flag, 20 of the first 140 simulator seeds fail (mutation `exact_age_write`).
 
-Not covered: a recovery from retired copies restarts all timers, and until a cluster's first confirmed records
-expire, the sweep marks no confirmed record.
+Not covered: a recovery from retired copies restarts all timers.
+
+## A burst that falls idle
+
+The second audit found a host 55% above the mean, which had been cut off after a burst of connections fell idle.
+The mean lifetime reveals such a burst only as it expires, so the sweep may mark none of it. It now marks every
+record at half of its timeout, which halves the longest extension. That is tested in simulated time only; the
+audit's run was not repeated.
+
+The rest is inherent. An unmarked record may have had a packet just before the crash, so it must outlive its
+equals on other cards, and when those were nearly all records, the ratio to the mean is unbounded. Marking earlier
+makes the next packet of every briefly idle connection wait for the replica.
+
+Wrong guess: that timers also explained the excess of a card that returns during a flood. A flood's records keep
+their age. The cause was [admission](fair-admission.md#the-heavy-count-follows-the-partitions).
 
 ## The sweep
 

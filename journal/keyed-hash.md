@@ -74,3 +74,16 @@ Best of 2,000 passes over 256 cached keys, ns per key, three alternating runs:
 | One key at a time, AES-NI | 9.13, 8.73, 9.18 | 2.09, 2.14, 2.07 |
 
 The pinned IPv6 value comes from OpenSSL's AES and a multiplication by shifts.
+
+## Structured tuples on a running cluster
+
+`bench/key_patterns` opens 1 M connections of each kind on 3 + 4 cards, and times them in a closed loop from one client.
+M packets/s, three alternating rounds:
+
+| Tuples | IPv4 | IPv6 |
+|---|---|---|
+| Random | 113, 139, 138 | 77, 96, 98 |
+| One pair of addresses, a counter in the ports | 121, 128, 153 | 76, 83, 93 |
+| Equal in 8 bits of the hash under another key | 133, 127, 151 | 79, 90, 98 |
+
+The fullest card was 0.04% above the mean.

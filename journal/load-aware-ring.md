@@ -122,3 +122,11 @@ virtual CPU: closer to the peak, the ring still follows real but temporary diffe
 With a load that no ring can even out, the monitor asked for a plan every 2 s. Each was rejected, until noise
 let one through 35 s later in the sanitizer build, whose floating-point results differ. The monitor now
 remembers a load that a plan could not reduce, and plans again only when it has changed by 20%.
+
+## Page faults
+
+While 16 cards resized their tables, single cards showed up to nine times the median utilization, and the ring moved
+under T1's even load. Samples were discarded only while records were being added quickly, and resizing can outlast that.
+Heartbeats now carry the size of the tables, and no speed is estimated while any card's tables grow by 32 MiB a second. A
+resizing card's grew by about 65. Packets are still balanced meanwhile. In a closed loop the ring still moved far in two of
+three runs, probably away from a slow virtual CPU.

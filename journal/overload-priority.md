@@ -134,3 +134,74 @@ packets sent.
 
 Batches are larger than in the closed loop, and identical closed loops differ by 40%, so 122% is only an
 indication. Most of the excess never reaches a card: the links push back, and it waits in the client.
+
+## Refusals without overload
+
+One T5 run refused 503 connections while it opened its table. Wrong guess: `overload_queue_length`. The counters
+showed that no service card had refused anything, and one interface card all 503. Its rule compared the age of the
+oldest queued packet with 75 ms, so a stall of a service card made a short queue count as a standing one.
+
+Stopping a service card for 80 ms refused 17 connections, with a suspicion timeout of 150 ms. With 16 ms, no pattern of
+stalls did, because a silent card's backlog is restarted. Which timeout the original run had is unknown, so its cause is
+probable and not proven. A link must now also have been draining for 75 ms, to which a stall adds at most 31 ms.
+
+## What a flood still costs
+
+24 + 6 cards on 16 cores, 80 to 85 M packets/s and 5 M SYN/s, beside other work on the other 16 cores.
+
+The refusal itself no longer appears among a service card's 23 most expensive functions. In one pair of profiles, a flood
+packet added about 40 ns of table probes, which prove that it belongs to no saved connection; 50 ns in the interface
+card; and 60 ns in the generator. It costs about as much as any other packet.
+
+What remained avoidable was the admitted part: 200,000 a second, beside 530,000 legitimate connections. One run switched
+the sketch's decay every 1.6 s. Cells are the ranges of four or five periods of 0.8 s.
+
+| Decay | Admitted a second | p50, µs | p99, µs |
+|---|---|---|---|
+| No flood, periods of 1 s | | 102–116 | 303–614 |
+| 1/32 every 125 ms | 190,000 | 119–162 | 332–1,901 |
+| 1/128 every 31 ms, for smaller bursts | 200,000 | 130–158 | 385–1,245 |
+| **1/128 every 125 ms while refusing** | 53,000 | 115–160 | 332–1,343 |
+
+The latencies do not separate the rows. The last is kept because it replicates and stores a quarter as much. In quiet
+periods a flood adds a tenth to the p99. In the others it multiplies it, presumably because less spare time drains the queue after each stall.
+
+The one clear effect is the onset. In its first second, a flood gets 2,048 connections per address and card, and the p99
+was 3.2, 5.4 and 6.4 ms. That sets the p99 of a 10 s stage, but not of the target's 120 s. A lower count was rejected by
+calculation: at 512, sampling noise would refuse some of T4's unanswered first packets.
+
+## Is the imbalance of busy time real?
+
+In the chassis, the busiest card was 41% above the mean without a flood. Over four stages, a card's busy time correlated
+with its CPU time (0.95 to 0.97), and not with its packets (0.04 to 0.12).
+
+Wrong guess: that the busiest card has smaller batches. It found 148 packets per poll, and the mean was 123. Sampling each
+card with its core's other cards, at half size, showed what does differ:
+
+| Cards on the core | Busy fraction | ns per packet |
+|---|---|---|
+| Two service cards and an interface card | 0.18–0.25 | 54–72 |
+| Four service cards | 0.20 | 57–62 |
+| One service card and an interface card | 0.22–0.24 | 67–71 |
+| Three service cards | 0.21–0.27 | 64–83 |
+| Two service cards, one sample | 0.29 | 86 |
+
+Cells are ranges of the cores' medians. On a single core the cost was 54 ns in the first row and 77 ns in the fourth. So a card
+uses whatever share of a core it gets, probably on cycles that carry only replication, and virtual CPUs differ in speed on top of
+that. The imbalance is real as CPU time, but is not one of load, and moving records cannot remove it. It averages out only as far
+as cards change cores. The metric is unchanged.
+
+## What admission and load monitoring cost
+
+`experiments/without_admission.patch` compiles out the sketch and quota, both backlog checks, the connection sampler and
+load shifts. Three alternating runs on a slower guest with 32 vCPUs; T1 has 12 M connections and T2 24 M.
+
+| | Without | With |
+|---|---|---|
+| T1 at 84 M packets/s: p50, µs | 37.4, 22.5, 21.2 | 24.3, 21.5, 17.9 |
+| p99, µs | 49,283, 135, 121 | 135, 115, 107 |
+| T1 in a closed loop, M packets/s | 183, 236, 253 | 232, 217, 266 |
+| T2, M packets/s | 140, 188, 204 | 164, 173, 218 |
+
+The host withheld 48 s of CPU time from the first run without. The medians of the rates are 2% and 8% lower with, and inside the
+range of the runs without. That range is too wide to show a cost of a few percent.

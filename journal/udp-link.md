@@ -83,10 +83,58 @@ Peers cost throughput, and virtual nodes do not: 16 peers gain 38% on direct lin
 A relay combines the small messages, so there the number does not matter. Asking for 4 virtual nodes
 gave no fewer peers.
 
-## Acknowledgements and leases in other frames
+## Offloads, and acknowledgements and leases in other frames
 
-Acknowledgements ride on segments, and a control segment now takes waiting data into its frame. That
-arrived with the host links of [scale-out.md](scale-out.md), and has no figure of its own.
+A segment carries the acknowledgements, and a control segment, such as a lease, takes waiting data into its
+frame. `experiments/udp_separate_frames.patch` turns off one feature at a time. The load is T5's 8 + 4 cards with
+1 M connections, for 2.5 s, on a slower guest with 32 vCPUs. Cells are the median and range of six alternating runs.
+
+| Variant | M verdicts/s per core, MTU 1,500 | MTU 9,000 | p50 at 10,000 packets/s, µs |
+|---|---|---|---|
+| **Everything on** | 1.89 (1.79–1.95) | 2.14 (1.96–2.93) | 43 (37–45) |
+| No GRO | 1.36 (1.17–1.55) | | |
+| Neither GSO nor GRO | 0.93 (0.80–1.08) | 2.07 (1.79–2.56) | |
+| Each cycle acknowledges in a frame of its own | 1.58 (1.53–2.20) | | 62 (54–74) |
+| Leases in frames of their own | 1.98 (1.95–2.47) | | |
+| One system call per message, instead of a batch | 2.02 (1.75–2.55) | | |
+
+The offloads double the rate at MTU 1,500. At 9,000 they gain nothing measurable; probably most of a cycle's output
+to a peer fits in one datagram. Carried acknowledgements gain about 20%, and a third of the latency.
+
+Wrong guess: that the last two rows would lose too. Their medians are even higher, within a spread that two
+speeds of the guest dominate; the first row also always ran first. A lease is renewed about a hundred times a
+second, beside over 10,000 segments to the same peer. The shared frame stays for relays, whose datagram rate
+is limited ([scale-out.md](scale-out.md)).
+
+## A client that polls rarely
+
+A client's round trips included the time that an acknowledgement waited in its socket, and so did those of its
+interface cards. Above 30 ms, `DelayWindow` took that for a queue and shrank to 2 KB in both directions.
+
+| Option | Outcome |
+|---|---|
+| Subtract the time since the last poll | Not built: it underestimates the round trip, whose minimum is the base of the queueing delay |
+| Kernel receive timestamps on every node | Not built: between daemons on shared cores, the probe timers and the coalescing rely on seeing the wait for a CPU |
+| **Kernel receive timestamps in clients** | Below. The echoed timestamp corrects the interface card's samples too. |
+
+A client submitted 60,000 IPv6 packets in 6 s to an idle cluster. Each cell has two runs, with suspicion timeouts of
+150 and 16 ms.
+
+| Polling interval | Refused or timed out: before | After | Worst delay after, ms |
+|---|---|---|---|
+| 10 ms | 0, 0 | 0, 0 | 12, 17 |
+| 30 ms | 22%, 38% | 0, 0 | 35, 67 |
+| 50 ms | 95%, 98% | 0, 0 | 59, 109 |
+| 200 ms | 98%, 99% | 0, 0 | 1,068, 2,577 |
+
+The p50 of a busy client at 10,000 packets/s was 35.3 to 36.9 µs before and 35.8 to 37.4 after, in three alternating runs.
+
+## Latency at low load
+
+At 10,000 packets/s, T5's p50 is 33 to 39 µs against a target of 35, and the empty echo's is 5 µs less. A quarter of
+the service cards are asleep at any time, so the guess was that wake-ups raise the median. Polling for up to 8 ms instead
+of 2 gave 34.8 to 38.4 µs, as did the unchanged build, in four alternating runs. It lowered only the p99, from 162–252 µs to
+105–124, and was not kept, because a card would then spin from about 300 packets a second.
 
 ## Not tried
 
