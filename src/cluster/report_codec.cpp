@@ -42,6 +42,7 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_replica_record_count(statistics.replica_record_count);
   message.set_packet_count(statistics.packet_count);
   message.set_copied_record_count(statistics.copied_record_count);
+  message.set_network_entry_interval_ns(statistics.network_entry_interval.count());
   message.set_compiled_policy_version(statistics.compiled_policy_version);
   message.set_busy_seconds(statistics.busy_seconds);
   message.set_table_bytes(statistics.table_bytes);
@@ -79,6 +80,7 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.replica_record_count = message.replica_record_count();
   statistics.packet_count = message.packet_count();
   statistics.copied_record_count = message.copied_record_count();
+  statistics.network_entry_interval = Duration(message.network_entry_interval_ns());
   statistics.compiled_policy_version = message.compiled_policy_version();
   statistics.busy_seconds = message.busy_seconds();
   statistics.table_bytes = message.table_bytes();

@@ -62,6 +62,8 @@ struct CardStatistics {
   std::uint64_t packet_count = 0;
   /// Records that this card has sent in backfills.
   std::uint64_t copied_record_count = 0;
+  /// The time between two entries that the network lets this card copy to other hosts.
+  Duration network_entry_interval{};
   /// The version of the newest policy, active or staged, that is ready for use.
   RingVersion compiled_policy_version = 0;
   double busy_seconds = 0;

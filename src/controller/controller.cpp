@@ -263,7 +263,8 @@ class Controller::Implementation {
     }
     decision_time_ = now + state_.get_settings().heartbeat_interval / 2;
     // While the store is busy, its result triggers the next decision.
-    if (store_.is_ready() && (!allowed_paced_entry || !admin_queue_.is_empty())) {
+    if (store_.is_ready() &&
+        (!allowed_paced_entry || !admin_queue_.is_empty() || rebalancer_.has_deferred_step(now))) {
       request_paced_decision();
     }
     if (failure_detector_) {

@@ -35,9 +35,13 @@ std::int64_t compute_backfill_budget(const ClusterState& state, const Assignment
 
 class MovePlanner {
  public:
-  MovePlanner(const ClusterState& state, const PeerRecordTable& peers, AssignmentSummary& summary,
-              EntryBuilder& builder)
-      : state_(state), peers_(peers), summary_(summary), builder_(builder) {}
+  MovePlanner(const ClusterState& state, const PeerRecordTable& peers,
+              PromotionPacer& promotion_pacer, AssignmentSummary& summary, EntryBuilder& builder)
+      : state_(state),
+        peers_(peers),
+        promotion_pacer_(promotion_pacer),
+        summary_(summary),
+        builder_(builder) {}
 
   /// Returns false if a limit on backfills has been reached.
   bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
@@ -95,22 +99,32 @@ class MovePlanner {
     }
     CardUsage& receiver = summary_.usage_by_node[step.node];
     CardUsage& sender = summary_.usage_by_node.at(assignment.owner.holder);
-    return step.kind == StepKind::kTransfer
-               ? reserve_transfer(sender, receiver, assignment.replicas.size() == 1)
-               : reserve_backfill(sender, receiver);
+    return step.kind == StepKind::kTransfer ? reserve_transfer(sender, receiver, assignment)
+                                            : reserve_backfill(sender, receiver);
   }
 
-  bool reserve_transfer(CardUsage& sender, CardUsage& receiver, bool is_promotion) const {
+  bool reserve_transfer(CardUsage& sender, CardUsage& receiver, const Assignment& assignment) {
+    const bool is_promotion = assignment.replicas.size() == 1;
     if (sender.open_transfer_count >=
             scale_limit(state_.get_settings().max_open_transfers, sender) ||
         estimate_record_count(sender.open_transfer_count) >= kMaxTransferRecordCount ||
         estimate_record_count(receiver.incoming_transfer_count) >=
-            (is_promotion ? kMaxPromotionRecordCount : kMaxTransferRecordCount)) {
+            (is_promotion ? kMaxPromotionRecordCount : kMaxTransferRecordCount) ||
+        (is_promotion && !reserve_network_time(assignment))) {
       return false;
     }
     ++sender.open_transfer_count;
     ++receiver.incoming_transfer_count;
     return true;
+  }
+
+  bool reserve_network_time(const Assignment& assignment) {
+    const NodeId owner = assignment.owner.holder;
+    const auto record_count = static_cast<std::int64_t>(estimate_record_count(1));
+    return state_.find_member(owner)->address.host ==
+               state_.find_member(assignment.replicas.front().holder)->address.host ||
+           promotion_pacer_.try_reserve_time(
+               owner, record_count * peers_.get_record(owner).statistics.network_entry_interval);
   }
 
   bool reserve_backfill(CardUsage& sender, CardUsage& receiver) {
@@ -136,6 +150,7 @@ class MovePlanner {
 
   const ClusterState& state_;
   const PeerRecordTable& peers_;
+  PromotionPacer& promotion_pacer_;
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
@@ -156,8 +171,9 @@ bool is_at_target(const Assignment& assignment, const TargetRun& target) {
 
 void add_move_steps(const ClusterState& state, const TargetMap& targets,
                     const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
-                    AssignmentSummary& summary, EntryBuilder& builder) {
-  MovePlanner planner(state, peers, summary, builder);
+                    PromotionPacer& promotion_pacer, AssignmentSummary& summary,
+                    EntryBuilder& builder) {
+  MovePlanner planner(state, peers, promotion_pacer, summary, builder);
   for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
     const auto partition = static_cast<PartitionId>(index);
     const AssignmentRun& run = state.get_assignments().get_run(partition);

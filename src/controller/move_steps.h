@@ -5,6 +5,7 @@
 #include "cluster/entry_builder.h"
 #include "controller/assignment_summary.h"
 #include "controller/peer_record_table.h"
+#include "controller/promotion_pacer.h"
 #include "controller/target_map.h"
 
 // Planned moves. The next step of a partition follows from its assignment and its target alone, so
@@ -19,6 +20,7 @@ bool is_at_target(const Assignment& assignment, const TargetRun& target);
 /// the pacing limits. Adds the transfers and backfills that it starts to `summary`.
 void add_move_steps(const ClusterState& state, const TargetMap& targets,
                     const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
-                    AssignmentSummary& summary, EntryBuilder& builder);
+                    PromotionPacer& promotion_pacer, AssignmentSummary& summary,
+                    EntryBuilder& builder);
 
 }  // namespace flowring

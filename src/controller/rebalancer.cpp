@@ -31,7 +31,9 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, TimePoint now) {
   if (!builder.has_member_update() && !ring_manager_.has_stale_tokens()) {
     targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                             state_.get_partition_count());
-    add_move_steps(state_, targets_, tracker_.get_moving_partitions(), peers_, summary, builder);
+    promotion_pacer_.advance_time(now);
+    add_move_steps(state_, targets_, tracker_.get_moving_partitions(), peers_, promotion_pacer_,
+                   summary, builder);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "controller/assignment_tracker.h"
+#include "controller/promotion_pacer.h"
 #include "controller/report_queue.h"
 #include "controller/ring_manager.h"
 #include "controller/target_map.h"
@@ -22,6 +23,10 @@ class Rebalancer {
   void add_failover_steps(EntryBuilder& builder);
   /// Adds new tokens, the answers to reports, and the next steps of planned moves.
   void add_planned_steps(EntryBuilder& builder, TimePoint now);
+  /// Returns whether a planned step waits only for time to pass.
+  bool has_deferred_step(TimePoint now) const {
+    return promotion_pacer_.has_deferred_transfer(now);
+  }
   /// Call it with the outcome of each append.
   void handle_append_result(bool is_committed);
 
@@ -43,6 +48,7 @@ class Rebalancer {
   TargetMap targets_;
   /// At this version no failover step was possible.
   RingVersion repaired_version_ = 0;
+  PromotionPacer promotion_pacer_;
 
   RingVersion progress_version_ = 0;
   AssignmentTracker tracker_{state_};

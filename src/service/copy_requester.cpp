@@ -57,16 +57,17 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_del
   const std::size_t window =
       are_packets_delayed ? (queue.window + kMinWindow - 1) / kMinWindow : queue.window;
   queue.pacer.advance_time(are_packets_delayed, now);
-  for (; !queue.unrequested.empty() && queue.requested.size() < window && queue.pacer.may_copy() &&
-         queue.network_pacer.may_copy(now) &&
-         store_.get_resident_headroom() >= kMinHeadroomForBackfill;
+  queue.network_pacer.advance_time(now);
+  for (;
+       !queue.unrequested.empty() && queue.requested.size() < window && queue.pacer.may_copy() &&
+       queue.network_pacer.may_copy() && store_.get_resident_headroom() >= kMinHeadroomForBackfill;
        queue.unrequested.pop_front()) {
     if (const Partition* partition = find_incomplete_partition(queue.unrequested.front())) {
       request_entries(*partition);
       queue.pacer.record_copy(queue.entry_count);
       if (partition->role != PartitionRole::kOwner) {  // Packets wait for a merge.
         const NodeId source = state_.get_assignment(partition->id).owner.holder;
-        queue.network_pacer.record_copy(queue.entry_count, peers_.get_queueing_delay(source), now);
+        queue.network_pacer.record_copy(queue.entry_count, peers_.find_queueing_delay(source));
       }
       queue.requested.emplace_back(queue.unrequested.front()).request_time = now;
     }

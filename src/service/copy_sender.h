@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "service/copy_pacer.h"
+#include "service/network_copy_pacer.h"
 #include "service/partition_store.h"
 #include "service/progress_reporter.h"
 
@@ -16,8 +17,12 @@ namespace flowring {
 class CopySender {
  public:
   CopySender(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-             ProgressReporter& reporter)
-      : state_(state), store_(store), peers_(peers), reporter_(reporter) {}
+             ProgressReporter& reporter, NetworkCopyPacer& network_pacer)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        reporter_(reporter),
+        network_pacer_(network_pacer) {}
 
   /// `item` is a kBackfillRequest or a kMergeRequest.
   void add_request(NodeId requester, const ItemHeader& item) {
@@ -43,6 +48,7 @@ class CopySender {
 
   TimePoint finish_backfills(TimePoint now);
   TimePoint answer_requests(bool are_packets_delayed, TimePoint now);
+  bool is_network_ready() const { return has_merge_request_ || network_pacer_.may_copy(); }
   /// Returns the copy that `request` asks for, or nullptr if the request is obsolete.
   const PartitionCopy* find_requested_copy(const CopyRequest& request) const;
   void send_backfill(CopyRequest request, TimePoint now);
@@ -56,6 +62,7 @@ class CopySender {
   PartitionStore& store_;
   PeerTable& peers_;
   ProgressReporter& reporter_;
+  NetworkCopyPacer& network_pacer_;
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.
   std::vector<CopyRequest> blocked_requests_;

@@ -1,35 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 
 namespace flowring {
 
-/// Spaces a card's backfill requests so that they use only the bandwidth that packets leave. It
-/// has no effect until a link queues, and settles where one request in twelve meets a queue.
+/// Spaces the entries that a card copies to other hosts, or requests from them, so that they use
+/// only the bandwidth that packets leave. Not thread-safe.
+///
+/// The rate starts at 15,600 entries a second. It doubles every 250 ms while no link queues, and
+/// halves as fast while it is unused. It settles where the links' mean queueing delay is the
+/// target.
 class NetworkCopyPacer {
  public:
-  bool may_copy(TimePoint now) const { return now >= next_copy_time_; }
+  /// Call before the other methods.
+  void advance_time(TimePoint now) { now_ = now; }
 
-  /// `queueing_delay` is that of the link to the source of the `entry_count` entries.
-  void record_copy(std::uint32_t entry_count, Duration queueing_delay, TimePoint now) {
-    entry_interval_ = queueing_delay > kTargetDelay
-                          ? std::clamp(2 * entry_interval_, kMinEntryInterval, kMaxEntryInterval)
-                          : entry_interval_ * 15 / 16;
-    next_copy_time_ = std::max(next_copy_time_, now - kMaxCredit) + entry_count * entry_interval_;
-  }
+  bool may_copy() const { return now_ >= next_copy_time_; }
+  TimePoint get_next_copy_time() const { return next_copy_time_; }
+  /// Returns the present time between two entries.
+  Duration get_entry_interval() const;
+
+  /// `queueing_delay` is that of the link for the `entry_count` entries, and absent within a host.
+  void record_copy(std::uint32_t entry_count, std::optional<Duration> queueing_delay);
 
  private:
-  static constexpr Duration kTargetDelay = std::chrono::milliseconds(15);
-  /// The first reaction to a queue is about 30 MB/s, and the slowest rate about 1.4 MB/s.
-  static constexpr Duration kMinEntryInterval = std::chrono::microseconds(2);
-  static constexpr Duration kMaxEntryInterval = std::chrono::microseconds(40);
-  static constexpr Duration kMaxCredit = std::chrono::milliseconds(1);
+  double get_rate_exponent() const;
 
-  Duration entry_interval_{};
-  TimePoint next_copy_time_ = TimePoint::min();
+  TimePoint now_{};
+  TimePoint next_copy_time_{};
+  /// The binary logarithm of the rate over its minimum, as of `next_copy_time_`.
+  double rate_exponent_ = 0;
+  /// By how many targets the last queueing delay exceeded the target. Each halves the rate at once.
+  double excess_delay_ratio_ = 0;
 };
 
 }  // namespace flowring

@@ -27,6 +27,7 @@ void PartitionReleaser::release_partition(Partition& partition, TimePoint now) {
       make_item_header(ItemType::kWrite, partition.id, partition.term, new_owner.created_version);
 
   store_.erase_tombstones(partition);
+  const WriteNumber first_item_count = peers_.get_sent_item_count();
   partition.copy.visit_entries([&](const auto& table, auto& slot) {
     const std::uint32_t idle_ms = partition.get_idle_ms(slot.value, now);
     if (now - std::chrono::milliseconds(std::int64_t{idle_ms} - 1) >= new_owner.synchronized_at) {
@@ -37,6 +38,8 @@ void PartitionReleaser::release_partition(Partition& partition, TimePoint now) {
     slot.value.local_flags = 0;
     slot.value.policy_generation = 0;
   });
+  network_pacer_.record_copy(peers_.get_sent_item_count() - first_item_count,
+                             peers_.find_queueing_delay(peer.node_id));
   header.type = ItemType::kRelease;
   peers_.send_item(peer, header);
   store_.set_role(partition, PartitionRole::kReplica);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "service/network_copy_pacer.h"
 #include "service/replicator.h"
 
 namespace flowring {
@@ -11,8 +12,12 @@ namespace flowring {
 class PartitionReleaser {
  public:
   PartitionReleaser(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-                    const Replicator& replicator)
-      : state_(state), store_(store), peers_(peers), replicator_(replicator) {}
+                    const Replicator& replicator, NetworkCopyPacer& network_pacer)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        replicator_(replicator),
+        network_pacer_(network_pacer) {}
 
   /// Call when a partition enters PartitionRole::kReleasing.
   void add_partition(PartitionId id) { releasing_partitions_.push_back(id); }
@@ -27,6 +32,8 @@ class PartitionReleaser {
   PartitionStore& store_;
   PeerTable& peers_;
   const Replicator& replicator_;
+  /// Packets wait for a release, so the controller applies this pace, before it starts a transfer.
+  NetworkCopyPacer& network_pacer_;
   std::vector<PartitionId> releasing_partitions_;
 };
 

@@ -49,6 +49,14 @@ ServicePeer& PeerTable::find_or_add_peer(NodeId node_id) {
   return *peer;
 }
 
+std::optional<Duration> PeerTable::find_queueing_delay(NodeId node_id) const {
+  const Member* member = agent_.get_state().find_member(node_id);
+  if (member == nullptr || member->address.host == agent_.get_config().address.host) {
+    return std::nullopt;
+  }
+  return sink_.get_queueing_delay(node_id);
+}
+
 void PeerTable::remove_former_members() {
   for (std::unique_ptr<ServicePeer>& peer : peers_) {
     if (peer != nullptr && agent_.get_state().find_member(peer->node_id) == nullptr) {

@@ -134,7 +134,8 @@ class PeerTable {
   TimePoint detect_overdue_peers(TimePoint now);
 
   WriteNumber get_sent_item_count() const { return last_write_number_; }
-  Duration get_queueing_delay(NodeId node_id) const { return sink_.get_queueing_delay(node_id); }
+  /// Returns std::nullopt unless `node_id` is a member on another host.
+  std::optional<Duration> find_queueing_delay(NodeId node_id) const;
   const DurationHistogram& get_replication_lag() const { return replication_lag_; }
 
  private:

@@ -34,5 +34,27 @@ TEST_F(MovePacingTest, a_joining_card_receives_a_bounded_number_of_records_at_a_
   wait_until_balanced({kJoiningCardId});
 }
 
+TEST_F(MovePacingTest, transfers_to_other_hosts_keep_the_pace_of_the_owners_network) {
+  static constexpr Duration kPartitionDuration = 30ms;
+  fill_card_statistics_ = [](CardId, CardStatistics& statistics) {
+    statistics.network_entry_interval = kPartitionDuration / FakeCard::kRecordsPerPartition;
+  };
+  host_count_ = 4;
+  start_cluster(4);
+  network_.run_for(1s);
+  const ClusterState before = get_state();
+  const Duration duration = run_command(RemoveCardsCommand{{4}, ""}).rebalance.duration;
+  int promotion_count = 0;
+  for (PartitionId partition = 0; partition < before.get_partition_count(); ++partition) {
+    const Assignment& assignment = before.get_assignment(partition);
+    if (assignment.owner.holder == before.find_card(4)->node_id &&
+        assignment.replicas.front().holder == get_state().get_assignment(partition).owner.holder) {
+      ++promotion_count;
+    }
+  }
+  ASSERT_GT(promotion_count, 30);
+  EXPECT_NEAR(duration / kPartitionDuration, promotion_count, promotion_count / 5.0);
+}
+
 }  // namespace
 }  // namespace flowring::test
