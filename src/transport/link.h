@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -45,35 +44,6 @@ class Link {
   /// As MessageSink::send_message().
   virtual bool send_message(Channel channel, MessageParts parts) = 0;
 };
-
-/// Reads the control channel of all `links`, and their data channels within the cycle's budget.
-/// Removes the drained links and clears their `is_readable`, and rotates the others for fairness.
-template <typename LinkType>
-void read_links(std::vector<LinkType*>& links, std::vector<InboundMessage>& messages) {
-  const auto read_channel = [&](LinkType& link, Channel channel) {
-    constexpr std::size_t kMessageOverhead = 32;  // Makes the budget limit the message count too.
-    std::size_t byte_count = 0;
-    while (byte_count < kChannelByteBudget && link.has_message(channel)) {
-      messages.push_back({link.get_peer(), channel, link.read_message(channel)});
-      byte_count += messages.back().bytes.size() + kMessageOverhead;
-    }
-    return byte_count;
-  };
-  std::size_t byte_count = 0;
-  auto first_deferred = links.begin();
-  for (LinkType* link : links) {
-    read_channel(*link, Channel::kControl);
-    if (byte_count < kCycleByteBudget) {
-      byte_count += read_channel(*link, Channel::kData);
-      ++first_deferred;
-    }
-  }
-  std::rotate(links.begin(), first_deferred, links.end());
-  std::erase_if(links, [](LinkType* link) {
-    link->is_readable = link->has_message(Channel::kControl) || link->has_message(Channel::kData);
-    return !link->is_readable;
-  });
-}
 
 /// Sleeps until one of `descriptors` is readable, a signal arrives or `timeout` has passed.
 void wait_until_readable(std::array<int, 2> descriptors, Duration timeout);

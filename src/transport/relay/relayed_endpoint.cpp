@@ -30,6 +30,10 @@ struct RelayedEndpoint::RelayedLink final : Link, RelayedStream::Output {
 
   NodeId get_peer() const { return peer; }
   bool has_message(Channel channel) const { return streams[to_index(channel)].has_message(); }
+  std::size_t get_data_entry_size() const {
+    return get_network_entry_size(streams[to_index(Channel::kData)].get_next_message_size());
+  }
+  static std::size_t get_min_read_budget() { return 0; }
   ByteSpan read_message(Channel channel) { return streams[to_index(channel)].read_message(); }
 
   RelayedEndpoint& endpoint;
@@ -160,7 +164,7 @@ RelayedEndpoint::RelayedLink* RelayedEndpoint::accept_generation(
 
 void RelayedEndpoint::read_messages(std::vector<InboundMessage>& messages) {
   read_links_ = readable_links_;
-  read_links(readable_links_, messages);
+  read_network_links(readable_links_, data_reader_, messages);
 }
 
 void RelayedEndpoint::request_ticks(RelayedLink& link) {

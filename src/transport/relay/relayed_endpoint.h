@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "transport/data_reader.h"
 #include "transport/relay/relay_client.h"
 
 namespace flowring {
@@ -57,6 +58,7 @@ class RelayedEndpoint {
   /// The generation of each peer's open or next link.
   boost::unordered_flat_map<NodeId, std::uint32_t> generations_;
   std::vector<RelayedLink*> readable_links_;
+  DataReader<RelayedLink> data_reader_;
   /// The links that had messages in this cycle.
   std::vector<RelayedLink*> read_links_;
   std::vector<RelayedLink*> ticking_links_;

@@ -31,6 +31,10 @@ class RelayedStream {
   void handle_envelope(const Envelope& envelope, Duration queueing_delay, TimePoint now);
 
   bool has_message() const { return unread_.get_size() != 0; }
+  /// Requires has_message().
+  std::size_t get_next_message_size() const {
+    return Envelope(unread_.get_bytes()).header.message_size;
+  }
   /// Returns the next message, 8-byte aligned. Requires has_message().
   ByteSpan read_message();
 

@@ -61,10 +61,14 @@ class SharedMemoryLink final : public Link {
     });
   }
 
+  bool has_message(Channel channel) const { return readers_[to_index(channel)].has_message(); }
+  std::size_t get_data_entry_size() const {
+    return readers_[to_index(Channel::kData)].get_entry_size();
+  }
   /// As QueueReader::read_message().
-  void read_data_message(std::vector<InboundMessage>& messages) {
-    messages.push_back({peer_, Channel::kData, get_reader(Channel::kData).read_message()});
-    has_new_data_traffic_ = true;
+  ByteSpan read_message(Channel channel) {
+    has_new_data_traffic_ |= channel == Channel::kData;
+    return get_reader(channel).read_message();
   }
 
   std::size_t get_min_read_budget() const { return min_read_budget_; }

@@ -63,7 +63,10 @@ class ReliableLink {
   bool has_message(Channel channel) const {
     return receive_streams_[to_index(channel)].has_message();
   }
-  /// Requires has_message().
+  /// Both require has_message().
+  std::size_t get_next_message_size(Channel channel) const {
+    return receive_streams_[to_index(channel)].get_next_message_size();
+  }
   ByteSpan read_message(Channel channel);
 
   /// Runs the timers that are due and returns whether write_frame() has a frame to write.

@@ -126,6 +126,7 @@ class ReceiveStream {
 
   bool is_empty() const { return buffer_.get_size() == 0; }
   bool has_message() const;
+  std::uint64_t get_next_message_size() const;
   /// Returns the next message, 8-byte aligned. Requires has_message().
   ByteSpan read_message();
   /// Returns whether the next record has an invalid size, so that the stream cannot continue.
@@ -138,7 +139,6 @@ class ReceiveStream {
   SelectiveAcknowledgement get_selective_acknowledgement() const;
 
  private:
-  std::uint64_t get_next_message_size() const;
   void append_segment(ByteSpan payload);
 
   ByteQueue buffer_;  ///< Starts at `read_offset_`.

@@ -37,6 +37,10 @@ struct UdpEndpoint::UdpLink final : Link {
 
   NodeId get_peer() const { return header.receiver; }
   bool has_message(Channel channel) const { return streams.has_message(channel); }
+  std::size_t get_data_entry_size() const {
+    return get_network_entry_size(streams.get_next_message_size(Channel::kData));
+  }
+  static std::size_t get_min_read_budget() { return 0; }
   ByteSpan read_message(Channel channel) { return streams.read_message(channel); }
 
   UdpEndpoint& endpoint;
@@ -279,7 +283,7 @@ void UdpEndpoint::read_messages(std::vector<InboundMessage>& messages) {
   for (UdpLink* link : readable_links_) {
     schedule_link(*link);  // Frames and reads change acknowledgements, windows and timers.
   }
-  read_links(readable_links_, messages);
+  read_network_links(readable_links_, data_reader_, messages);
 }
 
 void UdpEndpoint::schedule_link(UdpLink& link) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "transport/data_reader.h"
 #include "transport/link.h"
 #include "transport/udp/frame.h"
 #include "transport/udp/udp_socket.h"
@@ -79,6 +80,7 @@ class UdpEndpoint {
   std::function<void(NodeId)> exit_handler_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<UdpLink>> links_;
   std::vector<UdpLink*> readable_links_;
+  DataReader<UdpLink> data_reader_;
   /// The links that have output or a running timer.
   std::vector<UdpLink*> scheduled_links_;
   std::vector<std::unique_ptr<UdpLink>> closed_links_;

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include <boost/container/vector.hpp>
+
+#include "transport/link.h"
+
+namespace flowring {
+
+/// Divides one duty cycle's budget among the data channels of a node's links. Not thread-safe.
+///
+/// A shared memory header that another core wrote takes about 250 ns to load, and says where the
+/// next one is. So the links are read in rounds of one message each, within which those loads
+/// overlap.
+template <typename LinkType>
+class DataReader {
+ public:
+  /// See TransportConfig::has_long_cycles.
+  explicit DataReader(bool has_long_cycles = false)
+      : cycle_byte_budget_(has_long_cycles ? 2 * kCycleByteBudget : kCycleByteBudget),
+        link_byte_budget_(has_long_cycles ? cycle_byte_budget_ : kChannelByteBudget) {}
+
+  struct ReadyLink {
+    LinkType* link;
+    /// Read in this cycle.
+    std::size_t byte_count;
+  };
+
+  /// Returns the `links` that have data, starting where the last cycle ran out of budget.
+  std::span<ReadyLink> find_ready_links(std::span<LinkType* const> links) {
+    ready_links_.resize(links.size(), boost::container::default_init);
+    std::size_t ready_count = 0;
+    for (LinkType* link : links) {  // Branch-free, so the loads of all headers overlap.
+      ready_links_[ready_count] = {link, 0};
+      ready_count += link->has_message(Channel::kData) ? 1 : 0;
+    }
+    const std::span<ReadyLink> ready_links(ready_links_.data(), ready_count);
+    if (const LinkType* link = std::exchange(first_deferred_link_, nullptr)) {
+      std::rotate(ready_links.begin(), std::ranges::find(ready_links, link, &ReadyLink::link),
+                  ready_links.end());
+    }
+    return ready_links;
+  }
+
+  /// Overwrites `ready_links`, the result of find_ready_links().
+  void read_messages(std::span<ReadyLink> ready_links, std::vector<InboundMessage>& messages) {
+    std::size_t byte_count = 0;
+    while (!ready_links.empty()) {
+      std::size_t kept_count = 0;
+      for (const auto [link, link_byte_count] : ready_links) {
+        const std::size_t size = link->get_data_entry_size();
+        const std::size_t link_budget =
+            byte_count < cycle_byte_budget_ ? link_byte_budget_ : kMinLinkByteBudget;
+        if (link_byte_count + size > std::max(link_budget, link->get_min_read_budget())) {
+          if (first_deferred_link_ == nullptr && byte_count >= cycle_byte_budget_) {
+            first_deferred_link_ = link;
+          }
+          continue;
+        }
+        messages.push_back({link->get_peer(), Channel::kData, link->read_message(Channel::kData)});
+        byte_count += size;
+        ready_links[kept_count++] = {link, link_byte_count + size};
+      }
+      for (const ReadyLink ready : ready_links.first(std::exchange(kept_count, 0))) {
+        ready_links[kept_count] = ready;
+        kept_count += ready.link->has_message(Channel::kData) ? 1 : 0;
+      }
+      ready_links = ready_links.first(kept_count);
+    }
+  }
+
+ private:
+  /// Each link may deliver this much beyond the cycle's budget, so that writes and acknowledgements
+  /// never wait behind a backlog of requests.
+  static constexpr std::size_t kMinLinkByteBudget = 2048;
+
+  std::size_t cycle_byte_budget_;
+  std::size_t link_byte_budget_;
+  boost::container::vector<ReadyLink> ready_links_;
+  /// The link at which the last cycle ran out of budget. Only compared, so it may be stale.
+  const LinkType* first_deferred_link_ = nullptr;
+};
+
+/// Returns what a message from the network takes of a budget. Small messages count for more, to
+/// limit their number, and large ones for less, so that a link delivers two for each socket poll.
+constexpr std::size_t get_network_entry_size(std::size_t message_size) {
+  return std::min(message_size + 32, kChannelByteBudget / 2);
+}
+
+/// Reads the control channel of all network `links`, and their data channels through `data_reader`.
+/// Removes the drained links and clears their `is_readable`.
+template <typename LinkType>
+void read_network_links(std::vector<LinkType*>& links, DataReader<LinkType>& data_reader,
+                        std::vector<InboundMessage>& messages) {
+  for (LinkType* link : links) {
+    for (std::size_t byte_count = 0;
+         byte_count < kChannelByteBudget && link->has_message(Channel::kControl);
+         byte_count += get_network_entry_size(messages.back().bytes.size())) {
+      messages.push_back(
+          {link->get_peer(), Channel::kControl, link->read_message(Channel::kControl)});
+    }
+  }
+  data_reader.read_messages(data_reader.find_ready_links(links), messages);
+  std::erase_if(links, [](LinkType* link) {
+    link->is_readable = link->has_message(Channel::kControl) || link->has_message(Channel::kData);
+    return !link->is_readable;
+  });
+}
+
+}  // namespace flowring
