@@ -1,8 +1,8 @@
 #include "daemon/cpu_placement.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/cpu_load_segment.h"
 #include "daemon/process_resources.h"
 
 namespace flowring {
@@ -16,18 +16,6 @@ constexpr Duration kDedicatedCpuStallTimeout = 6ms;
 /// Usually the kernel moves the thread back sooner, when the dedicated CPU becomes idle.
 constexpr Duration kReturnTimeout = 30ms;
 
-SharedMapping<CpuLoadTable> map_cpu_load_file(const std::string& path) {
-  const std::string operation = "cannot open cpu_load_file=" + path;
-  const FileDescriptor file(check_system_call(
-      ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
-      operation));
-  if (::lseek(file.get(), 0, SEEK_END) == 0) {
-    // In a full file system, the first access to a page of a sparse file would raise SIGBUS.
-    check_system_call(::fallocate(file.get(), 0, 0, sizeof(CpuLoadTable)), operation);
-  }
-  return map_memory_file<CpuLoadTable>(file);
-}
-
 }  // namespace
 
 CpuPlacement::CpuPlacement(const DaemonConfig& config)
@@ -36,7 +24,7 @@ CpuPlacement::CpuPlacement(const DaemonConfig& config)
   if (config.cpus.empty()) return;
   set_thread_cpus(config.cpus);
   if (!config.shared_cpus.empty()) {
-    cpu_loads_ = map_cpu_load_file(config.cpu_load_file);
+    cpu_loads_ = attach_cpu_load_table(config.cpu_load_file);
     balancer_.emplace(*cpu_loads_, config.shared_cpus, config.cpus.front());
   }
   // Background work already uses the interface cards' CPUs, and clients avoid a stalled one.

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "daemon/cpu_balancer.h"
 #include "daemon/daemon_config.h"
 #include "daemon/stall_watchdog.h"
-#include "transport/shared_memory/shared_mapping.h"
 
 namespace flowring {
 
@@ -31,7 +31,7 @@ class CpuPlacement {
   const DaemonConfig& config_;
   /// The CPUs that the thread may use while its own is stalled.
   const std::vector<int> fallback_cpus_;
-  SharedMapping<CpuLoadTable> cpu_loads_;
+  std::shared_ptr<CpuLoadTable> cpu_loads_;
   std::optional<CpuBalancer> balancer_;
   std::optional<StallWatchdog> watchdog_;
   /// While the thread is away from its dedicated CPU: the latest time to return.

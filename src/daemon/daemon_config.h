@@ -45,7 +45,7 @@ struct DaemonConfig {
   std::uint16_t relay_port = 0;
   std::vector<int> cpus;
   bool dedicated_cpu = false;
-  /// The CPUs to which the polling thread may move, and the file of their CpuLoadTable.
+  /// The CPUs to which the polling thread may move, and the file that names their CpuLoadTable.
   std::vector<int> shared_cpus;
   std::string cpu_load_file;
   /// Of the other threads, and of the polling thread if `cpus` is empty.

@@ -1,7 +1,9 @@
 """Daemons in the foreground, with hand-written configuration files."""
 
 import os
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -66,3 +68,24 @@ def test_cpu_load_file_in_a_full_file_system_is_an_error(cluster, tmp_path):
         cluster, f'cpus = {cpus}\nshared_cpus = {cpus}\ncpu_load_file = "{mount_point}/loads"')
     errors = Cluster(cluster.directory, prefix).run_failing("service-card", "--config", path)
     assert f"cpu_load_file={mount_point}/loads: No space left on device" in errors
+
+
+def test_cards_share_one_cpu_load_table_that_ends_with_them(cluster):
+    cpus = [min(os.sched_getaffinity(0))]
+    path = write_config(cluster, f'cpus = {cpus}\nshared_cpus = {cpus}\ncpu_load_file = "loads"')
+    second_path = path.with_name("second.toml")
+    second_path.write_bytes(path.read_bytes().replace(b"id = 100", b"id = 101"))
+
+    def list_segment_ids(cards):
+        maps = "".join(Path(f"/proc/{card.pid}/maps").read_text() for card in cards)
+        return re.findall(r"(\d+) +/SYSV", maps)
+
+    for _ in range(2):  # The second start finds a stale file.
+        cards = [cluster.start("service-card", "--config", file) for file in (path, second_path)]
+        wait_until(lambda: len(list_segment_ids(cards)) == 2)
+        segment_id, = set(list_segment_ids(cards))
+        for card in cards:
+            card.kill()
+            card.wait()
+        segments = Path("/proc/sysvipc/shm").read_text().splitlines()
+        assert segment_id not in [line.split()[1] for line in segments]

@@ -15,8 +15,7 @@
 namespace flowring {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CpuLayout, service_cpus, interface_cpus,
-                                                client_cpus, spare_cpus, shared_cpus, cpu_load_file,
-                                                uses_all_cpus)
+                                                client_cpus, spare_cpus, shared_cpus, uses_all_cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,

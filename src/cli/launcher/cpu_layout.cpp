@@ -9,8 +9,6 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "transport/cluster_key.h"
-
 namespace flowring {
 namespace {
 
@@ -78,7 +76,6 @@ void add_shared_cpus(CpuLayout& layout) {
     layout.shared_cpus.insert(layout.shared_cpus.end(), cpus->begin(), cpus->end());
   }
   if (!layout.spare_cpus.empty()) layout.shared_cpus.pop_back();
-  layout.cpu_load_file = fmt::format("/dev/shm/flowring-{:016x}", generate_node_id());
 }
 
 }  // namespace
@@ -163,7 +160,7 @@ void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& exist
   for (DaemonConfig& card : new_cards) {
     if (!card.cpus.empty() && contains_cpu(layout.shared_cpus, card.cpus.front())) {
       card.shared_cpus = layout.shared_cpus;
-      card.cpu_load_file = layout.cpu_load_file;
+      card.cpu_load_file = "../cpu-loads";
     }
     card.dedicated_cpu = !card.cpus.empty() && card.shared_cpus.empty() &&
                          card_counts[card.cpus.front()] == 1 &&

@@ -17,7 +17,6 @@ struct CpuLayout {
   std::vector<int> spare_cpus{};
   /// If cards share CPUs in such a layout: the CPUs between which they move, spare ones included.
   std::vector<int> shared_cpus{};
-  std::string cpu_load_file{};
   bool uses_all_cpus = false;
 };
 

@@ -109,9 +109,6 @@ std::size_t stop_host(const ClusterDirectory& directory) {
   }
   directory.remove_processes(directory.list_process_names());
   std::filesystem::remove(directory.get_path() / kClientConfigFileName);
-  if (directory.has_host_state()) {
-    std::filesystem::remove(directory.load_host_state().cpu_layout.cpu_load_file);
-  }
   return running_count;
 }
 
