@@ -20,22 +20,17 @@ parser.add_argument("executable", type=Path)
 parser.add_argument("router")
 parser.add_argument("--hosts", type=int, default=5)
 parser.add_argument("--megabits", default="200")
-parser.add_argument("--packet-rate", default="350k", help="Per host")
+parser.add_argument("--packet-rate", default="320k", help="Per host")
 parser.add_argument("--connections", default="200k", help="Per host")
 parser.add_argument("--direct", action="store_true")
 parser.add_argument("--timeline", action="store_true")
 options = parser.parse_args()
-CHANGES = {
-    "none": None,
-    "drain": ["card", "drain", "--host", f"host{options.hosts}"],
-    "resume": ["card", "resume", "--host", f"host{options.hosts}"],
-}
 
 
 def start_hosts(cleanup: ExitStack, directory: Path) -> list[Host]:
     switch = Namespace(cleanup)
-    router = subprocess.Popen([*switch.command_prefix, options.router, str(options.hosts),
-                               options.megabits, "500"], stdout=subprocess.PIPE)
+    router = subprocess.Popen([*switch.command_prefix, "nice", "-n", "-20", options.router,
+                               str(options.hosts), options.megabits, "500"], stdout=subprocess.PIPE)
     cleanup.callback(router.kill)
     assert router.stdout and router.stdout.readline()
     hosts: list[Host] = []
@@ -59,25 +54,35 @@ def start_hosts(cleanup: ExitStack, directory: Path) -> list[Host]:
     return hosts
 
 
+def count_sent_bytes(host: Host) -> int:
+    devices = json.loads(subprocess.check_output([*host.command_prefix, "ip", "-j", "-s", "link"]))
+    return int(devices[-1]["stats64"]["tx"]["bytes"])
+
+
 with ExitStack() as stack:
     run_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     all_hosts = start_hosts(stack, run_directory)
     generators = [subprocess.Popen(host.build_command(
         "generate", "--local-cards", "--workers=1", f"--connections={options.connections}",
         f"--packet-rate={options.packet_rate}", "--duration=100", "--timeline-interval=0.1",
-        "--json"), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) for host in all_hosts]
+        "--profile=uniform", "--json"), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        for host in all_hosts]
     for generator in generators:
         stack.callback(generator.kill)
     for generator in generators:
         assert generator.stderr and "measuring\n" in generator.stderr
     time.sleep(1)
     intervals = {}
-    for name, command in CHANGES.items():
+    # The interface card stays: without it, its client's packets would cross the network twice.
+    card_ids = [card.id for card in all_hosts[-1].list_processes() if card.role == "service-card"]
+    for name in ("none", "drain", "resume"):
         start_time = time.monotonic()
-        if command:
-            all_hosts[0].run_command(*command)
+        if name != "none":
+            all_hosts[0].run_command("card", name, *card_ids)
         else:
+            byte_count = count_sent_bytes(all_hosts[1])
             time.sleep(2)
+            print(f"load: {(count_sent_bytes(all_hosts[1]) - byte_count) * 4e-6:.0f} Mbit/s")
         intervals[name] = (start_time, time.monotonic())
         time.sleep(0.5)
     for generator in generators:
