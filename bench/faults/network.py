@@ -38,6 +38,17 @@ class Network:
         finally:
             self._run_nft("delete table ip faults")
 
+    @contextmanager
+    def limit_bandwidth(self, ip_address: str, rate: str) -> Iterator[None]:
+        """Limits what the host receives to `rate`, such as 1mbit."""
+        device = f"port{ip_address.rpartition('.')[2]}"
+        self._switch.run("tc", "qdisc", "add", "dev", device, "root", "tbf", "rate", rate,
+                         "burst", "4k", "latency", "200ms")
+        try:
+            yield
+        finally:
+            self._switch.run("tc", "qdisc", "delete", "dev", device, "root")
+
     def count_dropped_packets(self) -> int:
         return sum(map(int, re.findall(r"packets (\d+)", self._run_nft("list table ip faults"))))
 

@@ -49,6 +49,7 @@ void to_json(json& output, const MemberStatus& status) {
   output = status.member;
   output.update({{"state", status.state},
                  {"failure_reason", status.failure_reason},
+                 {"slowness_reason", status.slowness_reason},
                  {"ring_version", status.ring_version},
                  {"fresh", status.is_fresh},
                  {"busy_seconds", statistics.busy_seconds},

@@ -63,6 +63,10 @@ void print_status(const json& status) {
         notes += fmt::format("{} {} is {}: {}\n", format_field(member, "role"),
                              format_field(member, "id"), format_field(member, "state"), reason);
       }
+      if (const std::string reason = member.value("slowness_reason", ""); !reason.empty()) {
+        notes += fmt::format("{} {} on host {} is slow: {}\n", format_field(member, "role"),
+                             format_field(member, "id"), format_field(member, "host"), reason);
+      }
     }
   }
   for (const json& hot : status.at("unplaceable_connections")) {

@@ -51,6 +51,8 @@ struct PartitionLoad {
   std::string connection = {};
 };
 
+inline constexpr Duration kSlowLinkDelay = std::chrono::milliseconds(50);
+
 /// One card's figures. Counts and seconds are totals since the incarnation started.
 struct CardStatistics {
   /// Set by the caller of fill_statistics(): true for a status request, false for a heartbeat.
@@ -83,6 +85,8 @@ struct CardStatistics {
   std::map<Verdict, std::uint64_t> verdict_counts;
   /// The verdict latency of an interface card, or the replication lag of a service card.
   DurationHistogram latency;
+  /// The service cards for which an interface card's packets keep waiting over kSlowLinkDelay.
+  std::vector<NodeId> slow_peers;
   /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().
   std::vector<std::uint64_t> rule_hit_counts;
 };

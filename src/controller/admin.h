@@ -79,6 +79,8 @@ struct MemberStatus {
   std::string state;
   /// Why it is suspected or dead.
   std::string failure_reason;
+  /// Not empty if it answers, but packets keep waiting for it.
+  std::string slowness_reason;
   RingVersion ring_version = 0;
   bool is_leader = false;
   /// False if it did not answer the poll. `statistics` is then that of its last heartbeat, with

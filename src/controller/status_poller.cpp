@@ -5,6 +5,7 @@
 
 #include "cluster/report_codec.h"
 #include "controller/hot_connections.h"
+#include "controller/slow_cards.h"
 
 namespace flowring {
 namespace {
@@ -108,6 +109,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.connection_count += member_status.statistics.owned_record_count;
     get_role_list(status, member.role).push_back(std::move(member_status));
   }
+  mark_slow_cards(status);
   status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
   return status;
 }

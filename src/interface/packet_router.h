@@ -10,6 +10,7 @@
 #include "interface/client_sessions.h"
 #include "interface/coalescing_limit.h"
 #include "interface/service_link.h"
+#include "interface/slow_link_monitor.h"
 #include "interface/steering_table.h"
 #include "packet/flow_hasher.h"
 
@@ -131,6 +132,7 @@ class PacketRouter {
   std::uint64_t redirected_count_ = 0;
   std::uint64_t resent_count_ = 0;
   DurationHistogram verdict_latency_;
+  SlowLinkMonitor slow_link_monitor_;
 };
 
 }  // namespace flowring

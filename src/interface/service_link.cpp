@@ -51,6 +51,17 @@ std::size_t count_ipv6_share(PacketSpan ipv6_packets, PacketSpan ipv4_packets,
 
 }  // namespace
 
+std::optional<TimePoint> ServiceLink::find_unanswered_arrival_time(const RequestPool& pool) {
+  for (Fifo<PendingPacket>* packets : {&sent_packets_, &ipv6_queue_, &ipv4_queue_}) {
+    for (const PendingPacket packet : packets->get_values()) {
+      if (!packet.is_cancelled()) {
+        return pool.get_arrival_time(packet);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
   // A service card that has yet to answer would not read another small batch any sooner.
   const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;

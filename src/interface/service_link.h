@@ -45,6 +45,8 @@ class alignas(64) ServiceLink {
     }
     return pool.get_arrival_time(sent_packets_.get_values().front());
   }
+  /// Returns that of the first packet which is not answered, deferred or cancelled.
+  std::optional<TimePoint> find_unanswered_arrival_time(const RequestPool& pool);
 
   /// Queues a packet that is younger than all others.
   [[gnu::always_inline]] void enqueue_packet(PendingPacket packet, bool is_ipv6) {

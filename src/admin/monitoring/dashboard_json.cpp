@@ -29,6 +29,7 @@ json format_card(const MemberStatus& card) {
           {"host", member.address.host},
           {"state", card.state},
           {"failure_reason", card.failure_reason},
+          {"slowness_reason", card.slowness_reason},
           {"fresh", card.is_fresh},
           {"packet_count", statistics.packet_count},
           {"busy_seconds", statistics.busy_seconds},

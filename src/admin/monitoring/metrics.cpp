@@ -146,6 +146,8 @@ void add_member_metrics(const MemberStatus& card, MetricSet& metrics) {
                          {"role", std::string(role.substr(0, role.find(' ')))}};
   metrics.add_gauge("card_up", "0 if a card or controller is suspected or dead.",
                     member.is_reachable(), labels);
+  metrics.add_gauge("card_slow", "1 if a card answers, but packets keep waiting for it.",
+                    !card.slowness_reason.empty(), labels);
   metrics.add_gauge("card_state", "1, labelled with the state of a card or controller.", 1,
                     extend_labels(labels, {{"state", card.state}}));
   metrics.add_gauge("card_ring_version", "The last log entry that a card is known to have applied.",

@@ -53,6 +53,8 @@ function showProblems() {
       `${formatInteger(cluster.lost_partition_count)} partitions have lost all copies since the start.`,
     ...cluster.cards.filter(hasFailed).map((card) =>
       `The ${card.role} ${card.id} on ${card.host} is ${card.state}: ${card.failure_reason}`),
+    ...cluster.cards.filter((card) => card.slowness_reason).map((card) =>
+      `The ${card.role} ${card.id} on ${card.host} is slow: ${card.slowness_reason}`),
   ].filter(Boolean);
   getElement("problem-panel").hidden = problems.length === 0;
   getElement("problems").replaceChildren(...problems.map((text) => createHtml("li", {}, text)));

@@ -1,0 +1,37 @@
+"""Cards that answer, but late. `status` names them."""
+
+import time
+
+from fault_scenario import THREE_HOSTS, run_scenario
+from faults.deployment import index_members, wait_until_empty
+from faults.injection import pause_processes
+
+SETTINGS = {"suspicion_timeout_ms": 1000}
+
+
+def list_slow_cards(deployment):
+    members = index_members(deployment.get_status())
+    return {card_id for card_id, member in members.items() if member["slowness_reason"]}
+
+
+def test_status_names_a_card_that_is_starved_of_cpu_time(tmp_path):
+    with run_scenario(tmp_path, settings=SETTINGS) as deployment:
+        card = deployment.list_processes("service-card")[1]
+
+        def find_missing_note():
+            with pause_processes(deployment, [card]):
+                time.sleep(0.2)
+            text = deployment.client_host.run_command("status")
+            return [] if f"\nservice card {card.id} on host" in text else [text]
+
+        wait_until_empty(find_missing_note)
+        wait_until_empty(lambda: [f"{card_id} is slow" for card_id in list_slow_cards(deployment)])
+
+
+def test_status_names_the_cards_of_a_host_with_too_little_bandwidth(tmp_path):
+    with run_scenario(tmp_path, settings=SETTINGS, **THREE_HOSTS) as deployment:
+        host = deployment.hosts[1]
+        expected_ids = {card.id for card in host.list_processes()}
+        with deployment.network.limit_bandwidth(host.ip_address, "2mbit"):
+            wait_until_empty(lambda: [f"{card_id} is not slow"
+                                      for card_id in expected_ids - list_slow_cards(deployment)])
