@@ -74,7 +74,8 @@ with ExitStack() as stack:
     time.sleep(1)
     intervals = {}
     # The interface card stays: without it, its client's packets would cross the network twice.
-    card_ids = [card.id for card in all_hosts[-1].list_processes() if card.role == "service-card"]
+    card_ids = [card["id"] for card in all_hosts[0].run_json("status")["service_cards"]
+                if card["ip_address"] == all_hosts[-1].ip_address]
     for name in ("none", "drain", "resume"):
         start_time = time.monotonic()
         if name != "none":
