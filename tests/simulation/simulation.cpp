@@ -1,5 +1,7 @@
 #include "simulation/simulation.h"
 
+#include <set>
+
 #include "simulation/checks/card_state.h"
 #include "simulation/checks/linearizability.h"
 
@@ -37,8 +39,25 @@ void Simulation::wait_for_results() {
   }
 }
 
+/// A report or a silence from the last fault can still cause a suspicion, but not for long.
+void Simulation::forbid_late_suspicions() {
+  const TimePoint deadline = environment.get_time() + cluster.config.settings.heartbeat_timeout;
+  cluster.store.add_observer(
+      [this, deadline, suspects = std::set<NodeId>()](const StateChange&) mutable {
+        for (const Member& member : cluster.get_state().get_members()) {
+          if (!member.is_suspected) {
+            suspects.erase(member.node_id);
+          } else if (suspects.insert(member.node_id).second && environment.get_time() > deadline) {
+            throw Violation("suspicion without a fault: {}: {}", format_member_name(member),
+                            member.failure_reason);
+          }
+        }
+      });
+}
+
 void Simulation::finish_run() {
   wait_until_recovered();
+  forbid_late_suspicions();
   wait_for_results();
   wait_until_no_defect(find_copy_mismatch, 50ms);
 

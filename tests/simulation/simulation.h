@@ -37,6 +37,7 @@ class Simulation {
   void wait_until_no_defect(std::string (*find_defect)(const Cluster&), Duration timeout);
   void check_result(const Flow& flow, const Operation& operation);
   void check_record_is_saved(const Flow& flow, const Operation& operation);
+  void forbid_late_suspicions();
   void check_histories();
   void count_probes();
 };

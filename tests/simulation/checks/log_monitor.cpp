@@ -80,6 +80,7 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
     // Only a rollback changes a copy that is already retired.
     if (!std::equal(previous.retired_copies.begin(), previous.retired_copies.end(),
                     current.retired_copies.begin())) {
+      check_loss(id, previous, 1);
       environment_.count_probe("rollback");
       timeline.rollbacks.set_condition(true, now);
     }
@@ -87,7 +88,7 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
       count_repair_probes(previous, current);
     }
   } else if (current.owner.is_complete && !previous.owner.is_complete) {
-    check_loss(id, previous);
+    check_loss(id, previous, timeline.losses.is_open() ? 1 : 2);
     environment_.count_probe("declared_loss");
     timeline.losses.set_condition(true, now);
   }
@@ -110,16 +111,16 @@ void LogMonitor::count_repair_probes(const Assignment& previous, const Assignmen
   }
 }
 
-/// Promise 1: only the death of two holders loses records.
-void LogMonitor::check_loss(PartitionId id, const Assignment& previous) const {
+/// Promise 1: only the death of two holders loses records, and only that of one undoes writes.
+void LogMonitor::check_loss(PartitionId id, const Assignment& previous,
+                            std::size_t min_dead_holder_count) const {
   std::set<NodeId> dead_holders;
   for (const RetiredCopy& retired : previous.retired_copies) {
     if (!cluster_.get_process(retired.copy.holder).is_alive()) {
       dead_holders.insert(retired.copy.holder);
     }
   }
-  const bool had_one_copy = timelines_[id].losses.is_open();
-  if (dead_holders.size() < (had_one_copy ? 1U : 2U)) {
+  if (dead_holders.size() < min_dead_holder_count) {
     throw Violation("needless loss: partition {} had {} dead holder(s) in {}", id,
                     dead_holders.size(), format_assignment(previous));
   }

@@ -24,7 +24,8 @@ class LogMonitor {
   void handle_entry(const StateChange& change);
   void handle_assignment(PartitionId id, const Assignment& previous, const Assignment& current);
   void count_repair_probes(const Assignment& previous, const Assignment& current);
-  void check_loss(PartitionId id, const Assignment& previous) const;
+  void check_loss(PartitionId id, const Assignment& previous,
+                  std::size_t min_dead_holder_count) const;
   void update_policy_timelines(bool is_load_complete);
   std::string format_assignment(const Assignment& assignment) const;
 
