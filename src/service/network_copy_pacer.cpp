@@ -13,6 +13,8 @@ constexpr Duration kTargetDelay = 10ms;
 constexpr Duration kMaxEntryInterval = 64us;
 /// The controller learns the rate from heartbeats, so it must change more slowly than they arrive.
 constexpr Duration kDoublingTime = 250ms;
+/// A sender is idle while its receivers ask others, and must keep its rate meanwhile.
+constexpr Duration kUnusedHalvingTime = 1s;
 constexpr double kMaxExcessDelayRatio = 4;
 constexpr Duration kMaxCredit = 2ms;
 
@@ -20,7 +22,7 @@ constexpr Duration kMaxCredit = 2ms;
 
 double NetworkCopyPacer::get_rate_exponent() const {
   const Duration unused_time = std::max(now_ - kMaxCredit - next_copy_time_, Duration{});
-  return std::max(rate_exponent_ - to_seconds(unused_time) / to_seconds(kDoublingTime), 0.0);
+  return std::max(rate_exponent_ - to_seconds(unused_time) / to_seconds(kUnusedHalvingTime), 0.0);
 }
 
 Duration NetworkCopyPacer::get_entry_interval() const {

@@ -11,7 +11,7 @@ namespace flowring {
 /// only the bandwidth that packets leave. Not thread-safe.
 ///
 /// The rate starts at 15,600 entries a second. It doubles every 250 ms while no link queues, and
-/// halves as fast while it is unused. It settles where the links' mean queueing delay is the
+/// halves in each unused second. It settles where the links' mean queueing delay is the
 /// target.
 class NetworkCopyPacer {
  public:

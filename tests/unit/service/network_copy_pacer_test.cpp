@@ -51,7 +51,7 @@ TEST(NetworkCopyPacerTest, unused_rate_decays_and_congestion_stops_no_copy) {
   };
   EXPECT_EQ(copy_partitions(1s), initial_interval);
   EXPECT_LT(copy_partitions(0ms), initial_interval / 10);
-  pacer.advance_time(pacer.get_next_copy_time() + 2s);
+  pacer.advance_time(pacer.get_next_copy_time() + 6s);
   EXPECT_EQ(pacer.get_entry_interval(), initial_interval);
 }
 
