@@ -14,9 +14,9 @@ namespace flowring {
 /// Divides one duty cycle's budget among the data channels of a node's links. Not thread-safe.
 ///
 /// A shared memory header that another core wrote takes about 250 ns to load, and says where the
-/// next one is. So the links are read in rounds of one message each, within which those loads
-/// overlap.
-template <typename LinkType>
+/// next one is. `kReadsInRounds` reads one message of each link at a time, so that those loads
+/// overlap. Network links are read one after another, so that their replies fill fewer datagrams.
+template <typename LinkType, bool kReadsInRounds = false>
 class DataReader {
  public:
   /// See TransportConfig::has_long_cycles.
@@ -51,19 +51,14 @@ class DataReader {
     std::size_t byte_count = 0;
     while (!ready_links.empty()) {
       std::size_t kept_count = 0;
-      for (const auto [link, link_byte_count] : ready_links) {
-        const std::size_t size = link->get_data_entry_size();
-        const std::size_t link_budget =
-            byte_count < cycle_byte_budget_ ? link_byte_budget_ : kMinLinkByteBudget;
-        if (link_byte_count + size > std::max(link_budget, link->get_min_read_budget())) {
-          if (first_deferred_link_ == nullptr && byte_count >= cycle_byte_budget_) {
-            first_deferred_link_ = link;
-          }
-          continue;
+      for (ReadyLink ready : ready_links) {
+        bool has_budget = try_read_message(ready, byte_count, messages);
+        while (!kReadsInRounds && has_budget && ready.link->has_message(Channel::kData)) {
+          has_budget = try_read_message(ready, byte_count, messages);
         }
-        messages.push_back({link->get_peer(), Channel::kData, link->read_message(Channel::kData)});
-        byte_count += size;
-        ready_links[kept_count++] = {link, link_byte_count + size};
+        if (has_budget) {
+          ready_links[kept_count++] = ready;
+        }
       }
       for (const ReadyLink ready : ready_links.first(std::exchange(kept_count, 0))) {
         ready_links[kept_count] = ready;
@@ -78,6 +73,25 @@ class DataReader {
   /// never wait behind a backlog of requests.
   static constexpr std::size_t kMinLinkByteBudget = 2048;
 
+  [[gnu::always_inline]] bool try_read_message(ReadyLink& ready, std::size_t& cycle_byte_count,
+                                               std::vector<InboundMessage>& messages) {
+    LinkType& link = *ready.link;
+    const std::size_t size = link.get_data_entry_size();
+    const bool is_cycle_full = cycle_byte_count >= cycle_byte_budget_;
+    const std::size_t link_budget = is_cycle_full ? kMinLinkByteBudget : link_byte_budget_;
+    if (ready.byte_count + size > std::max(link_budget, link.get_min_read_budget())) {
+      if (first_deferred_link_ == nullptr && is_cycle_full &&
+          (kReadsInRounds || ready.byte_count <= kMinLinkByteBudget)) {
+        first_deferred_link_ = &link;
+      }
+      return false;
+    }
+    messages.push_back({link.get_peer(), Channel::kData, link.read_message(Channel::kData)});
+    cycle_byte_count += size;
+    ready.byte_count += size;
+    return true;
+  }
+
   std::size_t cycle_byte_budget_;
   std::size_t link_byte_budget_;
   boost::container::vector<ReadyLink> ready_links_;
@@ -86,9 +100,9 @@ class DataReader {
 };
 
 /// Returns what a message from the network takes of a budget. Small messages count for more, to
-/// limit their number, and large ones for less, so that a link delivers two for each socket poll.
+/// limit their number, and large ones for less, so that a link delivers three for each socket poll.
 constexpr std::size_t get_network_entry_size(std::size_t message_size) {
-  return std::min(message_size + 32, kChannelByteBudget / 2);
+  return std::min(message_size + 32, kChannelByteBudget / 3);
 }
 
 /// Reads the control channel of all network `links`, and their data channels through `data_reader`.

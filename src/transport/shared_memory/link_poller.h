@@ -24,7 +24,7 @@ class LinkPoller {
   void remove_link(const SharedMemoryLink* link) { std::erase(read_links_, link); }
 
  private:
-  DataReader<SharedMemoryLink> data_reader_;
+  DataReader<SharedMemoryLink, /*kReadsInRounds=*/true> data_reader_;
   /// The links whose data messages the next cycle releases.
   std::vector<SharedMemoryLink*> read_links_;
   TimePoint next_control_poll_time_{};
