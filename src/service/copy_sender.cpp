@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "service/network_copy_pacer.h"
 #include "service/replicator.h"
 
 namespace flowring {
@@ -34,7 +35,7 @@ TimePoint CopySender::answer_requests(bool are_packets_delayed, TimePoint now) {
     pacer_.advance_time(are_packets_delayed && !has_merge_request_, now);
   }
   for (std::int64_t budget = kEntriesPerStep;
-       budget > 0 && !requests_.empty() && pacer_.may_copy() && is_network_ready();
+       budget > 0 && !requests_.empty() && pacer_.may_copy() && is_network_ready(now);
        budget -= kEntriesPerRequest, requests_.pop_front()) {
     const CopyRequest& request = requests_.front();
     const PartitionCopy* copy = find_requested_copy(request);
@@ -49,16 +50,17 @@ TimePoint CopySender::answer_requests(bool are_packets_delayed, TimePoint now) {
     budget -= copy->get_entry_count();
     pacer_.record_copy(copy->get_entry_count());
     if (is_backfill) {
-      network_pacer_.record_copy(copy->get_entry_count(),
-                                 peers_.find_queueing_delay(request.requester));
+      network_ready_time_ =
+          now + compute_congestion_pause(copy->get_entry_count(),
+                                         peers_.find_queueing_delay(request.requester));
       send_backfill(request, now);
     } else {
       send_retired_copy(request, *copy);
     }
   }
   if (!requests_.empty()) {
-    if (!is_network_ready()) {
-      return network_pacer_.get_next_copy_time();
+    if (!is_network_ready(now)) {
+      return network_ready_time_;
     }
     return pacer_.may_copy() ? now : pacer_.get_next_copy_time();
   }

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "service/copy_pacer.h"
-#include "service/network_copy_pacer.h"
 #include "service/partition_store.h"
 #include "service/progress_reporter.h"
 
@@ -17,12 +16,8 @@ namespace flowring {
 class CopySender {
  public:
   CopySender(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-             ProgressReporter& reporter, NetworkCopyPacer& network_pacer)
-      : state_(state),
-        store_(store),
-        peers_(peers),
-        reporter_(reporter),
-        network_pacer_(network_pacer) {}
+             ProgressReporter& reporter)
+      : state_(state), store_(store), peers_(peers), reporter_(reporter) {}
 
   /// `item` is a kBackfillRequest or a kMergeRequest.
   void add_request(NodeId requester, const ItemHeader& item) {
@@ -48,7 +43,9 @@ class CopySender {
 
   TimePoint finish_backfills(TimePoint now);
   TimePoint answer_requests(bool are_packets_delayed, TimePoint now);
-  bool is_network_ready() const { return has_merge_request_ || network_pacer_.may_copy(); }
+  bool is_network_ready(TimePoint now) const {
+    return has_merge_request_ || now >= network_ready_time_;
+  }
   /// Returns the copy that `request` asks for, or nullptr if the request is obsolete.
   const PartitionCopy* find_requested_copy(const CopyRequest& request) const;
   void send_backfill(CopyRequest request, TimePoint now);
@@ -62,13 +59,14 @@ class CopySender {
   PartitionStore& store_;
   PeerTable& peers_;
   ProgressReporter& reporter_;
-  NetworkCopyPacer& network_pacer_;
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.
   std::vector<CopyRequest> blocked_requests_;
   /// Until no request is left. Packets wait for a merge, so it is never slowed down for their sake.
   bool has_merge_request_ = false;
   CopyPacer pacer_;
+  /// The receivers set the pace, but many of them together can still overrun this host's link.
+  TimePoint network_ready_time_ = TimePoint::min();
   TimePoint next_retry_time_ = TimePoint::min();
   std::vector<CopyRequest> unacknowledged_backfills_;
   TimePoint next_finish_time_ = TimePoint::min();

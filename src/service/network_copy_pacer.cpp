@@ -13,7 +13,7 @@ constexpr Duration kTargetDelay = 10ms;
 constexpr Duration kMaxEntryInterval = 64us;
 /// The controller learns the rate from heartbeats, so it must change more slowly than they arrive.
 constexpr Duration kDoublingTime = 250ms;
-/// A sender is idle while its receivers ask others, and must keep its rate meanwhile.
+/// A card is idle between the controller's steps, and must keep its rate meanwhile.
 constexpr Duration kUnusedHalvingTime = 1s;
 constexpr double kMaxExcessDelayRatio = 4;
 constexpr Duration kMaxCredit = 2ms;
@@ -42,6 +42,12 @@ void NetworkCopyPacer::record_copy(std::uint32_t entry_count,
   rate_exponent_ = get_rate_exponent() - error * to_seconds(std::min(duration, kDoublingTime)) /
                                              to_seconds(kDoublingTime);
   next_copy_time_ = std::max(next_copy_time_, now_ - kMaxCredit) + duration;
+}
+
+Duration compute_congestion_pause(std::uint32_t entry_count,
+                                  std::optional<Duration> queueing_delay) {
+  return std::clamp(queueing_delay.value_or(Duration{}) - kTargetDelay, Duration{},
+                    entry_count * kMaxEntryInterval);
 }
 
 }  // namespace flowring

@@ -37,4 +37,9 @@ class NetworkCopyPacer {
   double excess_delay_ratio_ = 0;
 };
 
+/// Returns how long the sender of `entry_count` entries lets its link's queue drain. It never
+/// makes the sender slower than the minimum rate.
+Duration compute_congestion_pause(std::uint32_t entry_count,
+                                  std::optional<Duration> queueing_delay);
+
 }  // namespace flowring

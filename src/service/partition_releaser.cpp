@@ -3,6 +3,7 @@
 namespace flowring {
 
 bool PartitionReleaser::release_partitions(TimePoint now) {
+  network_pacer_.advance_time(now);
   std::int64_t entry_budget = 8192;
   std::erase_if(releasing_partitions_, [&](PartitionId id) {
     Partition* partition = store_.find_partition(id);

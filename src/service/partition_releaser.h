@@ -12,18 +12,17 @@ namespace flowring {
 class PartitionReleaser {
  public:
   PartitionReleaser(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-                    const Replicator& replicator, NetworkCopyPacer& network_pacer)
-      : state_(state),
-        store_(store),
-        peers_(peers),
-        replicator_(replicator),
-        network_pacer_(network_pacer) {}
+                    const Replicator& replicator)
+      : state_(state), store_(store), peers_(peers), replicator_(replicator) {}
 
   /// Call when a partition enters PartitionRole::kReleasing.
   void add_partition(PartitionId id) { releasing_partitions_.push_back(id); }
 
   /// Releases a bounded number of partitions. Returns true if more can be released now.
   bool release_partitions(TimePoint now);
+
+  /// Packets wait for a release, so the controller applies this pace, before it starts a transfer.
+  Duration get_network_entry_interval() const { return network_pacer_.get_entry_interval(); }
 
  private:
   void release_partition(Partition& partition, TimePoint now);
@@ -32,8 +31,7 @@ class PartitionReleaser {
   PartitionStore& store_;
   PeerTable& peers_;
   const Replicator& replicator_;
-  /// Packets wait for a release, so the controller applies this pace, before it starts a transfer.
-  NetworkCopyPacer& network_pacer_;
+  NetworkCopyPacer network_pacer_;
   std::vector<PartitionId> releasing_partitions_;
 };
 

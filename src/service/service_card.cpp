@@ -82,7 +82,6 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   }
 
   TimePoint process_timeouts(TimePoint now) {
-    outbound_pacer_.advance_time(now);
     backlog_.advance_time(now);
     peers_.set_refusal_state(backlog_.get_refusal_state());
     peers_.set_min_lease_duration(backlog_.get_min_lease_duration());
@@ -99,7 +98,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     statistics.replica_record_count = store_.get_replica_counts().live_count;
     statistics.table_bytes = store_.get_table_context().get_allocated_bytes();
     statistics.copied_record_count = copy_sender_.get_copied_record_count();
-    statistics.network_entry_interval = outbound_pacer_.get_entry_interval();
+    statistics.network_entry_interval = releaser_.get_network_entry_interval();
     statistics.compiled_policy_version = policy_.get_compiled_version();
     replies_.fill_statistics(statistics);
     backlog_.fill_statistics(statistics);
@@ -285,10 +284,9 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_{state_, store_, peers_};
-  NetworkCopyPacer outbound_pacer_;
-  CopySender copy_sender_{state_, store_, peers_, reporter_, outbound_pacer_};
+  CopySender copy_sender_{state_, store_, peers_, reporter_};
   LeaseFences fences_{state_, store_, peers_};
-  PartitionReleaser releaser_{state_, store_, peers_, replicator_, outbound_pacer_};
+  PartitionReleaser releaser_{state_, store_, peers_, replicator_};
   AssignmentApplier assignment_applier_{agent_,          store_,    peers_,   fences_,
                                         copy_requester_, releaser_, reporter_};
   StreamReceiver stream_receiver_{state_,          store_,       executor_,
