@@ -52,9 +52,10 @@ class DataReader {
     while (!ready_links.empty()) {
       std::size_t kept_count = 0;
       for (ReadyLink ready : ready_links) {
-        bool has_budget = try_read_message(ready, byte_count, messages);
+        const bool is_cycle_full = byte_count >= cycle_byte_budget_;
+        bool has_budget = try_read_message(ready, is_cycle_full, byte_count, messages);
         while (!kReadsInRounds && has_budget && ready.link->has_message(Channel::kData)) {
-          has_budget = try_read_message(ready, byte_count, messages);
+          has_budget = try_read_message(ready, is_cycle_full, byte_count, messages);
         }
         if (has_budget) {
           ready_links[kept_count++] = ready;
@@ -73,15 +74,14 @@ class DataReader {
   /// never wait behind a backlog of requests.
   static constexpr std::size_t kMinLinkByteBudget = 2048;
 
-  [[gnu::always_inline]] bool try_read_message(ReadyLink& ready, std::size_t& cycle_byte_count,
+  [[gnu::always_inline]] bool try_read_message(ReadyLink& ready, bool is_cycle_full,
+                                               std::size_t& cycle_byte_count,
                                                std::vector<InboundMessage>& messages) {
     LinkType& link = *ready.link;
     const std::size_t size = link.get_data_entry_size();
-    const bool is_cycle_full = cycle_byte_count >= cycle_byte_budget_;
     const std::size_t link_budget = is_cycle_full ? kMinLinkByteBudget : link_byte_budget_;
     if (ready.byte_count + size > std::max(link_budget, link.get_min_read_budget())) {
-      if (first_deferred_link_ == nullptr && is_cycle_full &&
-          (kReadsInRounds || ready.byte_count <= kMinLinkByteBudget)) {
+      if (first_deferred_link_ == nullptr && is_cycle_full) {
         first_deferred_link_ = &link;
       }
       return false;
