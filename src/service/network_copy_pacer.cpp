@@ -8,7 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTargetDelay = 10ms;
+/// A packet that meets a transfer crosses about five queues, and must not take 50 ms.
+constexpr Duration kTargetDelay = 6ms;
 /// About 0.9 MB/s, so that a repair also ends on a network that is always congested.
 constexpr Duration kMaxEntryInterval = 64us;
 /// The controller learns the rate from heartbeats, so it must change more slowly than they arrive.
