@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
+#include "traffic/generator/overdue_packets.h"
 #include "traffic/generator/statistics.h"
 
 namespace flowring::generator {
@@ -31,6 +32,8 @@ class Environment {
   /// Announces that this worker has opened its sessions. Returns the common start time of the load
   /// once every worker has.
   virtual std::optional<TimePoint> poll_load_start() = 0;
+  /// Returns what all workers share for an address family, or nullptr.
+  virtual OverduePackets* find_overdue_packets(bool /*is_ipv6*/) { return nullptr; }
   virtual bool is_stop_requested() = 0;
   virtual void publish_progress(Phase phase, const Counters& totals) = 0;
   virtual void report_wrong_verdict(std::string_view description) = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 
+#include "traffic/generator/overdue_packets.h"
 #include "traffic/generator/statistics.h"
 
 namespace flowring::generator {
@@ -14,6 +15,8 @@ struct RunControl {
   /// TimePoint() until every worker has opened its sessions.
   std::atomic<TimePoint> load_start{};
   std::atomic<bool> is_stop_requested = false;
+  /// Of IPv4 and IPv6. Only the workers write these.
+  mutable std::array<OverduePackets, 2> overdue_packets;
 };
 static_assert(std::atomic<TimePoint>::is_always_lock_free);
 

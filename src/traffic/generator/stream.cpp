@@ -16,6 +16,7 @@ Stream::Stream(const StreamConfig& config, const GeneratorOptions& options,
       batches_(batches),
       checker_(checker),
       environment_(environment),
+      has_hot_connections_(options.hot_connection_count != 0),
       ingress_index_(config.seed % environment.get_ingress_count()),
       workload_(config, options, environment.get_time()) {}
 
@@ -24,7 +25,7 @@ void Stream::start_phase(Phase phase, TimePoint now) {
   if (phase == Phase::kWarmUp) {
     start_schedule(config_.packet_rate, now);
   } else if (phase != Phase::kMeasuring) {
-    schedule_ = PacketSchedule();
+    schedule_ = {};
   }
 }
 
@@ -37,7 +38,11 @@ void Stream::start_flood_stage(const FloodStage& stage, std::uint32_t worker_cou
 
 void Stream::start_schedule(double packet_rate, TimePoint start) {
   const double offset = static_cast<double>(config_.seed % 1024 + 1) / 1024;
-  schedule_ = PacketSchedule(packet_rate, start, offset);
+  const PacketSchedule schedule(packet_rate, start, offset);
+  // Any other stream's packets are not interchangeable with another worker's.
+  const bool is_shared = !schedule.is_closed_loop() && packet_rate > 0 &&
+                         !config_.exclusive_class && !has_hot_connections_;
+  schedule_ = {schedule, is_shared ? environment_.find_overdue_packets(config_.is_ipv6) : nullptr};
 }
 
 std::uint32_t Stream::send_burst(std::uint32_t burst_size, TimePoint now) {
@@ -48,8 +53,9 @@ std::uint32_t Stream::send_burst(std::uint32_t burst_size, TimePoint now) {
   burst_credit_ += burst_size * config_.burst_fraction;
   const auto max_packet_count = static_cast<std::uint32_t>(burst_credit_);
   burst_credit_ -= max_packet_count;
+  schedule_.exchange_segments(now);
   const auto due_count = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(schedule_.get_due_count(now), max_packet_count));
+      std::min<std::uint64_t>(schedule_.get_next_due_count(now), max_packet_count));
   const bool has_work =
       due_count > 0 || workload_.has_queued_packets() || now >= next_keepalive_check_;
   if (!has_work || max_packet_count == 0) {
@@ -82,8 +88,8 @@ std::uint32_t Stream::send_batch(std::uint32_t due_count, TimePoint now) {
     batches_.release_batch(batch);
     return 0;
   }
-  batch.set_due_times(schedule_.get_due_time(0, now),
-                      schedule_.get_due_time(packet_count - 1, now));
+  const PacketSchedule& schedule = schedule_.get_next_schedule();
+  batch.set_due_times(schedule.get_due_time(0, now), schedule.get_due_time(packet_count - 1, now));
   batch.send_time = now;
   batch.workload = &workload_;
   batch.ingress_index = static_cast<std::uint16_t>(ingress_index_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "traffic/generator/packet_schedule.h"
+#include "traffic/generator/shared_schedule.h"
 #include "traffic/generator/verdict_checker.h"
 #include "traffic/generator/workload.h"
 
@@ -23,7 +23,9 @@ class Stream {
   std::uint32_t send_burst(std::uint32_t burst_size, TimePoint now);
 
   const Workload& get_workload() const { return workload_; }
-  const PacketSchedule& get_schedule() const { return schedule_; }
+  const PacketSchedule& get_schedule() const { return schedule_.get_next_schedule(); }
+  /// Ends the load, and returns the number of due packets that were not sent.
+  std::uint64_t take_unsent_count(TimePoint now) { return schedule_.take_unsent_count(now); }
 
  private:
   void start_schedule(double packet_rate, TimePoint start);
@@ -39,7 +41,8 @@ class Stream {
   PendingBatches& batches_;
   VerdictChecker& checker_;
   Environment& environment_;
-  PacketSchedule schedule_;
+  bool has_hot_connections_;
+  SharedSchedule schedule_;
   std::size_t ingress_index_;
   unsigned side_ = 0;
   double burst_credit_ = 0;

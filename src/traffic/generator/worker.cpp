@@ -132,9 +132,7 @@ class Worker {
     statistics_.measured_duration = now_ - measurement_start;
     statistics_.measured_cpu_seconds = environment_.get_cpu_seconds() - start_cpu_seconds;
     for (const auto& stream : streams_) {
-      const PacketSchedule& schedule = stream->get_schedule();
-      statistics_.unsent_packet_count +=
-          schedule.is_closed_loop() ? 0 : schedule.get_due_count(now_);
+      statistics_.unsent_packet_count += stream->take_unsent_count(now_);
     }
   }
 

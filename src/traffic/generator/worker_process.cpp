@@ -66,6 +66,10 @@ class ProcessEnvironment final : public Environment {
     return start == TimePoint() ? std::nullopt : std::optional(start);
   }
 
+  OverduePackets* find_overdue_packets(bool is_ipv6) override {
+    return &control_.overdue_packets[is_ipv6 ? 1 : 0];
+  }
+
   bool is_stop_requested() override { return control_.is_stop_requested; }
 
   void publish_progress(Phase phase, const Counters& totals) override {
