@@ -134,7 +134,9 @@ void CardDirectory::process_tick(Duration elapsed) {
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
     session->process_tick(elapsed);
-    has_change |= session->is_overdue();
+    has_change |=
+        session->is_overdue() || (session->is_unresponsive() &&
+                                  session->get_status() == ClusterView::CardStatus::kAvailable);
   }
   for (const auto& [node_id, session] : sessions_) {
     if (should_abandon(*session)) {
@@ -192,7 +194,10 @@ void CardDirectory::update_routes() {
     if (has_preferred_card ? is_preferred(card) : is_available(card)) {
       CardSession* session = find_session(card.node_id);
       has_missing_card_ |= !session->is_open() && !session->has_exited();
-      routes_.push_back(session->is_usable() ? session : get_substitute());
+      // One substitute would carry two cards' packets until the cluster suspects the card.
+      if (!session->is_unresponsive()) {
+        routes_.push_back(session->is_usable() ? session : get_substitute());
+      }
     }
   }
   if (routes_.empty()) {

@@ -86,6 +86,7 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
 }
 
 void CardSession::process_tick(Duration elapsed) {
+  state_.opening_tick_count += is_open() || is_unresponsive() ? 0 : 1;
   if (std::exchange(state_.is_blocked, false) || has_batches()) {
     ++state_.silent_tick_count;
     state_.silent_time += elapsed;

@@ -22,6 +22,10 @@ class CardSession {
   bool has_exited() const { return state_.phase == Phase::kExited; }
   /// The card owes verdicts and has made no progress for a suspicion timeout.
   bool is_overdue() const { return SilenceTimer::is_overdue(state_.silent_tick_count); }
+  /// The card has not answered a new session for a suspicion timeout.
+  bool is_unresponsive() const {
+    return !is_open() && SilenceTimer::is_overdue(state_.opening_tick_count);
+  }
   bool is_usable() const { return is_open() && !is_overdue(); }
   bool has_batches() const { return state_.batch_count != 0; }
   Duration get_silent_time() const { return state_.silent_time; }
@@ -61,6 +65,7 @@ class CardSession {
     std::uint32_t acknowledged_sequence = 0;
     std::uint32_t batch_count = 0;
     std::uint32_t silent_tick_count = 0;
+    std::uint32_t opening_tick_count = 0;
     Duration silent_time{};
     /// Grows with each rejection, so that a slow link still makes progress.
     Duration deadline_extension{};

@@ -140,6 +140,17 @@ TEST_F(ClientCoreTest, one_card_names_the_others_and_results_come_in_any_order) 
   EXPECT_EQ(core.process_timeouts(now), TimePoint::max());
 }
 
+TEST_F(ClientCoreTest, card_that_is_silent_for_two_timeouts_has_no_ingress_until_it_answers) {
+  submit_packet(0, 10);
+  run_for(30ms);
+  answer_packets(kCardB, receive_packets(kCardB), kAccept);
+  EXPECT_EQ(core.get_ingress_count(), 2);
+  run_for(30ms);
+  EXPECT_EQ(core.get_ingress_count(), 1);
+  receive_packets(kCardA);
+  EXPECT_EQ(core.get_ingress_count(), 2);
+}
+
 TEST_F(ClientCoreTest, submit_takes_a_prefix_at_the_pending_limit) {
   const std::vector<Ipv4Descriptor> descriptors(kMaxPendingCount + 1);
   EXPECT_EQ(core.submit(0, std::span(descriptors), 0), kMaxPendingCount);
