@@ -180,6 +180,9 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // A stall of either card makes a short queue old, so it counts only as one long tick.
   draining_duration_ +=
       std::min(now - std::exchange(draining_tick_time_, now), max_hold / kMinTicksPerMaxHold);
+  if (draining_duration_ <= max_opening_delay / 2) {
+    early_pending_count_ = get_pending_count();
+  }
   if (draining_duration_ <= max_opening_delay) {
     return;
   }
@@ -193,8 +196,10 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
       (queueing_delay > max_hold / 4 && predict_queueing_delay(max_hold, now) > max_hold / 2)) {
     congestion_ = Congestion::kRefuseAll;
   } else {
-    congestion_ =
-        queueing_delay > max_opening_delay ? Congestion::kRefuseOpening : Congestion::kNone;
+    // Refusals cannot shorten a queue that the clients' windows limit.
+    const bool has_grown = 2 * get_pending_count() > 3 * early_pending_count_;
+    congestion_ = has_grown && queueing_delay > max_opening_delay ? Congestion::kRefuseOpening
+                                                                  : Congestion::kNone;
   }
 }
 

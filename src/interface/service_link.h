@@ -151,6 +151,8 @@ class alignas(64) ServiceLink {
   /// The last tick that found the backlog draining, and the backlog's duration without stalls.
   TimePoint draining_tick_time_;
   Duration draining_duration_{};
+  /// get_pending_count() shortly after the start of the backlog.
+  std::size_t early_pending_count_ = 0;
   DeferredPackets deferred_packets_;
 };
 

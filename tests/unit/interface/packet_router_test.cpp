@@ -171,11 +171,11 @@ TEST_F(RouterTest, stalled_card_refuses_syn_first_and_leaves_room_for_other_card
   EXPECT_EQ(verdicts.size() + router.get_pending_count(), packet_count);
 }
 
-TEST_F(RouterTest, standing_queue_refuses_syn_only_if_the_card_is_not_silent) {
+TEST_F(RouterTest, growing_queue_refuses_syn_only_if_the_card_is_not_silent) {
   sink.blocked_peers = {kCardA, kCardB};
-  submit_packet(0);
-  submit_packet(2);
   for (int tick = 0; tick < 30; ++tick) {
+    submit_packet(0);
+    submit_packet(2);
     now += 3ms;
     router.record_activity(kCardA);
     router.process_tick(now);
@@ -189,6 +189,25 @@ TEST_F(RouterTest, standing_queue_refuses_syn_only_if_the_card_is_not_silent) {
   submit_packet(0, PacketKind::kTcpSyn);
   run_duty_cycle();
   EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
+}
+
+TEST_F(RouterTest, closed_loop_behind_a_slow_card_refuses_nothing) {
+  // The card answers one full batch of 340 packets in 100 ms, and the client has two in flight.
+  sink.blocked_peers = {kCardA};
+  for (int time_ms = 1; time_ms <= 3000; ++time_ms) {
+    now += 1ms;
+    while (router.get_pending_count() < 680 && packet_count < 32 * 340) {
+      submit_packet(0, PacketKind::kTcpSyn);
+    }
+    if (time_ms % 100 == 0) {
+      sink.nearly_full_peers = std::exchange(sink.blocked_peers, {});
+      answer_all(receive_batch(kCardA), kAccept);
+    }
+    router.record_activity(kCardA);
+    router.process_tick(now);
+    run_duty_cycle();
+    ASSERT_EQ(verdicts.size(), time_ms / 100 * 340);
+  }
 }
 
 TEST_F(RouterTest, queue_that_drains_soon_after_a_stall_refuses_nothing) {
