@@ -139,11 +139,19 @@ indication. Most of the excess never reaches a card: the links push back, and it
 
 One T5 run refused 503 connections while it opened its table. Wrong guess: `overload_queue_length`. The counters
 showed that no service card had refused anything, and one interface card all 503. Its rule compared the age of the
-oldest queued packet with 75 ms, so a stall of a service card made a short queue count as a standing one.
+oldest queued packet with 75 ms, which a closed loop reaches whenever a service card stalls or is slow.
 
-Stopping a service card for 80 ms refused 17 connections, with a suspicion timeout of 150 ms. With 16 ms, no pattern of
-stalls did, because a silent card's backlog is restarted. Which timeout the original run had is unknown, so its cause is
-probable and not proven. A link must now also have been draining for 75 ms, to which a stall adds at most 31 ms.
+6 + 3 cards on UDP ran `short-tcp` in a closed loop, while a real-time process took one service card's CPU, five times
+for each column. Cells are the refused connections of each run; the first and last rows alternated.
+
+| Rule | One stall of 80 ms | Four of 35 ms | 90% of the CPU for 220 ms |
+|---|---|---|---|
+| The oldest packet has waited 75 ms | 1,974; 3,941; 8,446 | 14,939; 8,780; 21,336 | 7,089; 13,730; 12,483 |
+| And the link has been draining for 75 ms, to which a stall adds at most 31 ms | 0 | 10,061 | 12,951 |
+| **And its queue has grown by half since the first 37 ms** | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+
+The suspicion timeout was 150 ms. With 16 ms the old rule refused nothing, because a silent card's backlog is restarted.
+Which timeout the original run had is unknown, but it shows the same blocked sends on only some interface cards.
 
 ## What a flood still costs
 
@@ -169,6 +177,16 @@ periods a flood adds a tenth to the p99. In the others it multiplies it, presuma
 The one clear effect is the onset. In its first second, a flood gets 2,048 connections per address and card, and the p99
 was 3.2, 5.4 and 6.4 ms. That sets the p99 of a 10 s stage, but not of the target's 120 s. A lower count was rejected by
 calculation: at 512, sampling noise would refuse some of T4's unanswered first packets.
+
+One run of the chassis with 20 M connections, timeouts of 3 s and stages of 4 to 6 s then refused nothing legitimate:
+
+| Flood | p99, relative to 0.9 ms without one | Busiest card above the mean | Fullest |
+|---|---|---|---|
+| Spoofed and UDP, after the onset | 1.3, 1.3 | 13%, 21% | 4.5% |
+| Spoofed, IPv6 and few sources, with the onset | 2.1, 2.5, 5.2 | 14%, 11%, 17% | 4.9% |
+| A card added; a card killed | 8.7, 6.6 | 9%, 19% | 6.0%, 10.9% |
+
+The last figure is a shift for hot connections, 4.4%, plus a neighbour's part of the failed card.
 
 ## Is the imbalance of busy time real?
 
