@@ -212,6 +212,7 @@ Duration Transport::get_queueing_delay(NodeId peer) const {
 bool Transport::is_congested(NodeId peer, Duration timeout) const {
   const ReliableLink* streams = state_->udp.find_streams(peer);
   return get_queueing_delay(peer) > timeout / 4 ||
+         (state_->relay && state_->relay->get_host_queueing_delay(peer) > timeout / 3) ||
          (streams != nullptr &&
           streams->get_backlog_progress_time() > state_->context.now - timeout);
 }

@@ -3,7 +3,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "transport/idle_strategy.h"
 
@@ -15,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSocketPollInterval = 100us;
 constexpr Duration kMaxSleepDuration = 100ms;
 constexpr Duration kHostActivityTimeout = 50ms;
+constexpr Duration kMinNoticeDelay = 20ms;
 
 TransportConfig replace_node_id(TransportConfig config, NodeId node_id) {
   config.node_id = node_id;
@@ -35,13 +35,16 @@ bool HostRelay::run_once(TimePoint now) {
   context_.now = local_context_.now = now;
   const bool has_local_input = receive_local_messages();
   const bool has_remote_input = receive_remote_messages();
+  if (now >= next_notice_time_) {
+    send_congestion_notices();
+  }
   flush_local_output();
   flush_remote_output();
   return has_local_input || has_remote_input;
 }
 
 RemoteHost& HostRelay::find_or_add_host(const SocketAddress& address) {
-  RemoteHost*& host = hosts_by_address_[std::bit_cast<AddressKey>(address.storage)];
+  RemoteHost*& host = hosts_by_address_[make_address_key(address)];
   if (host == nullptr) {
     const auto local_address = SocketAddress::parse_address(context_.config.address);
     host = &hosts_.emplace_back(context_, udp_, local_address.value(), address);
@@ -97,7 +100,7 @@ void HostRelay::handle_remote_message(const InboundMessage& message) {
   const auto* source = reader.read_value<RelayMessageHeader>();
   if (source != nullptr && source->relay_address.has_valid_family()) {
     RemoteHost& host = find_or_add_host(source->relay_address);
-    host.record_sender(message.sender);
+    host.record_message(message.sender, source->queueing_delay_us * 1us);
     RelayMessageHeader header = *source;
     header.queueing_delay_us += host.get_queueing_delay() / 1us;
     while (const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes())) {
@@ -125,6 +128,22 @@ void HostRelay::deliver_envelope(Channel channel, const RelayMessageHeader& head
   }
 }
 
+void HostRelay::send_congestion_notices() {
+  next_notice_time_ = context_.now + kCongestionNoticeInterval;
+  is_congested_ = false;
+  for (const RemoteHost& host : hosts_) {
+    const RelayMessageHeader notice = host.make_congestion_notice();
+    if (notice.queueing_delay_us * 1us >= kMinNoticeDelay) {
+      is_congested_ = true;
+      for (auto& [node_id, writer] : writers_) {
+        if (!writer.has_backlog()) {  // A paused node must not collect them.
+          writer.write_message(Channel::kControl, {to_bytes(notice)});
+        }
+      }
+    }
+  }
+}
+
 void HostRelay::flush_local_output() {
   has_backlog_ = false;
   for (auto& [node_id, writer] : writers_) {
@@ -148,7 +167,8 @@ void HostRelay::flush_remote_output() {
 void HostRelay::wait_for_input() {
   const TimePoint deadline =
       std::min({context_.now + (has_backlog_ ? kRelayBacklogRetryInterval : kMaxSleepDuration),
-                next_flush_time_, udp_.get_deadline()});
+                next_flush_time_, is_congested_ ? next_notice_time_ : TimePoint::max(),
+                udp_.get_deadline()});
   if (deadline > context_.now && shared_memory_.begin_sleep()) {
     wait_until_readable({shared_memory_.get_descriptor(), udp_.get_descriptor()},
                         deadline - context_.now);

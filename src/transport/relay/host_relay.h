@@ -29,8 +29,6 @@ class HostRelay {
   const TransportCounters& get_counters() const { return context_.counters; }
 
  private:
-  using AddressKey = std::array<std::uint32_t, sizeof(SocketAddress) / sizeof(std::uint32_t)>;
-
   RemoteHost& find_or_add_host(const SocketAddress& address);
   bool receive_local_messages();
   void handle_local_message(const InboundMessage& message);
@@ -38,6 +36,7 @@ class HostRelay {
   void handle_remote_message(const InboundMessage& message);
   void deliver_envelope(Channel channel, const RelayMessageHeader& header,
                         const Envelope& envelope);
+  void send_congestion_notices();
   void flush_local_output();
   void flush_remote_output();
   void wait_for_input();
@@ -52,10 +51,12 @@ class HostRelay {
   std::vector<InboundMessage> messages_;
   boost::unordered_flat_map<NodeId, RelayMessageWriter> writers_;
   std::deque<RemoteHost> hosts_;
-  boost::unordered_flat_map<AddressKey, RemoteHost*> hosts_by_address_;
+  boost::unordered_flat_map<RelayAddressKey, RemoteHost*> hosts_by_address_;
   /// The hosts that share the datagram rate.
   int active_host_count_ = 0;
   TimePoint next_socket_poll_time_{};
+  TimePoint next_notice_time_{};
+  bool is_congested_ = false;
   TimePoint next_flush_time_ = TimePoint::max();
   bool has_backlog_ = false;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <vector>
 
@@ -7,7 +8,9 @@
 #include "transport/udp/udp_socket.h"
 
 // A message between a node and its host's relay is a RelayMessageHeader and one envelope, on the
-// envelope's channel. A message between two relays can have any number of envelopes.
+// envelope's channel. A message between two relays can have any number of envelopes. A header
+// without an envelope is a congestion notice to a node, which overtakes the backlog that it
+// reports.
 
 namespace flowring {
 
@@ -24,6 +27,12 @@ static_assert(sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader) + kMaxMessageS
 inline constexpr std::size_t kMaxRelayBacklogSize = std::size_t{16} << 20U;
 /// A shared memory reader does not signal that it has made room.
 inline constexpr Duration kRelayBacklogRetryInterval = std::chrono::microseconds(200);
+inline constexpr Duration kCongestionNoticeInterval = std::chrono::milliseconds(20);
+
+using RelayAddressKey = std::array<std::uint32_t, sizeof(SocketAddress) / sizeof(std::uint32_t)>;
+inline RelayAddressKey make_address_key(const SocketAddress& address) {
+  return std::bit_cast<RelayAddressKey>(address.storage);
+}
 
 /// Returns the node id under which the relay at `address` accepts shared memory links.
 NodeId compute_relay_node_id(const ClusterKey& cluster_key, const NodeAddress& address);

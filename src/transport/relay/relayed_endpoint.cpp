@@ -126,6 +126,11 @@ void RelayedEndpoint::take_envelopes(std::vector<InboundMessage>& messages) {
 void RelayedEndpoint::handle_relay_message(const InboundMessage& message) {
   ByteReader reader(message.bytes);
   const auto* source = reader.read_value<RelayMessageHeader>();
+  if (source != nullptr && reader.get_remaining_bytes().empty()) {
+    congestion_notices_[make_address_key(source->relay_address)] = {
+        std::chrono::microseconds(source->queueing_delay_us), context_.now};
+    return;
+  }
   const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes());
   if (source == nullptr || !envelope) {
     ++context_.counters.udp_dropped_malformed;
@@ -203,6 +208,17 @@ TimePoint RelayedEndpoint::get_deadline() const {
 Duration RelayedEndpoint::get_queueing_delay(NodeId peer) const {
   const RelayedLink* link = find_relayed_link(peer);
   return link == nullptr ? Duration{} : link->queueing_delay.get_current_delay(context_.now);
+}
+
+Duration RelayedEndpoint::get_host_queueing_delay(NodeId peer) const {
+  const RelayedLink* link = find_relayed_link(peer);
+  if (link == nullptr) {
+    return {};
+  }
+  const auto notice = congestion_notices_.find(make_address_key(link->destination.relay_address));
+  const bool is_recent = notice != congestion_notices_.end() &&
+                         context_.now - notice->second.time < 3 * kCongestionNoticeInterval;
+  return is_recent ? notice->second.delay : Duration{};
 }
 
 }  // namespace flowring

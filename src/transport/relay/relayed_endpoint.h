@@ -1,11 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "transport/data_reader.h"
 #include "transport/relay/relay_client.h"
+#include "transport/udp/delay_window.h"
 
 namespace flowring {
 
@@ -39,6 +41,8 @@ class RelayedEndpoint {
   std::size_t get_link_count() const { return links_.size(); }
   /// As MessageSink::get_queueing_delay().
   Duration get_queueing_delay(NodeId peer) const;
+  /// Returns the delay of a recent congestion notice for the host of `peer`, which may be silent.
+  Duration get_host_queueing_delay(NodeId peer) const;
 
  private:
   struct RelayedLink;
@@ -64,6 +68,7 @@ class RelayedEndpoint {
   std::vector<RelayedLink*> ticking_links_;
   /// Kept until the messages that were read from them are invalid.
   std::vector<std::unique_ptr<RelayedLink>> closed_links_;
+  std::map<RelayAddressKey, DelaySample> congestion_notices_;
   TimePoint next_tick_time_{};
 };
 

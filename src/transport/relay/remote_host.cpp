@@ -23,6 +23,7 @@ RemoteHost::RemoteHost(LinkContext& context, UdpEndpoint& udp, const SocketAddre
     : context_(context),
       udp_(udp),
       local_address_(local_address),
+      socket_address_(address),
       address_(address.to_node_address()) {}
 
 bool RemoteHost::add_envelope(Channel channel, const Envelope& envelope) {
@@ -44,7 +45,8 @@ bool RemoteHost::add_envelope(Channel channel, const Envelope& envelope) {
   return true;
 }
 
-void RemoteHost::record_sender(NodeId sender) {
+void RemoteHost::record_message(NodeId sender, Duration inbound_delay) {
+  inbound_delay_ = {inbound_delay, context_.now};
   // A frame of an earlier incarnation can arrive late, so only discovery replaces a known one.
   node_id_ = node_id_ == kNoNode ? sender : node_id_;
 }
@@ -127,6 +129,13 @@ void RemoteHost::send_batches(Duration min_interval) {
 
 Duration RemoteHost::get_queueing_delay() const {
   return queueing_delay_.get_current_delay(context_.now) + udp_.get_queueing_delay(node_id_);
+}
+
+RelayMessageHeader RemoteHost::make_congestion_notice() const {
+  const ReliableLink* link = udp_.find_streams(node_id_);
+  const Duration delay = get_queueing_delay() + inbound_delay_.get_current_delay(context_.now);
+  const bool is_moving = link != nullptr && link->get_silence(context_.now) < delay;
+  return {socket_address_, is_moving ? static_cast<std::uint32_t>(delay / 1us) : 0};
 }
 
 }  // namespace flowring

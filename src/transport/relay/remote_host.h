@@ -20,7 +20,7 @@ class RemoteHost {
   /// Returns false if the queue is full.
   bool add_envelope(Channel channel, const Envelope& envelope);
   /// Call for each message from this host.
-  void record_sender(NodeId sender);
+  void record_message(NodeId sender, Duration inbound_delay);
   /// Ignores the events of other hosts.
   void handle_peer_event(const PeerEvent& event);
 
@@ -30,6 +30,8 @@ class RemoteHost {
 
   /// Returns how long data lately waited in this queue and on the link.
   Duration get_queueing_delay() const;
+  /// Its delay is that of both directions. That of a cut link soon becomes 0.
+  RelayMessageHeader make_congestion_notice() const;
   TimePoint get_flush_time() const { return flush_time_; }
 
  private:
@@ -55,8 +57,10 @@ class RemoteHost {
   UdpEndpoint& udp_;
   NodeId node_id_ = kNoNode;
   DelaySample queueing_delay_;
+  DelaySample inbound_delay_;
   std::array<std::deque<Batch>, kChannels.size()> queues_;
   SocketAddress local_address_;
+  SocketAddress socket_address_;
   NodeAddress address_;
   /// Since when the relay has been unknown or has acknowledged nothing.
   TimePoint unreachable_time_ = TimePoint::max();

@@ -74,6 +74,38 @@ TEST_F(RelayTest, a_node_that_reads_nothing_delays_no_other) {
                                     [&] { return paused.data_messages.size() == unread_count; }));
 }
 
+TEST_F(RelayTest, silent_peer_is_congested_while_the_backlog_to_its_host_moves) {
+  using namespace std::chrono_literals;
+  constexpr Duration kTimeout = 60ms;
+  TestNode sender(make_config(0));
+  TestNode running(make_config(1));
+  const TestNode silent(make_config(1));
+  running.add_peer(sender);
+  ASSERT_TRUE(running.send_text(sender.id, "text"));
+  ASSERT_TRUE(
+      run_with_relays_until({&sender, &running}, [&] { return !sender.data_messages.empty(); }));
+  sender.add_peer(silent);
+  ASSERT_TRUE(sender.send_text(silent.id, "text"));
+
+  TimePoint now = Clock::now();  // Simulated from here on.
+  const auto is_congested_after = [&](int step_count, Duration step_duration, bool is_cut) {
+    for (; step_count > 0; --step_count) {
+      sender.send_text(silent.id, "text");
+      sender.transport.transmit_output(now);
+      if (!is_cut) {
+        relays[1]->run_once(now);
+      }
+      now += step_duration;
+      relays[0]->run_once(now);
+      sender.transport.receive_input(now);
+    }
+    return sender.transport.is_congested(silent.id, kTimeout);
+  };
+  EXPECT_FALSE(is_congested_after(1500, 1ms, false));
+  EXPECT_TRUE(is_congested_after(10, 50ms, false));
+  EXPECT_FALSE(is_congested_after(5, 50ms, true));
+}
+
 TEST_F(RelayTest, finds_a_relay_whose_predecessor_announced_no_exit) {
   // A plain node takes the relay's port. It has no link when it exits, so it tells nobody.
   relays[1].reset();
