@@ -32,6 +32,7 @@ class ControlChannel {
 
   /// Returns whether output for `peer` waits for room in its link.
   bool is_blocked(NodeId peer) const { return output_queues_.contains(peer); }
+  Duration get_queueing_delay(NodeId peer) const { return sink_.get_queueing_delay(peer); }
   /// Discards the partial input and the queued output of `peer`.
   void forget_peer(NodeId peer);
 

@@ -40,6 +40,13 @@ struct Transport::State {
         shared_memory(context) {}
 
   Link* find_or_open_link(NodeId peer);
+  Duration get_link_delay(NodeId peer) const {
+    return std::max(udp.get_queueing_delay(peer),
+                    relay ? relay->get_queueing_delay(peer) : Duration{});
+  }
+  Duration get_host_delay(NodeId peer) const {
+    return relay ? relay->get_host_queueing_delay(peer) : Duration{};
+  }
   void poll_sockets();
   void remove_closed_routes();
   void publish_events();
@@ -205,14 +212,13 @@ bool Transport::send_message(NodeId peer, Channel channel, std::initializer_list
 }
 
 Duration Transport::get_queueing_delay(NodeId peer) const {
-  return std::max(state_->udp.get_queueing_delay(peer),
-                  state_->relay ? state_->relay->get_queueing_delay(peer) : Duration{});
+  return std::max(state_->get_link_delay(peer), state_->get_host_delay(peer));
 }
 
 bool Transport::is_congested(NodeId peer, Duration timeout) const {
   const ReliableLink* streams = state_->udp.find_streams(peer);
-  return get_queueing_delay(peer) > timeout / 4 ||
-         (state_->relay && state_->relay->get_host_queueing_delay(peer) > timeout / 3) ||
+  // A host's delay does not show that `peer` is running, so it must be longer.
+  return state_->get_link_delay(peer) > timeout / 4 || state_->get_host_delay(peer) > timeout / 3 ||
          (streams != nullptr &&
           streams->get_backlog_progress_time() > state_->context.now - timeout);
 }
