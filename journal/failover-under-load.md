@@ -97,7 +97,9 @@ noisier guest, none with a refusal:
 - "A 10 ms suspicion timeout will bring a pause under 50 ms": at 160 M packets/s the median round trip of
   seven pauses was 43 ms and the worst 84, against 50 and 67 for five pauses with 16 ms. Not adopted.
 
-## What remains
+## What remained
+
+`failover-stalls.md` continues from here, and corrects the first two items.
 
 - A pause still misses 50 ms. Its repair arrives after 22-25 ms. An interface card then takes 200-300 ns per
   withheld packet, in one cycle, to mark, sort and send them, and the successors need about 8 ms more.
