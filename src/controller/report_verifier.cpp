@@ -116,7 +116,7 @@ TimePoint ReportVerifier::get_next_deadline(TimePoint now) const {
 void ReportVerifier::update_evidence(TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times();
-  extend_runnable_probes(now);
+  extend_expired_probes(now);
 }
 
 bool ReportVerifier::is_stale(const OverdueLink& link, TimePoint now) const {
@@ -148,9 +148,15 @@ void ReportVerifier::update_answer_times() {
   }
 }
 
-void ReportVerifier::extend_runnable_probes(TimePoint now) {
+void ReportVerifier::extend_expired_probes(TimePoint now) {
   const Settings& settings = state_.get_settings();
   for (auto& [node, probe] : probes_) {
+    if (now >= probe.deadline) {
+      const Duration delay =
+          std::min(channel_.get_queueing_delay(node), settings.suspicion_timeout);
+      probe.deadline =
+          std::max(probe.deadline, probe.send_time + settings.suspicion_timeout / 4 + delay);
+    }
     if (now < probe.deadline || probe.runnable_extension >= settings.max_hold / 4 ||
         !state_.is_reachable(node)) {
       continue;

@@ -81,7 +81,7 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
-  void extend_runnable_probes(TimePoint now);
+  void extend_expired_probes(TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
   Duration compute_congestion_allowance() const;

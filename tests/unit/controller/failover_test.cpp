@@ -79,6 +79,18 @@ TEST_F(FailoverTest, card_that_answers_the_probe_after_a_stall_is_not_suspected)
   EXPECT_EQ(get_state().get_version(), version);
 }
 
+TEST_F(FailoverTest, probe_deadline_includes_the_queueing_delay) {
+  start_cluster(6);
+  get_controller().queueing_delay = 15ms;
+  get_card(2).set_paused(true);
+  network_.run_for(40ms);
+  get_card(2).set_paused(false);
+  network_.run_for(100ms);
+  EXPECT_THAT(list_suspected_cards(), IsEmpty());
+  get_card(2).set_paused(true);
+  EXPECT_LE(measure_failover({2}), 55ms);
+}
+
 // A service card compiles its first policy on the polling thread, before its next heartbeat.
 TEST_F(FailoverTest, card_that_stalls_on_its_first_snapshot_is_not_suspected) {
   start_cluster(4);

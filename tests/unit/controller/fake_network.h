@@ -32,6 +32,9 @@ class FakeNode : public MessageSink {
   void remove_peer(NodeId /*peer*/) override {}
   void discover_peer(const NodeAddress& address) override;
   bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override;
+  Duration get_queueing_delay(NodeId /*peer*/) const override { return queueing_delay; }
+
+  Duration queueing_delay{};
 
  protected:
   virtual StateMachine& get_state_machine() = 0;
