@@ -92,8 +92,10 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
    10 ms gave delays under 60 ms, every 30 ms up to 1.6 s, and every 50 ms 36% refusals. `DelayWindow` counts the
    client's own lateness as queueing. [Since fixed](udp-link.md#a-client-that-polls-rarely).
 5. **A host with too little bandwidth is not failed over,** and its packets time out for as long as that lasts.
+   `status` now names its cards: see [failure-detection.md](failure-detection.md).
 6. The election can still alternate between two controllers once most cards are suspected. Fix 1 removes the
    one way that was observed. By reading, a cut of only the outbound UDP of the leader's host is another; it was not tested.
+   Since reproduced and fixed: see [failure-detection.md](failure-detection.md).
 
 ### Where the audit was wrong
 

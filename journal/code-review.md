@@ -110,9 +110,9 @@ is now a fixture. The etcd one is too large, so that check was by hand.
 ### Left as it is
 
 - A partition that is rolled back and then declared lost counts twice in `lost_partition_count`.
-- A cluster that ends without `down` leaves its 128 KiB `cpu_load_file` until the next boot.
+- A cluster that ends without `down` leaves its 128 KiB `cpu_load_file` until the next boot. Since fixed.
 - `RelayedEndpoint` and `UdpEndpoint` keep one number for each peer incarnation that they have ever had.
-- `failure_detector.cpp` has 453 lines, and both probes members and decides on rejoins.
+- `failure_detector.cpp` has 453 lines, and both probes members and decides on rejoins. Since split.
 
 ### Changes to tests since 0.1.0
 
@@ -131,3 +131,36 @@ is now a fixture. The etcd one is too large, so that check was by hand.
 | `deferred_packets_test`, `classifier_test`, `request_pool_test`, client tests, the IPv6 hash value | Yes. They add cases or follow a changed interface |
 | The simulator waits for delayed appends, and for balance again before its last check | Yes. An append in transit is still a fault, and no bound changed |
 | The relayed case of `control_message_overtakes_a_full_data_channel` | It raced with the relay thread, and failed 4 of 100 runs under ASan. It now steps the relays itself, with the same bound |
+
+## Second reading of the relay tests and the simulator's harness
+
+A reader who wrote none of them checked these edits between 2a43fa6 and bfbc8eb.
+
+| Change | As strict as before? |
+|---|---|
+| A rollback replaces some declared losses | **No.** A loss needed a dead holder, but a rollback needed none, and it excuses undone writes. It now needs one |
+| The second wait for recovery before the balance check | **No.** It excused a suspicion at any time after the faults. One that comes over `heartbeat_timeout_ms` after the recovery now fails |
+| The 60 ms wait for appends with an unknown outcome | Yes. Traffic and its checks continue meanwhile |
+| Single faults restart a card in place of draining it, from three cards on | Stricter. Drains still occur as their own command |
+| Rollback states in the history check | Yes. They replace the excuse of any missing record |
+| A restarted controller remembers the cluster's start | Yes for the product's behaviour. A controller that loses its data directory is not simulated |
+| `messages_for_different_nodes_share_a_datagram` sends 100 messages to each node | **No.** One datagram for each node would pass. A further test sends one message to each of 20 nodes |
+| The relay's malformed input is sent over a link, not as raw datagrams | Yes. Raw datagrams now reach the `UdpEndpoint` that `udp_security_test` covers |
+| `rejects_malformed_bodies` accepts 64 more bytes | It follows the format, which has room for the relay's headers |
+| `transport_test` for relayed links; `down --no-wait` | Yes. The bounds of the older kinds of link are unchanged |
+
+The product passes both restored checks in 5,000 seeds.
+
+## One reader for all links
+
+UDP and relayed links had their own copy of the cycle budget, in which small messages waited behind a
+backlog. All links now use `DataReader`. The figures are M packets/s of 6 + 4 cards on UDP at MTU 9,000, in
+closed loops of 2 s on 16 noisy cores, alternating.
+
+| Version | Old reader | New reader |
+|---|---|---|
+| One message of each link at a time, as on shared memory | 50.5, 48.6, 52.7 | 41.9, 43.4, 41.6 |
+| One link after another, two full messages each | 48.0, 47.8, 49.5 | 45.6, 44.1, 44.5 |
+| Three full messages each (kept) | 51.2, 49.3, 49.5 | 38.3, 47.0, 51.7 |
+
+On shared memory, 20 + 6 cards gave 225, 236 and 237 before, and 232, 242 and 236 after.

@@ -38,3 +38,38 @@ An etcd election would add a second mechanism that SQLite and the simulator lack
 The cost is the last two rows of the table: within `max_hold_ms`, but far above 50 ms. A shorter `heartbeat_interval_ms` shortens both.
 
 3,000 seeds of random crashes, pauses, cuts, joins and appends with unknown outcome converge to one history; 100 run in CI. Seven single mutations (among them the stall discount, the probe window, the join echo and the quorum) each fail at least one named test.
+
+## A leader that can only receive
+
+The audit suspected it, and a test confirmed it. With only the outbound UDP of its host cut, the leader kept etcd and still got the other hosts' heartbeats and reports. So it did not count itself as cut off, but none of its probes arrived. With 3, 4 and 6 simulated hosts it suspected most remote service cards in one entry. In network namespaces, the cluster then decided nothing until the generator gave up after 15 s.
+
+Only a probe reply now shows that another host is reachable. Each host is probed at the card that was heard last, because its first card may be the failed one. Both tests fail without the change.
+
+## Cards that are slow but answer
+
+A card with 8% of a core, or a host with 100 Mbit/s, lets packets time out for as long as that lasts. Any suspicion is safe for the records, so the question is only whether a failover helps. No rule was built; these judgements are from the protocol.
+
+| Rule | Judgement |
+|---|---|
+| Suspect a card whose packets keep timing out | Overload and a hot connection look the same. The replica inherits the load, and fails next. |
+| The same, if it also decides far fewer packets than the median card | Tells it from overload, but flaps. Without load the card looks healthy, so it rejoins, and the back-off ends at 16 s. Each cycle copies its records twice, once through the slow link. |
+| The same, and keep it out until an operator resumes it | A neighbour's burst costs a card for good, and healthy guests already differ by a factor of two. A cause that moves, such as a backup job, removes host after host. |
+| Drain it | Needs the CPU time or bandwidth that it lacks. |
+| Name it, and let the operator decide (chosen) | Cannot make anything worse. |
+
+Each interface card samples the age of its oldest unanswered packet per link, on its existing tick. A link is slow when ages over 50 ms recur for more than a second, which a failover does not cause. The interface card of a slow host sees every remote card as slow, so one that lists most service cards is named itself, and its list is ignored. Packets that wait for a replica do not count, or one slow card would get all its owners named.
+
+## Saturated links looked failed
+
+Sixty-four saturated hosts had four wrong suspicions, three of them of interface cards. Six namespaces with links of 60 Mbit/s and 1 ms, relays, a 150 ms timeout and closed loops gave the same reasons. There were two causes:
+
+- A card learned the queueing delay only from its peer's messages, which waited in that very queue. When a backlog grew suddenly, the last sample was small. The relay now tells its cards every 20 ms which hosts are congested, on the control channel.
+- A probe had 37 ms, and a saturated link is regulated to 30 ms of queueing. Its deadline now includes the queueing delay.
+
+| Version | Wrong suspicions in each run, on a busy machine |
+|---|---|
+| Before | 13, 7, 16 |
+| Congestion notices, alternating with the above | 2, 0, 1; later 3, 1, 1, 0 |
+| And the longer deadline | 0, 0, 0, 1 |
+
+The cost: while a host's delay stays above a third of the timeout, a paused card on it is found only by its missing heartbeats.

@@ -55,6 +55,21 @@ TEST_F(RelayTest, messages_for_different_nodes_share_a_datagram) {
   EXPECT_LT(counters.udp_datagrams_sent, counters.relay_frames_sent / 10);
 }
 
+TEST_F(RelayTest, single_messages_for_many_nodes_share_a_datagram) {
+  TestNode sender(make_config(0));
+  std::deque<TestNode> receivers;
+  while (receivers.size() < 20) {
+    TestNode& receiver = receivers.emplace_back(make_config(1));
+    receiver.duty_cycle.run_once();
+    sender.add_peer(receiver);
+    ASSERT_TRUE(sender.send_text(receiver.id, "text"));
+  }
+  ASSERT_TRUE(run_with_relays_until({&sender, &receivers.back()},
+                                    [&] { return !receivers.back().data_messages.empty(); }));
+  const TransportCounters& counters = relays[0]->get_counters();
+  EXPECT_LT(counters.udp_datagrams_sent, counters.relay_frames_sent);
+}
+
 TEST_F(RelayTest, a_node_that_reads_nothing_delays_no_other) {
   TestNode sender(make_config(0));
   TestNode paused(make_config(1));
