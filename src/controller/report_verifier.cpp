@@ -28,7 +28,7 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoi
   const bool is_credible =
       state_.is_reachable(reporter) && replies_[peer].last_time < now - timeout;
   start_probe(peer, is_credible ? timeout / 4 : timeout, now);
-  if (Probe& probe = probes_.at(peer); probe.send_time == now) {
+  if (Probe& probe = probes_.at(peer); !std::exchange(probe.is_reported, true)) {
     probe.was_runnable = is_runnable_(*state_.find_member(peer));
   }
   if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&

@@ -56,6 +56,8 @@ class ReportVerifier {
     TimePoint deadline;
     int extension_count = 0;
     Duration runnable_extension{};
+    /// Another card has reported it. The probe may be older, if the card was itself a reporter.
+    bool is_reported = false;
     bool was_runnable = false;
     /// The other cards of its host were probed at the same time.
     bool includes_siblings = false;
