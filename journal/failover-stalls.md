@@ -57,6 +57,22 @@ the mean is 1.2-1.4 ms, 1-3% of the partitions exceed 5 ms, and the worst of a r
 an unmoved stall. **The 5 ms limit is missed.** The pause includes any stall of either card. Three quarters
 of the slow ones belong to removals, whose new owners lack every idle age; sending those ahead was not built.
 
+## Results
+
+`bench/run.py T7 --rate 150M --events 3 --roles service --warm-up 5 --connections 20M --capacity 72M`, with
+SQLite and default settings, on a slower, idle guest. Cells are the worst event of three alternating runs, in
+ms. The new commit also has other changes. Nothing was refused.
+
+| Commit | Crash | Pause | Return | Pause, round trip | Return, round trip |
+|---|---|---|---|---|---|
+| bfbc8eb | 54, 59, 22 | 260, 158, 60 | 222, 94, 24 | 57, 103, 52 | 20, 21, 20 |
+| b28a64d | 39, 13, 29 | 120, 58, 106 | 79, 25, 45 | 39, 42, 41 | 39, 24, 44 |
+| b28a64d, first 0.1 s | 23, 11, 22 | 42, 47, 52 | | | |
+
+The round trip of returns became worse, for an unknown reason. One run of `T6-T7 --rate 167M --events 3 --store
+etcd` on the chassis gave 21 ms for a crash, 44 for a pause, 21 for a removal, at most 20 for an interface card,
+and 110 for an addition, whose round trip was 29.
+
 ## Wrong guesses
 
 - "The interface card must re-send in steps, oldest first." It already sends the oldest first, and much of its
@@ -66,7 +82,8 @@ of the slow ones belong to removals, whose new owners lack every idle age; sendi
 - "The planner stalls the chassis for 30 ms." It takes 9 ms.
 - With the 10 ms timeout, one or two cards were wrongly suspected while a chassis filled. Counting state `D`
   as runnable did not stop that. A card that was runnable when probed now gets one more quarter timeout,
-  because its reply may be unread.
+  because its reply may be unread. One more wrong suspicion followed; the sample had been skipped for a card
+  that was already being probed as a reporter. That this was the cause is unproven.
 
 ## What remains
 
