@@ -82,8 +82,8 @@ and 110 for an addition, whose round trip was 29.
 - "The planner stalls the chassis for 30 ms." It takes 9 ms.
 - With the 10 ms timeout, one or two cards were wrongly suspected while a chassis filled. Counting state `D`
   as runnable did not stop that. A card that was runnable when probed now gets one more quarter timeout,
-  because its reply may be unread. One more wrong suspicion followed; the sample had been skipped for a card
-  that was already being probed as a reporter. That this was the cause is unproven.
+  because its reply may be unread. Two of the next three fills still had one. Of 57,776 samples of a probed
+  card's state, 68 found it asleep, so a sleeping card now gets that time too. This last change is unmeasured.
 
 ## What remains
 

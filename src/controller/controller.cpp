@@ -222,7 +222,7 @@ class Controller::Implementation {
       failure_detector_.reset();
     } else if (!failure_detector_) {
       failure_detector_.emplace(config_.member.node_id, state_, peers_, channel_,
-                                config_.is_runnable, now);
+                                config_.read_process_state, now);
     }
     request_immediate_decision();
   }

@@ -8,6 +8,7 @@
 #include "cluster/cluster_state.h"
 #include "cluster/member_config.h"
 #include "controller/admin.h"
+#include "controller/process_state.h"
 #include "controller/store_request.h"
 #include "wire/state_machine.h"
 
@@ -43,9 +44,8 @@ struct ControllerConfig {
   std::uint32_t snapshot_interval = 1024;
   /// How long GetStatusCommand waits for a silent member.
   Duration status_timeout = std::chrono::milliseconds(300);
-  /// Returns true if the member's process is known to be running or waiting for a CPU. Such a
-  /// member gets longer to answer a probe: it is late, not paused or cut off.
-  std::function<bool(const Member&)> is_runnable = [](const Member&) { return false; };
+  /// A runnable member gets longer to answer a probe: it is late, not paused or cut off.
+  ProcessStateReader read_process_state = [](const Member&) { return ProcessState::kUnknown; };
 };
 
 /// Something that an operator wants in the log, such as a suspicion with its reason.

@@ -17,13 +17,12 @@ class FailureDetector {
  public:
   /// The references must outlive the detector. Silence before `now` does not count.
   FailureDetector(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
-                  ControlChannel& channel, std::function<bool(const Member&)> is_runnable,
-                  TimePoint now)
+                  ControlChannel& channel, ProcessStateReader read_process_state, TimePoint now)
       : self_(self),
         state_(state),
         peers_(peers),
         rejoin_policy_(state, peers),
-        verifier_(self, state, peers, rejoin_policy_, channel, std::move(is_runnable)),
+        verifier_(self, state, peers, rejoin_policy_, channel, std::move(read_process_state)),
         host_monitor_(self, state, peers, channel),
         observation_time_(now) {}
 

@@ -29,7 +29,8 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoi
       state_.is_reachable(reporter) && replies_[peer].last_time < now - timeout;
   start_probe(peer, is_credible ? timeout / 4 : timeout, now);
   if (Probe& probe = probes_.at(peer); !std::exchange(probe.is_reported, true)) {
-    probe.was_runnable = is_runnable_(*state_.find_member(peer));
+    // The probe wakes a sleeping card.
+    probe.was_runnable = read_process_state_(*state_.find_member(peer)) != ProcessState::kUnknown;
   }
   if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&
       !std::exchange(probes_.at(peer).includes_siblings, true)) {
@@ -162,7 +163,8 @@ void ReportVerifier::extend_expired_probes(TimePoint now) {
       continue;
     }
     // A card that has only just begun to sleep may have sent a reply that is still unread.
-    const bool is_runnable = is_runnable_(*state_.find_member(node));
+    const bool is_runnable =
+        read_process_state_(*state_.find_member(node)) == ProcessState::kRunnable;
     if (std::exchange(probe.was_runnable, is_runnable) || is_runnable) {
       probe.deadline = now + settings.suspicion_timeout / 4;
       probe.runnable_extension += settings.suspicion_timeout / 4;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/control_channel.h"
+#include "controller/process_state.h"
 #include "controller/rejoin_policy.h"
 
 namespace flowring {
@@ -21,13 +22,13 @@ class ReportVerifier {
   /// The references must outlive the verifier.
   ReportVerifier(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
                  const RejoinPolicy& rejoin_policy, ControlChannel& channel,
-                 std::function<bool(const Member&)> is_runnable)
+                 ProcessStateReader read_process_state)
       : self_(self),
         state_(state),
         peers_(peers),
         rejoin_policy_(rejoin_policy),
         channel_(channel),
-        is_runnable_(std::move(is_runnable)) {}
+        read_process_state_(std::move(read_process_state)) {}
 
   /// `reporter` must be a live member, and `peer` another, unsuspected one.
   void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
@@ -93,7 +94,7 @@ class ReportVerifier {
   const PeerRecordTable& peers_;
   const RejoinPolicy& rejoin_policy_;
   ControlChannel& channel_;
-  std::function<bool(const Member&)> is_runnable_;
+  ProcessStateReader read_process_state_;
   /// How often failed links caused suspicions since no partition was degraded.
   int link_suspicion_round_count_ = 0;
   std::map<NodeId, Replies> replies_;

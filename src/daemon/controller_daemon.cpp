@@ -137,12 +137,13 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.initial_settings = apply_setting_values({}, options.initial_settings);
     config.policy_override = bootstrap_files_.policy_text;
     config.setting_overrides = options.settings;
-    config.is_runnable = [host = config.member.address.host](const Member& member) {
+    config.read_process_state = [host = config.member.address.host](const Member& member) {
       const auto fields = member.address.host == host
                               ? read_process_fields(static_cast<int>(member.pid))
                               : std::vector<std::string>();
-      // "D" is a wait in the kernel, such as for another thread's page fault.
-      return !fields.empty() && (fields[0] == "R" || fields[0] == "D");
+      const std::string state = fields.empty() ? "" : fields[0];
+      if (state == "R" || state == "D") return ProcessState::kRunnable;
+      return state == "S" ? ProcessState::kSleeping : ProcessState::kUnknown;
     };
     return config;
   }

@@ -35,7 +35,7 @@ TEST_F(FailoverTest, paused_card_is_repaired_and_gets_its_partitions_back) {
 }
 
 TEST_F(FailoverTest, runnable_card_is_suspected_only_after_a_quarter_of_max_hold) {
-  config_.is_runnable = [](const Member&) { return true; };
+  config_.read_process_state = [](const Member&) { return ProcessState::kRunnable; };
   start_cluster(6);
   const RingVersion version = get_state().get_version();
   for (int stall_index = 0; stall_index < 10; ++stall_index) {
@@ -54,10 +54,10 @@ TEST_F(FailoverTest, runnable_card_is_suspected_only_after_a_quarter_of_max_hold
 TEST_F(FailoverTest, card_that_stops_being_runnable_gets_time_for_its_reply) {
   // The card resumes, replies and sleeps between the controller's last read and its check.
   int check_count = 0;
-  config_.is_runnable = [&](const Member&) {
-    if (++check_count < 20) return true;
+  config_.read_process_state = [&](const Member&) {
+    if (++check_count < 20) return ProcessState::kRunnable;
     get_card(2).set_paused(false);
-    return false;
+    return ProcessState::kSleeping;
   };
   start_cluster(6);
   const RingVersion version = get_state().get_version();
