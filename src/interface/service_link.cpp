@@ -196,10 +196,11 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
       (queueing_delay > max_hold / 4 && predict_queueing_delay(max_hold, now) > max_hold / 2)) {
     congestion_ = Congestion::kRefuseAll;
   } else {
-    // Refusals cannot shorten a queue that the clients' windows limit.
+    // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
+    // reaches kRefuseAll before it has grown.
     const bool has_grown = 2 * get_pending_count() > 3 * early_pending_count_;
-    congestion_ = has_grown && queueing_delay > max_opening_delay ? Congestion::kRefuseOpening
-                                                                  : Congestion::kNone;
+    const Duration max_delay = has_grown ? max_opening_delay : max_hold / 4;
+    congestion_ = queueing_delay > max_delay ? Congestion::kRefuseOpening : Congestion::kNone;
   }
 }
 

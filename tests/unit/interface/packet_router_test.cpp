@@ -210,6 +210,38 @@ TEST_F(RouterTest, closed_loop_behind_a_slow_card_refuses_nothing) {
   }
 }
 
+class LargeBufferRouterTest : public RouterTest {
+ protected:
+  LargeBufferRouterTest() : RouterTest(100 * kPacketCapacity) {}
+};
+
+TEST_F(LargeBufferRouterTest, flood_behind_the_backlog_of_a_stall_is_refused_before_other_packets) {
+  // The card answers 4 packets in 1 ms, in batches of 340. The backlog is that of 400 ms.
+  sink.blocked_peers = {kCardA};
+  std::vector<std::uint32_t> data_numbers;
+  for (int time_ms = 1; time_ms <= 4000; ++time_ms) {
+    now += 1ms;
+    for (int index = 0; index < (time_ms == 1 ? 1600 : 2); ++index) {
+      data_numbers.push_back(submit_packet(0));
+    }
+    for (int index = 0; index < 3; ++index) {
+      submit_packet(0, PacketKind::kTcpSyn);
+    }
+    if (time_ms % 85 == 0) {
+      sink.nearly_full_peers = std::exchange(sink.blocked_peers, {});
+      answer_all(receive_batch(kCardA), kAccept);
+    }
+    if (time_ms == 1000) {
+      data_numbers.clear();
+    }
+    router.record_activity(kCardA);
+    router.process_tick(now);
+    run_duty_cycle();
+  }
+  const auto is_refused = [&](std::uint32_t number) { return verdicts[number] == kOverload; };
+  EXPECT_EQ(std::ranges::count_if(data_numbers, is_refused), 0);
+}
+
 TEST_F(RouterTest, queue_that_drains_soon_after_a_stall_refuses_nothing) {
   for (const Duration stall_duration : {80ms, 300ms, 800ms}) {
     sink.blocked_peers = {kCardA};

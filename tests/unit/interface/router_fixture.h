@@ -33,7 +33,8 @@ class RouterTest : public testing::Test {
     std::vector<bool> resent_flags;
   };
 
-  RouterTest() {
+  explicit RouterTest(std::size_t packet_capacity = kPacketCapacity)
+      : router(HashKey{7}, packet_capacity, sink, sessions) {
     for (PartitionId partition = 0; partition < kTestPartitionCount; ++partition) {
       assignments[partition].term = 1;
       assignments[partition].owner.holder = partition < 2 ? kCardA : kCardB;
@@ -154,7 +155,7 @@ class RouterTest : public testing::Test {
   RecordingSink sink;
   FlowHasher hasher{HashKey{7}};
   ClientSessions sessions{sink};
-  PacketRouter router{HashKey{7}, kPacketCapacity, sink, sessions};
+  PacketRouter router;
 };
 
 }  // namespace flowring
