@@ -13,8 +13,7 @@ inline constexpr std::size_t kMaxHeapReserveSize = std::size_t{48} << 20U;
 void retain_freed_heap();
 
 /// Starts a background thread that faults in `size` <= kMaxHeapReserveSize free bytes of the
-/// calling thread's heap. Call retain_freed_heap() first. Throws std::system_error if no thread can
-/// start.
+/// calling thread's heap. Call retain_freed_heap() first. Does nothing if no thread can start.
 void prefault_heap(std::size_t size);
 
 }  // namespace flowring

@@ -31,15 +31,19 @@ void ActivePolicy::handle_state_change() {
 void ActivePolicy::start_compilation(const VersionedPolicy& policy) {
   staged_version_ = policy.version;
   staged_base_version_ = active_version_;
-  staged_change_ = std::async(uses_background_threads_ ? std::launch::async : std::launch::deferred,
-                              [previous_text = state_.get_active_policy().text, text = policy.text,
-                               is_new_thread = uses_background_threads_] {
-                                if (is_new_thread) {
-                                  move_thread_to_background();
-                                }
-                                return previous_text ? compile_policy_change(*previous_text, *text)
-                                                     : PolicyChange{compile_policy(*text), nullptr};
-                              });
+  // Constant, because libstdc++ would move from it again after a failed start of a thread.
+  const auto compile_change = [previous_text = state_.get_active_policy().text, text = policy.text,
+                               polling_thread_id = std::this_thread::get_id()] {
+    if (std::this_thread::get_id() != polling_thread_id) {
+      move_thread_to_background();
+    }
+    return previous_text ? compile_policy_change(*previous_text, *text)
+                         : PolicyChange{compile_policy(*text), nullptr};
+  };
+  // If no thread can start, the activation compiles. A host's cards would otherwise exit together.
+  staged_change_ = std::async(
+      uses_background_threads_ ? std::launch::async | std::launch::deferred : std::launch::deferred,
+      compile_change);
 }
 
 bool ActivePolicy::poll_compilation() {
