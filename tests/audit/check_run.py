@@ -4,6 +4,7 @@
 import argparse
 import gc
 import json
+import math
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -11,11 +12,14 @@ from pathlib import Path
 
 from cluster_checks import check_event, check_idle_status, check_report, get_max_delay_ms
 from connection_checks import ConnectionChecker
+from policy_loads import DenialChecker
 from recording import Violation, parse_history, parse_listing
 
 MAX_EXAMPLE_COUNT = 3
 # Faster packets are omitted from the search for each event's longest delay.
 MIN_REPORTED_DELAY_NS = 5_000_000
+# Counted, but permitted by docs/guarantees.md.
+DOCUMENTED_EXCEPTIONS = {"denial_reverted"}
 AVAILABILITY_CHECKS = {"packet_timed_out", "refused_unavailable", "saved_packet_refused",
                        "generator_unanswered_packet_count", "generator_refused_saved_packet_count"}
 
@@ -37,10 +41,13 @@ def find_violations(directory: Path, allows_load_refusals: bool) -> Iterator[Vio
                 records[key] = record
     slow_packets, saved_packet_count = [], 0
     for key, packets in connections.items():
-        checker = ConnectionChecker(packets, run["settings"])
+        denial = DenialChecker(packets, run["policy_loads"])
+        yield from denial.check_verdicts()
+        checker = ConnectionChecker(denial.list_earlier_packets(), run["settings"])
         yield from (violation for violation in checker.check_verdicts()
                     if not (allows_load_refusals and violation.check == "refused_under_load"))
-        yield from checker.check_record(records.get(key), *run["listing_interval_ns"])
+        record_checker = checker if denial.denial_start_ns == math.inf else denial
+        yield from record_checker.check_record(records.get(key), *run["listing_interval_ns"])
         saved_packet_count += len(checker.saved_packets)
         # The scripted client has no core of its own, so its delays include its own stalls.
         if key in generated_connections:
@@ -78,7 +85,7 @@ def main() -> int:
             print(f"{violation.check}: {violation.detail}")
     print(f"violations: {dict(counts) or 'none'}")
     allowed_checks = AVAILABILITY_CHECKS if options.allow_unavailability else set()
-    return 1 if set(counts) - allowed_checks else 0
+    return 1 if set(counts) - allowed_checks - DOCUMENTED_EXCEPTIONS else 0
 
 
 if __name__ == "__main__":

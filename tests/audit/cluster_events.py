@@ -1,6 +1,7 @@
 """Faults and operator commands, applied through one host's cluster directory."""
 
 import json
+import math
 import os
 import random
 import select
@@ -9,14 +10,17 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
+from policy_loads import DENIABLE_PORTS, make_policy_text
 from recording import JsonObject
 
 COMMAND_TIMEOUT_S = 90
 REBALANCING_EVENTS = ("resize", "resize-interface", "reweight", "restart")
 FAULT_EVENTS = tuple(f"{action}-{role}" for action in ("kill", "pause", "throttle")
                      for role in ("service-card", "interface-card", "controller", "etcd"))
-EVENT_NAMES = (*REBALANCING_EVENTS, *FAULT_EVENTS, "reload-policy", "idle")
+POLICY_EVENTS = ("reload-policy", "deny-ports", "deny-ports-twice")
+EVENT_NAMES = (*REBALANCING_EVENTS, *FAULT_EVENTS, *POLICY_EVENTS, "idle")
 # A throttled process stays live, with about a tenth of its CPU time.
 THROTTLE_RUN_S = 0.0004
 THROTTLE_STOP_S = 0.005
@@ -49,6 +53,7 @@ def throttle_process(pidfd: int) -> None:
 class EventRunner:
     def __init__(self, executable: Path, directory: Path, seed: int) -> None:
         self.command_prefix = [str(executable), f"--directory={directory}"]
+        self.policy_loads: list[JsonObject] = []
         self._directory = directory
         self._random = random.Random(seed)
         self._enlarged_roles: set[str] = set()
@@ -108,14 +113,29 @@ class EventRunner:
         elif name == "restart":
             self.run_command("card", "restart", self._choose_local_id("service-card"))
         elif name == "reload-policy":
-            path = self._directory / "audit-policy.nft"
-            path.write_text(self.run_command("policy", "show") + "# Reloaded.\n")
-            self.run_command("policy", "load", path)
+            self._load_policy(self.run_command("policy", "show") + "# Reloaded.\n")
+        elif name.startswith("deny-ports"):
+            ports = self._random.sample(DENIABLE_PORTS, len(DENIABLE_PORTS) // 2)
+            self._deny_ports(ports)
+            if name == "deny-ports-twice":
+                self._deny_ports(ports[1:])
         elif name == "idle":
             time.sleep(1)
         else:
             self._inject_fault(*name.split("-", 1))
         return {}
+
+    def _load_policy(self, text: str) -> None:
+        with NamedTemporaryFile(suffix=".nft") as file:
+            Path(file.name).write_text(text)
+            self.run_command("policy", "load", file.name)
+
+    def _deny_ports(self, ports: list[int]) -> None:
+        text = make_policy_text(ports)
+        load = {"denied_ports": ports, "start_ns": time.monotonic_ns(), "end_ns": math.inf}
+        self.policy_loads.append(load)
+        self._load_policy(text)
+        load["end_ns"] = time.monotonic_ns()
 
     def _choose_local_id(self, role: str) -> int:
         """The two parts of an event get different processes."""

@@ -89,7 +89,8 @@ def record_load(runner: EventRunner, options: argparse.Namespace) -> JsonObject:
             report = json.loads(generator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
         finally:
             generator.kill()
-    return {"settings": json.loads(settings_json), "events": events, "report": report}
+    return {"settings": json.loads(settings_json), "events": events, "report": report,
+            "policy_loads": runner.policy_loads}
 
 
 def main() -> None:

@@ -19,11 +19,13 @@ from pathlib import Path
 from threading import Event
 
 from library_client import SEQUENCE_NUMBER, Descriptor, LibraryClient
+from policy_loads import DENIABLE_PORTS
 from recording import HISTORY_COLUMNS
 
 CONNECTION_INTERVAL_NS = 700_000
 POLL_TIMEOUT_NS = 2_000_000
 INGRESS_COUNT = 16
+DENIABLE_FRACTION = 0.5
 TIMEOUT_FRACTIONS = (0, 0, 0, 0.05, 0.3, 0.9, 0.97, 1.02)
 NETWORKS = [(ip_network("100.64.0.0/10"), ip_network("198.18.0.0/15")),
             (ip_network("2001:db8:1000::/36"), ip_network("2001:db8:a000::/36"))]
@@ -53,6 +55,8 @@ def run_connection(generator: random.Random, settings: Mapping[str, int]) -> Con
     client, server = (network[generator.randrange(network.num_addresses)].packed
                       for network in generator.choice(NETWORKS))
     protocol, port, steps = generator.choice(SCRIPTS + (IPV4_SCRIPTS if len(client) == 4 else []))
+    if (protocol, port, steps) in SCRIPTS and port != 53 and generator.random() < DENIABLE_FRACTION:
+        port = generator.choice(DENIABLE_PORTS)
     client_port = generator.randrange(1024, 65536)
     endpoints = {">": (client, server, client_port, port), "<": (server, client, port, client_port)}
     for names, timeout_name in steps:

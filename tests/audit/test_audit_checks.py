@@ -29,7 +29,7 @@ def run_checks(tmp_path):
     """Returns the failed checks of one connection. `states` are those of its listed records."""
     def run(packets=HANDSHAKE, states=("ESTABLISHED",), protocol="tcp", client="100.64.0.1",
             port=443, events=(), report=(), gauges=(), history_name="history.tsv",
-            allows_load_refusals=False):
+            allows_load_refusals=False, loads=()):
         lines, end_ns = ["\t".join(HISTORY_COLUMNS)], 0
         for packet in packets:
             send_ms, receive_ms, direction, kind, verdict, reason = packet.split()
@@ -46,6 +46,8 @@ def run_checks(tmp_path):
             "replied": state == "replied"}) for state in states))
         (tmp_path / "run.json").write_text(json.dumps({
             "settings": SETTINGS, "events": events, "listing_interval_ns": [end_ns, end_ns + 1],
+            "policy_loads": [{"start_ns": start_ms * 10**6, "end_ns": end_ms * 10**6,
+                              "denied_ports": ports} for start_ms, end_ms, ports in loads],
             "final_status": {"service_cards": [{"id": 1, "gauges": dict(gauges)}],
                              "interface_cards": []},
             "report": dict.fromkeys([*REPORT_COUNTS, "sent_packet_count"], 0) | dict(report)}))
@@ -131,6 +133,33 @@ def test_blocked_port_and_foreign_source_are_denied(run_checks):
 def test_permitted_refusal_has_no_effect(run_checks, later_packets, states, expected):
     packets = ["0 1 out syn refused overload", *later_packets]
     assert run_checks(packets, states, allows_load_refusals=True) == {expected} - {None}
+
+
+# A load is: start_ms, end_ms, denied_ports.
+DENIAL = (10, 20, [443])
+REVERSAL = (30, 40, [])
+
+
+@pytest.mark.parametrize("loads, later_packets, states, expected", [
+    ([DENIAL], ["15 25 in data accept established"], [], None),
+    ([DENIAL], ["9 11 in data drop unknown"], [], None),
+    ([DENIAL], ["8 9 in data drop unknown"], [], "saved_packet_dropped"),
+    ([(10, 20, [80])], ["21 22 in data drop unknown"], ["ESTABLISHED"], "saved_packet_dropped"),
+    ([(-9, -8, [443]), (-7, -6, [])], [], [], "record_lost"),
+    ([DENIAL], ["21 22 in data timeout unavailable"], [], "packet_timed_out"),
+    ([DENIAL], ["21 22 in data accept established"], [], "denied_packet_accepted"),
+    ([DENIAL, (20, 30, [443])], ["31 32 in data accept established"], [], "denied_packet_accepted"),
+    ([DENIAL], ["21 22 in data drop unknown"], ["ESTABLISHED"], "denied_record_listed"),
+    ([DENIAL, REVERSAL], ["41 42 in data accept established"], [], "denial_reverted"),
+    ([DENIAL, (11000, 11001, [])], ["11002 11003 in data accept established"], [],
+     "record_returned"),
+    ([DENIAL, REVERSAL], ["21 22 in data drop unknown", "41 42 in data accept established"], [],
+     "record_returned"),
+    ([DENIAL, REVERSAL], ["41 42 out syn accept new", "42 43 in syn_ack accept established"], [],
+     None),
+])
+def test_policy_loads(run_checks, loads, later_packets, states, expected):
+    assert run_checks([*HANDSHAKE, *later_packets], states, loads=loads) == {expected} - {None}
 
 
 def make_event(owned_count=100_000, replica_count=100_000, lost_partition_count=0, **fields):
