@@ -66,8 +66,10 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_del
       request_entries(*partition);
       queue.pacer.record_copy(queue.entry_count);
       if (partition->role != PartitionRole::kOwner) {  // Packets wait for a merge.
-        const NodeId source = state_.get_assignment(partition->id).owner.holder;
-        queue.network_pacer.record_copy(queue.entry_count, peers_.find_queueing_delay(source));
+        const Assignment& assignment = state_.get_assignment(partition->id);
+        queue.network_pacer.record_copy(queue.entry_count,
+                                        peers_.find_queueing_delay(assignment.owner.holder),
+                                        /*is_repair=*/assignment.replicas.size() < 2);
       }
       queue.requested.emplace_back(queue.unrequested.front()).request_time = now;
     }

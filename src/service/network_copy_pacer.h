@@ -24,7 +24,9 @@ class NetworkCopyPacer {
   Duration get_entry_interval() const;
 
   /// `queueing_delay` is that of the link for the `entry_count` entries, and absent within a host.
-  void record_copy(std::uint32_t entry_count, std::optional<Duration> queueing_delay);
+  /// With `is_repair` they restore a second copy, and may cause a longer queue.
+  void record_copy(std::uint32_t entry_count, std::optional<Duration> queueing_delay,
+                   bool is_repair = false);
 
  private:
   double get_rate_exponent() const;
@@ -35,6 +37,9 @@ class NetworkCopyPacer {
   double rate_exponent_ = 0;
   /// By how many targets the last queueing delay exceeded the target. Each halves the rate at once.
   double excess_delay_ratio_ = 0;
+  /// The queueing delay at the minimum rate. Copies do not cause it, so it raises the
+  /// target.
+  Duration base_delay_{};
 };
 
 /// Returns how long the sender of `entry_count` entries lets its link's queue drain. It never

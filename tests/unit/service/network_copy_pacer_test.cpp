@@ -55,6 +55,18 @@ TEST(NetworkCopyPacerTest, unused_rate_decays_and_congestion_stops_no_copy) {
   EXPECT_EQ(pacer.get_entry_interval(), initial_interval);
 }
 
+TEST(NetworkCopyPacerTest, delay_that_copies_do_not_cause_leaves_them_the_spare_bandwidth) {
+  for (const auto& [delay, is_repair, is_fast] :
+       {std::tuple(12ms, false, true), {22ms, false, false}, {22ms, true, true}}) {
+    NetworkCopyPacer pacer;
+    while (pacer.get_next_copy_time() < TimePoint(8s)) {
+      pacer.advance_time(pacer.get_next_copy_time() + 3ms);
+      pacer.record_copy(3000, delay, is_repair);
+    }
+    EXPECT_EQ(pacer.get_entry_interval() < 8us, is_fast) << delay / 1ms << " ms";
+  }
+}
+
 TEST(NetworkCopyPacerTest, copies_within_a_host_are_not_paced) {
   NetworkCopyPacer pacer;
   pacer.record_copy(1'000'000, std::nullopt);
