@@ -149,7 +149,8 @@ A reader who wrote none of them checked these edits between 2a43fa6 and bfbc8eb.
 | `rejects_malformed_bodies` accepts 64 more bytes | It follows the format, which has room for the relay's headers |
 | `transport_test` for relayed links; `down --no-wait` | Yes. The bounds of the older kinds of link are unchanged |
 
-The product passes both restored checks in 5,000 seeds.
+The product passes both restored checks of the simulator in 5,000 seeds. A mutation that rolls back
+without a death fails 6 of 261, and one that suspects an idle card 6 of 39.
 
 ## One reader for all links
 

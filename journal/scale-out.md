@@ -190,3 +190,52 @@ queueing delay did not explain. The cause of those is open.
 - Two runs reported 861,149 and 338,519 wrong verdicts. In both my driver stopped most hosts under
   live generators; the logs show the exits and the declared loss, and only generators that ran at
   that time were affected. That supports the first round's explanation of its 5,144.
+
+# Third round
+
+## Copies must yield to packets
+
+`experiments/slow_network` joins five namespaces by links of 200 Mbit/s and 1 ms, through a router in user
+space, because the kernel had no netem. Each has 3 + 1 cards and a relay, and 1 M connections load the links
+to 58%. One host's service cards are drained and resumed. Before any change, packets waited up to 270 ms:
+
+- A backfill started at 15 MB/s per card, and reacted only at 15 ms of queueing. A packet that meets a
+  transfer crosses about five queues.
+- Nothing paced a promotion, in which a long-standing replica becomes the owner. It sends every record's
+  idle age while packets wait, so only the controller can delay it. A drain consists largely of those.
+
+`NetworkCopyPacer` now starts slowly and regulates the queueing delay. Each card reports its rate in
+heartbeats, and the controller spaces its promotions by that. The machine was noisy: undisturbed intervals
+of 2 s had worst delays of 17 to 131 ms. So the median of the maxima of each 0.1 s is the steadier figure;
+undisturbed it was 10 to 18 ms.
+
+| Version, runs | Drain: worst; median; duration | Resume: worst; median; duration |
+|---|---|---|
+| Before, 4 | 169–205 ms; 44–61 ms; 1.5 s | 165–270 ms; 89 ms; 2.1 s |
+| Slow start at the sender too, target 10 ms, 3 | 51–63 ms; 21–23 ms; 2.4–3.0 s | 84–159 ms; 15–19 ms; 6.6–9.9 s |
+| The sender only pauses for a queue, 4 | 57–115 ms; 27–31 ms; 1.8–2.2 s | 56–267 ms; 19–28 ms; 2.8–3.1 s |
+| Target 6 ms, 4, alternating with 3 of the first row | 70–254 ms; 24–38 ms; 2.3–2.7 s | 41–91 ms; 22–26 ms; 3.0–3.3 s |
+| The target is added to the delay without copies (kept), 2 | 53–55 ms; 24–26 ms; 2.0 s | 79–154 ms; 21 ms; 3.0 s |
+
+The typical delay fell to between a half and a quarter, but **the worst is still over 50 ms**, and these runs
+cannot tell that from the machine's stalls. The pacing of promotions has no figure of its own. The slow start at the
+sender lost because requests reach one sender after another, so each started anew. My first drain included
+the interface card. Its client's packets then crossed the network twice, and waited up to 1.2 s.
+
+## 150 M connections on 12 hosts
+
+The first run, at 079858f and 21.6 M packets/s, failed in two ways. No verdict of 8.5 G was wrong.
+
+- The host with the least bandwidth, 183 MB/s, could not carry 147 MB/s of load. Without any event, packets
+  waited 3.2 s; over the run 3.1 M were refused and 229,274 timed out. `status` named exactly its five cards as slow.
+- **The fixed target of 6 ms was wrong.** A trial on four hosts had shown 1 to 3 ms of queueing before copies began, but
+  here the p50 was 15 ms, and copies stayed near the minimum rate. An added card got 31,000
+  records a second and was unfinished after 185 s. A host that missed its probes was suspected, and 290 partitions were
+  still degraded 50 s later.
+
+The pacer now measures the delay while it is at the minimum rate, and adds up to 12 ms of it to the target.
+Repairs get a target of 15 ms. The second run, in [docs/deployment.md](../docs/deployment.md), added the card in 34 s.
+It had other guests and two thirds of the packet rate, so it does not measure the change alone, and it had no repair.
+
+The 774 ms at the start of the growth to 1,024 cards was not reproduced. It coincided with the snapshots
+and leader changes of the mass join, which this round did not change.
