@@ -96,3 +96,19 @@ and 110 for an addition, whose round trip was 29.
 - On UDP, one client abandoned its session with one card every 30 ms for a while, with round trips of 100-145 ms.
   The cause is unknown.
 - Shared memory queues still fault in their deeper blocks at a link's first backlog.
+
+## The watchdog during a cold fill
+
+A chassis that fills on memory which the host has yet to back has page faults on every core. The first watchdog then
+moved cards all the time. M packets/s from the 6th second on, in single runs:
+
+| Variant | Rate | Timeouts |
+|---|---|---|
+| The first watchdog, two runs | 0.6-0.9, 1.5-3.4 | 760, 0 |
+| With page faults on any CPU | 1.9-2.4 | 0 |
+| Without the heap reserve | 1.0-1.6 | 81 |
+| No watchdog | 6.7-7.1 | 0 |
+| At most one move per card in 500 ms | 3.3-5.0 | 0 |
+
+The interval is now 800 ms, just below the period of the kernel thread's stalls. The first version also exposed the
+defect of `late-duplicates.md`.

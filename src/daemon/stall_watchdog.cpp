@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 /// A thread whose cycles are often a timeout apart is idle, or on a host without spare time.
 constexpr int kMinBusyTimeoutCount = 2;
+/// While page faults stall every CPU, frequent moves only make the stalls longer.
+constexpr Duration kMinMoveInterval = 800ms;
 /// Shorter than a card's, so that the watchdog preempts one.
 constexpr std::uint64_t kTimeSliceNs = 100'000;
 
@@ -41,12 +43,16 @@ void StallWatchdog::set_target_cpus(const std::vector<int>& cpus) {
 
 std::optional<int> StallWatchdog::restart_timer(TimePoint now) {
   if (now - std::exchange(restart_time_, now) >= timeout_) {
-    busy_start_time_ = now;
+    busy_start_time_ = std::max(busy_start_time_, now);
   } else if (now - busy_start_time_ >= kMinBusyTimeoutCount * timeout_) {
     set_timer(timeout_);
   }
   const int cpu = target_cpu_.exchange(kNoCpu);
-  return cpu == kNoCpu ? std::nullopt : std::optional(cpu);
+  if (cpu == kNoCpu) {
+    return std::nullopt;
+  }
+  busy_start_time_ = now + kMinMoveInterval;
+  return cpu;
 }
 
 void StallWatchdog::set_timer(Duration delay) const {

@@ -45,7 +45,7 @@ class StallWatchdog {
   const pid_t polling_thread_id_ = ::gettid();
   const FileDescriptor timer_;
   TimePoint restart_time_{};
-  /// Since this time, no interval between two cycles has reached `timeout_`.
+  /// Since this time, no interval between two cycles has reached `timeout_`. A move postpones it.
   TimePoint busy_start_time_{};
   std::atomic<int> target_cpu_ = kNoCpu;
   std::jthread thread_;
