@@ -61,7 +61,11 @@ TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
   } else if (!is_opening(value)) {
     return finish_transition(value);  // A retransmission.
   }
-  value.state = RecordState::kSynReceived;
+  // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
+  // handshake. No ACK follows those, so the half-open timeout would end an idle connection.
+  if (value.state != RecordState::kEstablished) {
+    value.state = RecordState::kSynReceived;
+  }
   record_acknowledgement(value, event.is_reversed, event.sequence);
   return finish_transition(value);
 }

@@ -56,6 +56,14 @@ TEST_F(TcpStateTest, simultaneous_open_establishes) {
   EXPECT_EQ(get_record().state, RecordState::kEstablished);
 }
 
+TEST_F(TcpStateTest, late_duplicates_of_the_handshake_do_not_shorten_the_timeout) {
+  complete_handshake();
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  EXPECT_EQ(send_from_server(kTcpSynAck, kClientSequence), "accept established");
+  advance_time(600);
+  EXPECT_EQ(send_from_server(), "accept established");
+}
+
 TEST_F(TcpStateTest, reused_tuple_outlives_time_wait) {
   complete_handshake();
   close_connection();
