@@ -30,11 +30,7 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
     return apply_override(timeouts.tcp_established_ms);
   }
   if (value.state > RecordState::kEstablished) {
-    // The state alone does not say that both sides have closed: a retransmitted FIN advances it.
-    const bool is_closed =
-        value.state == RecordState::kClosed ||
-        (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
-    return is_closed ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
+    return is_fully_closed(value) ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
   }
   if (value.state >= RecordState::kSynSent) {
     return timeouts.tcp_half_open_ms;

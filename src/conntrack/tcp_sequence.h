@@ -11,6 +11,8 @@ namespace tcp_flags {
 
 // Bits of `shared_flags`.
 inline constexpr std::uint8_t kFinSeenPair = 0x0C;
+/// Only in kEstablished, which has seen no FIN: packets are decided as in kSynReceived.
+inline constexpr std::uint8_t kRestarted = 0x04;
 inline constexpr std::uint8_t kSimultaneousOpen = 0x10;
 /// The last packet was a SYN that left the state unchanged. A SYN-ACK now restarts the connection.
 inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
@@ -29,6 +31,13 @@ inline constexpr std::uint8_t kInexactResetPair = 0x30;
 /// Returns the bit of `pair`, two adjacent bits, that belongs to a direction.
 constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed) {
   return static_cast<std::uint8_t>((pair & pair >> 1U) << static_cast<unsigned>(is_reversed));
+}
+
+/// Returns true after an RST, or after a FIN from each side. The state alone does not say that: a
+/// retransmitted FIN advances it.
+inline bool is_fully_closed(const RecordValue& value) {
+  return value.state == RecordState::kClosed ||
+         (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
 }
 
 /// Advances `max_ack`, unless `acknowledgement` is further ahead than TCP's largest window.

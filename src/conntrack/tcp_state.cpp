@@ -61,11 +61,7 @@ TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
   } else if (!is_opening(value)) {
     return finish_transition(value);  // A retransmission.
   }
-  // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
-  // handshake. No ACK follows those, so the half-open timeout would end an idle connection.
-  if (value.state != RecordState::kEstablished) {
-    value.state = RecordState::kSynReceived;
-  }
+  value.state = RecordState::kSynReceived;
   record_acknowledgement(value, event.is_reversed, event.sequence);
   return finish_transition(value);
 }
@@ -172,9 +168,7 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event) {
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
 }
 
-}  // namespace
-
-TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) {
+TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event) {
   const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck;
   if (is_aborted(value)) {
     return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;
@@ -189,6 +183,24 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
     default:
       return is_reset ? apply_reset(value, event) : apply_data(value, event);
   }
+}
+
+}  // namespace
+
+// Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
+// handshake. No ACK follows those, so the half-open timeout would end an idle connection.
+TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) {
+  const bool was_open = value.state >= RecordState::kEstablished && !is_fully_closed(value);
+  if (value.state == RecordState::kEstablished && has_shared_flag(value, tcp_flags::kRestarted)) {
+    value.state = RecordState::kSynReceived;
+    value.shared_flags &= ~tcp_flags::kRestarted;
+  }
+  const TransitionResult result = apply_linux_transition(value, event);
+  if (was_open && value.state == RecordState::kSynReceived) {
+    value.state = RecordState::kEstablished;
+    value.shared_flags |= tcp_flags::kRestarted;
+  }
+  return result;
 }
 
 }  // namespace flowring

@@ -231,7 +231,8 @@ class PacketDecider {
                                      key_.protocol != ip_protocol::kIcmpOf<Address> &&
                                      key_.low_port != kDnsPort && key_.high_port != kDnsPort
                                : value.state == RecordState::kEstablished &&
-                                     (value.shared_flags & tcp_flags::kLastWasIgnoredSyn) == 0;
+                                     (value.shared_flags &
+                                      (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) == 0;
     return is_stable && rules_.policy->get_established_rule_index() == decision_.rule_index &&
            find_rule(TrackingState::kEstablished, !event_.is_reversed).rule_index ==
                decision_.rule_index;

@@ -65,7 +65,8 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
     phase_ = Phase::kReset;
   } else if (packet.kind == PacketKind::kTcpSynAck) {
     if (phase_ == Phase::kSynSent || follows_ignored_syn_) {
-      phase_ = Phase::kSynReceived;
+      phase_ =
+          phase_ >= Phase::kEstablished && !is_closed() ? Phase::kEstablished : Phase::kSynReceived;
       has_fin_ = {};
     }
   } else if (packet.kind == PacketKind::kTcpFin && phase_ != Phase::kReset) {
@@ -100,9 +101,7 @@ Duration ConnectionModel::get_idle_timeout(const Timeouts& timeouts) const {
     case Phase::kEstablished:
       return milliseconds(timeouts.tcp_established_ms);
     default:
-      return milliseconds(phase_ == Phase::kReset || (has_fin_[0] && has_fin_[1])
-                              ? timeouts.tcp_closed_ms
-                              : timeouts.tcp_half_closed_ms);
+      return milliseconds(is_closed() ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms);
   }
 }
 

@@ -38,6 +38,7 @@ class ConnectionModel {
 
   /// A connection that was reset before any reply keeps a record, but acts as absent.
   bool has_connection() const { return has_record() && (phase_ != Phase::kReset || has_reply_); }
+  bool is_closed() const { return phase_ == Phase::kReset || (has_fin_[0] && has_fin_[1]); }
   Outcome open_connection(FlowType type, const Packet& packet);
   Outcome accept_packet(const Packet& packet);
   bool is_reopened_by(const Packet& packet) const;

@@ -64,6 +64,37 @@ TEST_F(TcpStateTest, late_duplicates_of_the_handshake_do_not_shorten_the_timeout
   EXPECT_EQ(send_from_server(), "accept established");
 }
 
+TEST_F(TcpStateTest, no_two_late_duplicates_end_a_half_closed_connection) {
+  for (const bool is_closed_by_client : {true, false}) {
+    const std::array packets = {
+        make_packet(true, kTcpSyn, 0), make_packet(false, kTcpSynAck, kClientSequence),
+        make_packet(true, kData, kServerSequence), make_packet(false, kData, kClientSequence),
+        make_packet(is_closed_by_client, kTcpFin, 0)};
+    for (std::size_t pair_index = 0; pair_index < packets.size() * packets.size(); ++pair_index) {
+      tracker_.records.clear();
+      for (const Ipv4Descriptor& packet : packets) {
+        send_packet(packet);
+      }
+      send_packet(packets.at(pair_index / packets.size()));
+      send_packet(packets.at(pair_index % packets.size()));
+      advance_time(239);
+      EXPECT_EQ(send_packet(packets.at(is_closed_by_client ? 3 : 2)), "accept established")
+          << "pair_index=" << pair_index;
+    }
+  }
+}
+
+TEST_F(TcpStateTest, restarted_connection_gets_the_verdicts_of_a_handshake_until_its_ack) {
+  complete_handshake();
+  send_from_client(kTcpSyn);
+  send_from_server(kTcpSynAck, kClientSequence);
+  send_from_server();
+  EXPECT_EQ(get_record().local_flags & RecordValue::kSteadyFlag, 0);
+  EXPECT_EQ(send_from_client(kTcpSynAck), "accept established");
+  send_from_client();
+  EXPECT_EQ(send_from_client(kTcpSynAck), "drop invalid");
+}
+
 TEST_F(TcpStateTest, reused_tuple_outlives_time_wait) {
   complete_handshake();
   close_connection();
