@@ -1,5 +1,62 @@
 # Independent audit of the promises
 
+## Third audit
+
+The auditor had written none of the code. The defects found by reading are in [code-review.md](code-review.md#third-review).
+
+**In 12 recordings with 19 G packets, 183 events, 130 policy loads and 24 host faults, no connection was lost, no packet
+timed out, and none was accepted while the policy denied it.** One packet of a connection that had been reset got a wrong verdict. The runs used
+16 vCPUs beside other heavy work, and hosts were network namespaces. Three ran at 7d832d6, with no finding but the first below. These are at 4d1a357:
+
+| Cards | Packets/s + flood | Events | Worst sampled delay: any event, rebalancing | Further findings |
+|---|---|---|---|---|
+| 7 + 4, beside earlier runs' checkers | 55 M, closed loop | 21 | 230 ms, 119 ms | Delay; balance; two repeated SYNs refused |
+| 24 + 6 on shared cores | 75 M + 2 M, closed loop | 21 | 126 ms, 13 ms | |
+| 5 + 3, etcd and UDP | 32 M, closed loop | 24 | 116 ms, 22 ms | Nine records missed by the sweep |
+| 7 + 4, beside earlier runs' checkers | 40 M | 20 | 603 ms, 603 ms | Delay |
+| The same without them | 40 M | 14 | 31 ms, 20 ms | |
+| 3 hosts and a client's | 25 M + 0.1 M, closed loop | 8, and 6 host faults | 935 ms | |
+| 4 hosts and a client's, with relays | 10 M + 0.05 M, closed loop | 7, and 10 host faults | 1,102 ms | One wrong verdict |
+| 4 + 6, overlapping pauses of all interface cards | 6 M | For 17 s | 46 ms | |
+| 4 + 2 | 1 M | 17 pairs of loads | 25 ms | |
+
+The recorder now denies open connections by small edits of 8,000 rules: a set element, a removed rule and a moved rule. With the
+retention filter's generation check removed, the last row had 879 accepted packets of denied connections. The generator noticed none.
+
+### Still open
+
+1. **A reverted denial spares idle connections.** A record is evaluated by its next packet or by the sweep, so 76 to 2,614
+   scripted connections of each run with loads continued after a later load. Nine had been denied for 11 to 14 s, longer than a sweep, while
+   partitions kept moving. Making each load wait for a complete sweep would delay the rollback of a mistake, so it is documented.
+2. **A late SYN reopened a closed connection.** It had entered a host as that was cut off, and was answered through another after
+   484 ms. The cut healed about when the client sent its RST. The client's next packet was `invalid` and the server's were accepted, as in
+   `SYN_SENT`. The duplicate itself was not observed. See [late-duplicates.md](late-duplicates.md#review).
+3. **Crowded cards are suspected while their tables fill.** Runnable cards went up to 191 ms without CPU time there. No connection was lost.
+
+   | Cores, cards | `suspicion_timeout_ms` | Suspicions in each run at peak load |
+   |---|---|---|
+   | 2, 4 + 2 | 240 | 0, 0 |
+   | 16, 4 + 2 | 10; 150 | 0; 0 |
+   | 16, 8 + 6 | 10 | 0 |
+   | 16, 38 + 10 | 10 | 1, 2, 0. The last run had 8 unanswered packets |
+   | 16, 38 + 10 | 160 | 0, 2. The last run had 108 unanswered packets and 12,735 refused connections |
+
+4. **Rebalancing exceeds 50 ms** if another process takes a part of a card's core.
+5. **One card held 18% more than its share** after two crashes in a row, with idle timeouts of 12 s. The cause was not determined.
+
+### The second audit's 62 lost connections
+
+That run cannot be examined any more, so it was repeated with an unsampled history and timeouts of 10 s.
+`experiments/idle_losses.py` bounds each lost connection's idle time by the send and receive times of its last two packets.
+
+| The generator's worker | Lost, by the generator and by the history | Certainly idle for 10 s | Certainly idle for less |
+|---|---|---|---|
+| Stopped for 6.4 s | 144 | 144 | 0 |
+| Starved of CPU time for 12 s | 96,936 | 96,259 | 0 |
+
+In the first run, the shortest idle time of a lost connection was 10.00002 s, and the longest of a surviving one 9.997 s. Keepalives
+are 4.5 s apart, so any lag over 5.5 s loses connections. The second run's other 677 have bounds on both sides of 10 s.
+
 ## Second audit
 
 The auditor had written none of the code, and read the changed packet path before running it. The first
@@ -102,7 +159,7 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
 - On an overloaded machine, the generator reported 62 lost connections, with `idle_limit_exceeded`: it was 6.4 s
   behind, and the timeouts were 10 s. None of them was in the sample, so the evidence is indirect. The same seed
   with the default timeouts lost none. In an unsampled run with late keepalives, it reported 2,611, and the checker
-  found that each had been idle for its timeout.
+  found that each had been idle for its timeout. [Since reproduced](#the-second-audits-62-lost-connections).
 - The checker took `LAST_ACK` after one re-sent FIN for a record without a cause.
 - It reports a close that the last reachable card did not store as a rollback. That exception is documented.
 - The scripted client's own stalls counted as rebalancing delay.

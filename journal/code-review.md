@@ -165,3 +165,32 @@ closed loops of 2 s on 16 noisy cores, alternating.
 | Three full messages each (kept) | 51.2, 49.3, 49.5 | 38.3, 47.0, 51.7 |
 
 On shared memory, 20 + 6 cards gave 225, 236 and 237 before, and 232, 242 and 236 after.
+
+## Third review
+
+A reader who wrote none of it read every change to `src/`, `tests/` and the benchmark drivers from bfbc8eb to 43435e8,
+except for some new unit tests. Libraries were judged without a new reading of their manuals. Each regression test failed before its fix.
+
+| # | Fault | Evidence | Fix |
+|---|---|---|---|
+| 13 | An interface card refused SYNs only behind a queue that had grown by half. One that started long reached the limit for all packets first, so a flood displaced saved connections' packets for as long as it lasted | 1,180 of 6,000 data packets refused, at half of the card's capacity | SYNs are also refused from a delay of 1/4 of `max_hold_ms`: none refused |
+| 14 | A card exited if it could not start the thread of the heap reserve or of the policy compiler. All cards of a host start those together | A default stack size that cannot be mapped | It does without the reserve, and compiles on the polling thread. The first fix crashed: libstdc++ moves from the function twice |
+| 15 | [Late duplicates](late-duplicates.md#review) still ended a half-closed connection | Two paused interface cards | See there |
+
+**The retention filter is sound.** Let rule A accept a query under the old policy, and D drop it under the new one.
+If A is gone or D is new, the filter has that rule. Otherwise D followed A and now precedes it, which the filter also
+records. If the old default accepted the query, D is new or the default has changed. A record gets a generation only from a
+policy that accepts it, and loses it on any move. No race was found in the stall watchdog. Priorities are raised only for
+sessions that Flowring itself starts. 0.1.0 had no `cpu_load_file`, and its directory still opens.
+
+| Change | As strict as before? |
+|---|---|
+| `standing_queue_refuses_syn...` became `growing_queue_refuses_syn...` | **No.** Nothing tested a long queue without growth any more, which hid fault 13. Its test restores that |
+| Simulator: padding rules for odd ports | Stricter. Loads now occur with and without a filter |
+| Simulator: a restarted connection stays established in the model | It follows fault 15. The reviewer wrote it, so it has had no second reader |
+| `network_copy_pacer_test`; the host isolation tests in their own file | Stricter: tighter bounds, and more cases |
+| `sizing_test`, `backlog_monitor_test`, `admission_control_test`, `failover_test` | Yes. They follow a value or an interface |
+| T1: three workers, and 10 s of warm-up | The same load and checks, on a machine with one core free. Its figure must say so |
+| T6 and T7: no check of etcd's health between rounds; the driver leaves the clients' cores | Yes. They inject no etcd fault |
+| T6: handoff pauses of the events only | It omits those of the fill. The maximum also restarts after 2 s without a transfer, but the count over 5 ms misses none |
+| Generator: overdue packets pass to other workers | Yes. Latency still counts from their due times |

@@ -24,3 +24,25 @@ fault at a time, and this needs two.
 | **An established record stays established, and forgets its sequence numbers** | Built |
 
 A real restart then keeps the long timeout, which the record had anyway.
+
+## Review
+
+That change had two gaps. A connection that was half-closed by then still returned to `SYN_RECV`, and expired after 10 s
+instead of 240 s. And `ESTABLISHED` judges a client's SYN-ACK and some RSTs differently: with half-closed connections
+included, one verdict of the random flows differed from Linux's. Such a record now has the flag `kRestarted`. It decides
+packets as `SYN_RECV` does, but expires, counts and is listed as `ESTABLISHED`. A `SYN_RECV` with a long timeout was not
+built, because it would occupy the quota of unconfirmed records for hours.
+
+`test_late_duplicates.py` produces steps 1 to 3 without a race: it cuts a card's links before it pauses the card.
+
+| Other late first attempts | Effect |
+|---|---|
+| Any two of a half-closed connection's packets | None on its survival, in all 50 ordered pairs |
+| A FIN | `LAST_ACK`, then `TIME_WAIT`, with the half-closed timeout |
+| A FIN, and a SYN after any further segment | Reopens the record, so the half-closed connection is lost. Not fixed: Linux gives the same verdicts |
+| A SYN after the close | A half-open record for 10 s, in which the client's late packets are `invalid` |
+| A whole handshake after the close | An established record until its timeout |
+| A FIN or RST after the tuple's reuse | Half-closes the new connection. The RST closes it only during its handshake, or if its sequence number fits |
+
+Only the first row is tested; the others follow from reading. Ending them all needs a fence: service cards would have to
+reject the packets of a session that its client has abandoned.
