@@ -38,8 +38,8 @@ retention filter's generation check removed, the last row had 879 accepted packe
    | 2, 4 + 2 | 240 | 0, 0 |
    | 16, 4 + 2 | 10; 150 | 0; 0 |
    | 16, 8 + 6 | 10 | 0 |
-   | 16, 38 + 10 | 10 | 1, 2, 0. The last run had 8 unanswered packets |
-   | 16, 38 + 10 | 160 | 0, 2. The last run had 108 unanswered packets and 12,735 refused connections |
+   | 16, 38 + 10 | 10 | 1, 2, 0. The last run had 8 timeouts |
+   | 16, 38 + 10 | 160 | 0, 2. The last run had 108 timeouts and 12,735 refused connections |
 
 4. **Rebalancing exceeds 50 ms** if another process takes a part of a card's core.
 5. **One card held 18% more than its share** after two crashes in a row, with idle timeouts of 12 s. The cause was not determined.

@@ -92,3 +92,9 @@ Seed 59915 at 443de7a never converged. A card was admitted, suspected and remove
 | 19126 | New cards had just been limited to fetching their snapshot from the leader. The leader died after admitting three, which could not vote without the log, so none was elected | Any controller that knows no leader offers the log |
 
 [planned-stops.md](planned-stops.md) has the death of the last reachable card, which this entry had left unfixed.
+
+## Seed 67769
+
+A restart was prepared for a card that had just died. Its new incarnation joined before the command ended, and the command
+reported success for the dead one. The caller then stopped an undrained card, and a second fault left one card of three, which
+refused a connection. The command now follows the card id, and fails if that card is active again.

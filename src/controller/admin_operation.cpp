@@ -1,6 +1,7 @@
 #include "controller/admin_operation.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include <fmt/core.h>
@@ -157,6 +158,9 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
     if (!start_time_) {
       nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), state_);
+      for (const NodeId node : nodes_) {
+        card_ids_[node] = state_.find_member(node)->card_id;
+      }
       if (!is_forced()) {
         check_controllers();
         check_removal(nodes_, command_.mode, state_, context_.peers);
@@ -179,13 +183,15 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
 
   Completion poll_completion(TimePoint now) override {
     for (const NodeId node : nodes_) {
-      const Member* member = state_.find_member(node);
+      // The caller will stop the card, so an incarnation that has joined meanwhile counts too.
+      const Member* member =
+          removes_members() ? state_.find_member(node) : state_.find_card(card_ids_.at(node));
       if (member == nullptr || (member->role == MemberRole::kController && !removes_members())) {
         continue;
       }
       if (member->state == MemberState::kActive) {
         throw std::invalid_argument(
-            fmt::format("another command resumed {}", format_member_name(*member)));
+            fmt::format("another command resumed or restarted {}", format_member_name(*member)));
       }
       if (removes_members() ||
           (member->state == MemberState::kDraining &&
@@ -238,6 +244,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
 
   std::optional<TimePoint> start_time_;
   std::set<NodeId> nodes_;
+  std::map<NodeId, CardId> card_ids_;
 };
 
 class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {

@@ -153,6 +153,16 @@ TEST_F(AdminTest, restart_of_one_of_three_cards_keeps_two_copies_and_its_weight)
   }
 }
 
+TEST_F(AdminTest, drain_of_a_dead_card_fails_if_a_new_incarnation_joins_meanwhile) {
+  start_cluster(4);
+  get_card(1).crash_process(true);
+  const AdminCommandId id =
+      get_controller().submit_command(RemoveCardsCommand{{1}, "", Mode::kRestart});
+  start_card(1);
+  EXPECT_EQ(wait_for_result(get_controller(), id).error_message,
+            "another command resumed or restarted service card 1");
+}
+
 TEST_F(AdminTest, host_is_drained_and_resumed) {
   host_count_ = 3;
   start_cluster(6);
