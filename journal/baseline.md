@@ -221,3 +221,13 @@ $command
 
 Moving gives 1.25 times the rate of 22 pinned cores (1.22, 1.25 and 1.20 within the rounds). Four more
 pinned cores gain nothing: the fullest ones still have three service cards.
+
+## bfbc8eb against f220460
+
+The full chassis gave 211 M packets/s, against 239 M three hours earlier on the same guest, and its p99 at 80% rose from 0.5 to
+2.9 ms. Four alternating runs with smaller tables on another guest show no loss of throughput. The tail was not compared.
+
+| | bfbc8eb | f220460 |
+|---|---|---|
+| T2, 20 M connections, M packets/s | 137, 121, 166, 165 | 142, 151, 170, 161 |
+| T5, 3 M connections, M per core | 1.83, 1.90, 2.00, 2.85 | 1.75, 2.08, 2.58, 2.23 |

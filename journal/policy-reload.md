@@ -36,3 +36,9 @@ at 55 M packets/s on 8 + 4 cards. The runs alternated, on a guest whose host was
 
 Replacing all 10,000 rules gets no filter. It went from 554 to 337 ms, in one run each of the first workload.
 Each card now also parses the previous policy's text when it compiles the next.
+
+## Not solved in the chassis
+
+At 147 M packets/s, an edit of 10,000 rules still delays packets by 466 ms, and a replacement by 3.1 s. Neither has been
+profiled. The first suspect for the edit is the compilation: 48 threads share the cores of cards that yield. A replacement
+needs, by estimate, 150 M lookups of 250 ns, which is 38 core-seconds.
