@@ -44,5 +44,33 @@ built, because it would occupy the quota of unconfirmed records for hours.
 | A whole handshake after the close | An established record until its timeout |
 | A FIN or RST after the tuple's reuse | Half-closes the new connection. The RST closes it only during its handshake, or if its sequence number fits |
 
-Only the first row is tested; the others follow from reading. Ending them all needs a fence: service cards would have to
-reject the packets of a session that its client has abandoned.
+Only the first row was tested; the others follow from reading. An audit then got one wrong verdict that fits the fourth.
+
+## The fence
+
+The simulator had never reported any of this, because its checker allowed an attempt of a packet that the client had re-sent to
+act after the verdict. The weakness had been written down as an exception instead of being fixed. The checker no longer allows it.
+
+| Option | Outcome |
+|---|---|
+| Short deadlines to the service card, and a client that waits them out | Not built: a queue longer than the deadline never delivers, and a longer deadline delays every failover |
+| A log entry that fences the card | Not built: a client's failover would need a controller, and a client cannot report to one |
+| A session id in each request | Not built: 8 more bytes on 24 or 48, for every packet |
+| Remember the keys of re-sent packets | Not built: it cannot tell a first attempt from an old packet of the other direction |
+| Discard all leases at a fence, and pass it on with their renewal | Not built: each abandoned session would stop every card for a round trip |
+| **Send the fence ahead of all later data, hop by hop** | Built, as rule 15 |
+
+A request does not name its session, so a service card redirects all requests of the fenced card for one round trip. That card
+has just been silent for a suspicion timeout, so the cost is small. Without a fence, the packet path pays one comparison per message.
+
+Two details came from asking who could own the partition next:
+
+- The owner passes the fence to its replicas, or the stalled card would deliver its first attempt to the new owner.
+- A re-sent packet that changes nothing sends no write, so its verdict could precede the replica's fence. It is now a write
+  until the replica has acknowledged one.
+
+The first version also cancelled the fenced card's held requests. That was unnecessary: they run before any newer request of
+their partition. The exception was a creation over an expired record that awaited admission, so a re-sent packet now retries those first.
+
+`kRestarted` stays. A client that pipelines a handshake can lose the verdicts of its SYN and SYN-ACK but get the ACK's, and then sends
+only those two again.

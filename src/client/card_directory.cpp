@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
 
+/// A packet can wait for `max_hold` on its way to the interface card, again on its way to the
+/// service card, and again there. The fourth covers the drift of the clocks.
+constexpr int kMaxHoldsPerFenceLifetime = 4;
+
 /// Lower is better.
 auto get_rank(const CardSession& session) {
   return std::pair(session.is_overdue(), session.get_status());
@@ -72,12 +76,12 @@ void CardDirectory::handle_view(CardSession& session, const SessionHeader& heade
   // With no usable card, the cluster may have been created again, with lower ring versions.
   if (header.header.ring_version > view_version_ || needs_discovery_) {
     view_version_ = header.header.ring_version;
-    replace_view(view);
+    replace_view(view, now);
   }
   update_routes();
 }
 
-void CardDirectory::replace_view(const ClusterView& view) {
+void CardDirectory::replace_view(const ClusterView& view, TimePoint now) {
   view_ = view;
   remove_distant_cards(view_.cards, preferred_host_);
   auto unlisted_sessions = std::exchange(sessions_, {});
@@ -91,7 +95,7 @@ void CardDirectory::replace_view(const ClusterView& view) {
     add_session(card.node_id).set_status(card.status);
   }
   for (const auto& [node_id, session] : unlisted_sessions) {
-    listener_.handle_session_loss(*session);
+    abandon_session(*session, now);
     sink_.remove_peer(node_id);
   }
 }
@@ -99,21 +103,30 @@ void CardDirectory::replace_view(const ClusterView& view) {
 CardSession& CardDirectory::add_session(NodeId node_id) {
   std::unique_ptr<CardSession>& session = sessions_[node_id];
   if (session == nullptr) {
-    session = std::make_unique<CardSession>(node_id, sink_, view_);
+    session = std::make_unique<CardSession>(node_id, sink_, view_, fences_);
     restart_session(*session);
   }
   return *session;
 }
 
 void CardDirectory::restart_session(CardSession& session) {
-  if (session.is_open()) {
-    listener_.handle_session_loss(session);
-  }
   session.restart(++last_session_id_);
   needs_hello_ = true;
 }
 
-void CardDirectory::handle_peer_event(const PeerEvent& event) {
+void CardDirectory::abandon_session(const CardSession& session, TimePoint now) {
+  if (session.has_batches()) {
+    const auto lifetime_ms = static_cast<std::uint32_t>(kMaxHoldsPerFenceLifetime * view_.max_hold /
+                                                        std::chrono::milliseconds(1));
+    // The interface card that receives the fence fills in the client.
+    fences_.add_fence({session.get_node_id(), kNoNode, session.get_session_id(), lifetime_ms}, now);
+  }
+  if (session.is_open()) {
+    listener_.handle_session_loss(session);
+  }
+}
+
+void CardDirectory::handle_peer_event(const PeerEvent& event, TimePoint now) {
   if (event.kind == PeerEvent::Kind::kDiscovered) {
     add_session(event.peer);
     return;
@@ -122,6 +135,8 @@ void CardDirectory::handle_peer_event(const PeerEvent& event) {
   if (session == nullptr || session->has_exited()) {
     return;
   }
+  fences_.handle_link_reset(event.peer);
+  abandon_session(*session, now);
   restart_session(*session);
   if (event.kind == PeerEvent::Kind::kExited) {
     session->mark_exited();
@@ -130,7 +145,7 @@ void CardDirectory::handle_peer_event(const PeerEvent& event) {
   update_routes();
 }
 
-void CardDirectory::process_tick(Duration elapsed) {
+void CardDirectory::process_tick(Duration elapsed, TimePoint now) {
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
     session->process_tick(elapsed);
@@ -140,6 +155,7 @@ void CardDirectory::process_tick(Duration elapsed) {
   }
   for (const auto& [node_id, session] : sessions_) {
     if (should_abandon(*session)) {
+      abandon_session(*session, now);
       restart_session(*session);
       has_change = true;
     }

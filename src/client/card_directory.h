@@ -42,10 +42,10 @@ class CardDirectory {
 
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
                    TimePoint now);
-  void handle_peer_event(const PeerEvent& event);
+  void handle_peer_event(const PeerEvent& event, TimePoint now);
 
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
-  void process_tick(Duration elapsed);
+  void process_tick(Duration elapsed, TimePoint now);
 
   /// Sends discovery requests and kClientHello. Returns the latest time for the next call.
   TimePoint open_sessions(TimePoint now) {
@@ -56,7 +56,8 @@ class CardDirectory {
   TimePoint send_session_requests(TimePoint now);
   CardSession& add_session(NodeId node_id);
   void restart_session(CardSession& session);
-  void replace_view(const ClusterView& view);
+  void abandon_session(const CardSession& session, TimePoint now);
+  void replace_view(const ClusterView& view, TimePoint now);
   bool should_abandon(const CardSession& session) const;
   std::vector<CardSession*> find_best_sessions() const;
   void update_routes();
@@ -67,6 +68,7 @@ class CardDirectory {
   Listener& listener_;
   ClusterView view_;
   RingVersion view_version_ = 0;
+  SessionFences fences_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<CardSession>> sessions_;
   /// One per available card, and at least one.
   std::vector<CardSession*> routes_{nullptr};

@@ -51,6 +51,7 @@ bool CardSession::send_hello() {
                                : batches[batch_indexes[index]].get_descriptor_bytes();
   };
   state_.is_blocked =
+      !fences_.forward_fences(sink_, node_id_, 0, now) ||
       !send_parts(sink_, node_id_, get_part, std::make_index_sequence<2 * kMaxBatchCount>());
   if (state_.is_blocked) {
     return 0;

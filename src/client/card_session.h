@@ -3,6 +3,7 @@
 #include "client/packet_batch.h"
 #include "wire/client_messages.h"
 #include "wire/peer_clock.h"
+#include "wire/session_fences.h"
 #include "wire/silence_timer.h"
 
 namespace flowring {
@@ -10,11 +11,12 @@ namespace flowring {
 /// A client's side of its session with one interface card.
 class CardSession {
  public:
-  /// `sink` and `view` must outlive the session. It needs restart() before any other use.
-  CardSession(NodeId node_id, MessageSink& sink, const ClusterView& view)
-      : node_id_(node_id), sink_(sink), view_(view) {}
+  /// The references must outlive the session. It needs restart() before any other use.
+  CardSession(NodeId node_id, MessageSink& sink, const ClusterView& view, SessionFences& fences)
+      : node_id_(node_id), sink_(sink), view_(view), fences_(fences) {}
 
   NodeId get_node_id() const { return node_id_; }
+  std::uint32_t get_session_id() const { return state_.session_id; }
   ClusterView::CardStatus get_status() const { return status_; }
   void set_status(ClusterView::CardStatus status) { status_ = status; }
 
@@ -74,6 +76,7 @@ class CardSession {
   NodeId node_id_;
   MessageSink& sink_;
   const ClusterView& view_;
+  SessionFences& fences_;
   /// A discovered card is the last resort until a view lists it.
   ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
   State state_;

@@ -264,8 +264,8 @@ void ClientCore::advance_steps() {
   step_results_.clear();
 }
 
-void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint /*now*/) {
-  directory_.handle_peer_event(event);
+void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  directory_.handle_peer_event(event, now);
 }
 
 std::size_t ClientCore::take_results(std::span<PacketResult> results) {

@@ -50,9 +50,9 @@ void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimeP
   mark_busy(session_index);
 }
 
-void ClientSessions::close_session(NodeId client) {
+void ClientSessions::close_session(NodeId client, std::uint32_t max_session_id) {
   const auto found = indexes_by_client_.find(client);
-  if (found == indexes_by_client_.end()) {
+  if (found == indexes_by_client_.end() || sessions_[found->second].session_id > max_session_id) {
     return;
   }
   Session& session = sessions_[found->second];

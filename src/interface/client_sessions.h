@@ -28,7 +28,8 @@ class ClientSessions {
 
   /// Replaces the session of `client`. Beyond kMaxSessionCount, the client gets no answer.
   void open_session(NodeId client, std::uint32_t session_id, TimePoint now);
-  void close_session(NodeId client);
+  /// Has no effect on a session after `max_session_id`.
+  void close_session(NodeId client, std::uint32_t max_session_id = UINT32_MAX);
 
   /// Returns whether a session with pending packets was closed since the previous call.
   bool consume_abandonment() { return std::exchange(has_abandoned_packets_, false); }

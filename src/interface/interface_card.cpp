@@ -52,9 +52,32 @@ void InterfaceCard::handle_held_message(const InboundMessage& message, TimePoint
 
 void InterfaceCard::handle_message(const InboundMessage& message, TimePoint now) {
   const MessageType type = reinterpret_cast<const MessageHeader*>(message.bytes.data())->type;
+  if (type == MessageType::kSessionFences) [[unlikely]] {
+    return handle_session_fences(message, now);
+  }
+  if (type == MessageType::kFenceNotice) [[unlikely]] {
+    return handle_fence_notice(message);
+  }
   const bool is_reply = type == MessageType::kReplies || type == MessageType::kDeferredReplies;
   if (!(is_reply ? router_.handle_replies(message, now) : handle_client_message(message, now))) {
     ++malformed_message_count_;
+  }
+}
+
+void InterfaceCard::handle_session_fences(const InboundMessage& message, TimePoint now) {
+  for (SessionFence fence : read_fences(message.bytes)) {
+    fence.client = message.sender;
+    router_.add_fence(fence, now);
+  }
+}
+
+void InterfaceCard::handle_fence_notice(const InboundMessage& message) {
+  for (const SessionFence& fence : read_fences(message.bytes)) {
+    sessions_.close_session(fence.client, fence.session_id);
+  }
+  const auto fence_number = ByteReader(message.bytes).read_value<MessageHeader>()->fence_number;
+  if (fence_number != 0) {
+    router_.confirm_fence_notice(message.sender, fence_number);
   }
 }
 

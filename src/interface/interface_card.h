@@ -39,6 +39,8 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   void handle_link_reset(NodeId peer) override { router_.reset_link(peer); }
 
   void handle_message(const InboundMessage& message, TimePoint now);
+  void handle_session_fences(const InboundMessage& message, TimePoint now);
+  void handle_fence_notice(const InboundMessage& message);
   /// Returns false if the message is malformed.
   bool handle_client_message(const InboundMessage& message, TimePoint now);
 

@@ -257,6 +257,12 @@ void PacketRouter::record_activity(NodeId peer) {
   }
 }
 
+void PacketRouter::confirm_fence_notice(NodeId service_card, std::uint16_t fence_number) {
+  if (const auto found = link_indexes_.find(service_card); found != link_indexes_.end()) {
+    links_[found->second].confirm_fence_notice(fence_number);
+  }
+}
+
 void PacketRouter::expire_packets(TimePoint now) {
   if (!sessions_.consume_abandonment() && now < next_expiry_time_) [[likely]] {
     return;

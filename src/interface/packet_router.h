@@ -17,7 +17,7 @@
 namespace flowring {
 
 /// Steers packets to the owners of their partitions, and keeps each one until it has passed a
-/// verdict for it to ClientSessions (rules 11 to 14). Not thread-safe.
+/// verdict for it to ClientSessions (rules 11 to 15). Not thread-safe.
 ///
 /// All sent packets of a partition are on one link. Its other packets are queued on the same link,
 /// or are in the partition's Hold.
@@ -42,6 +42,14 @@ class PacketRouter {
 
   /// Sends the packets of `service_card` again after the transport lost messages.
   void reset_link(NodeId service_card);
+
+  /// Passes `fence` to each service card ahead of its next requests.
+  void add_fence(const SessionFence& fence, TimePoint now) {
+    context_.fences.add_fence(fence, now);
+  }
+
+  /// Call after closing the sessions of a kFenceNotice.
+  void confirm_fence_notice(NodeId service_card, std::uint16_t fence_number);
 
   /// Queues or refuses each packet of a client's batch, which has 1 to 64.
   template <typename Address>

@@ -143,6 +143,7 @@ void PacketRouter::remove_links(const std::function<bool(NodeId)>& is_former_mem
 }
 
 void PacketRouter::reset_link(NodeId service_card) {
+  context_.fences.handle_link_reset(service_card);
   const auto found = link_indexes_.find(service_card);
   if (found == link_indexes_.end()) {
     return;

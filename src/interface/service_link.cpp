@@ -70,6 +70,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (is_suspended_) [[unlikely]] {
     is_suspended_ = false;
+    fence_number_ = next_fence_number_;
     context.pool.sort_by_arrival_time(ipv6_queue_.get_values());
     context.pool.sort_by_arrival_time(ipv4_queue_.get_values());
   }
@@ -98,7 +99,9 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
   // A copy of a local header would stall on its narrow stores.
   new (message.data()) RequestsHeader{
-      .header = {.type = MessageType::kRequests, .ring_version = context.ring_version},
+      .header = {.type = MessageType::kRequests,
+                 .fence_number = fence_number_,
+                 .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
       .ipv6_count = static_cast<std::uint16_t>(ipv6_packets.size()),
       .ipv4_count = static_cast<std::uint16_t>(ipv4_packets.size()),
@@ -110,7 +113,8 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                                                            &message[sizeof(RequestsHeader)]);
   end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, sent_packets + ipv6_packets.size(),
                                                 end);
-  if (!context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
+  if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, now) ||
+      !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
     sent_packets_.pop_back(packet_count);
     max_sent_count_ = sent_packets_.get_size();
     return false;

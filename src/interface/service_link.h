@@ -10,6 +10,7 @@
 #include "interface/round_trip_estimator.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
+#include "wire/session_fences.h"
 
 namespace flowring {
 
@@ -25,6 +26,7 @@ class alignas(64) ServiceLink {
     RequestPool pool;
     RingVersion ring_version = 0;
     Duration max_hold{};
+    SessionFences fences{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.
@@ -65,6 +67,13 @@ class alignas(64) ServiceLink {
   /// Stops sending until every batch is answered, then restores the arrival order of the queue.
   /// The batches that follow a late one are usually late too.
   void suspend_sending() { is_suspended_ = true; }
+
+  /// Makes the batches after the redirected ones confirm the kFenceNotice with `fence_number`. The
+  /// packets of its sessions must be taken before the next send_requests().
+  void confirm_fence_notice(std::uint16_t fence_number) {
+    next_fence_number_ = fence_number;
+    suspend_sending();
+  }
 
   /// Matches a kReplies message with the oldest batch, and calls `handle_reply(packet, verdict)`
   /// for each packet that it does not defer. That function must not modify this link.
@@ -138,6 +147,9 @@ class alignas(64) ServiceLink {
   /// until the next tick, because a refused message is assembled in vain.
   std::uint32_t max_sent_count_ = UINT32_MAX;
   std::uint32_t silent_tick_count_ = 0;
+  std::uint16_t fence_number_ = 0;
+  /// Replaces `fence_number_` when sending resumes.
+  std::uint16_t next_fence_number_ = 0;
   Fifo<std::uint16_t> batch_sizes_;
   std::uint32_t oldest_batch_id_ = 0;
   std::uint32_t next_batch_id_ = 0;

@@ -74,15 +74,17 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   };
   for (const Batch& batch : batches_) {
-    if (now > TimePoint(std::chrono::nanoseconds(batch.header->deadline_ns))) {
+    if (now > TimePoint(std::chrono::nanoseconds(batch.header->deadline_ns)) ||
+        !fenced_cards_.admit_batch(batch.interface_card, batch.header->header.fence_number)) {
       std::ranges::fill(get_verdicts(batch), kRedirectReply);
       replies_.count_verdict(kRedirectReply, batch.get_request_count());
       continue;
     }
     const RingVersion version = batch.header->header.ring_version;
     const auto old_version = version < latest_term ? std::optional(version) : std::nullopt;
-    add_lookups(batch.ipv6_requests, batch.first_index, old_version);
-    add_lookups(batch.ipv4_requests, batch.first_index + batch.header->ipv6_count, old_version);
+    add_lookups(batch.ipv6_requests, batch.first_index, old_version, now);
+    add_lookups(batch.ipv4_requests, batch.first_index + batch.header->ipv6_count, old_version,
+                now);
   }
   if (request_count_ != 0) {
     answer_steady_lookups(now);
@@ -105,13 +107,24 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
 /// A lookup's tag is its index in `verdicts_`.
 template <typename Address>
 void BatchProcessor::add_lookups(std::span<const Request<Address>> requests,
-                                 std::uint32_t first_tag, std::optional<RingVersion> old_version) {
+                                 std::uint32_t first_tag, std::optional<RingVersion> old_version,
+                                 TimePoint now) {
   const std::span added = lookups_.get<Address>().add_requests(
       requests, {store_.get_views<Address>(), store_.get_partition_count()}, first_tag);
   if (old_version) [[unlikely]] {
     for (Lookup<Address>& lookup : added) {
       if (*old_version < store_.get_term(store_.to_partition(lookup.request->hash))) {
         lookup.table_tags = {kNoPeer, kNoPeer};  // Rule 12 may redirect the request.
+      }
+    }
+  }
+  if (peers_.has_session_fences(now)) [[unlikely]] {
+    const auto may_lack_fence = [&](PeerIndex peer) {
+      return peer != kNoPeer && peers_.may_lack_session_fence(peer, now);
+    };
+    for (Lookup<Address>& lookup : added) {
+      if (lookup.request->is_resent() && std::ranges::any_of(lookup.table_tags, may_lack_fence)) {
+        lookup.table_tags = {kNoPeer, kNoPeer};  // Rule 15 makes the request a write.
       }
     }
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "service/connection_sampler.h"
+#include "service/fenced_cards.h"
 #include "service/request_executor.h"
 #include "table/lookup_batch.h"
 
@@ -16,7 +17,8 @@ class BatchProcessor {
  public:
   BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
                  ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
-                 ConnectionSampler& sampler, const HeavyAddressCache& heavy_addresses)
+                 ConnectionSampler& sampler, const HeavyAddressCache& heavy_addresses,
+                 FencedCards& fenced_cards)
       : store_(store),
         peers_(peers),
         executor_(executor),
@@ -24,7 +26,8 @@ class BatchProcessor {
         policy_(policy),
         backlog_(backlog),
         sampler_(sampler),
-        heavy_addresses_(heavy_addresses) {}
+        heavy_addresses_(heavy_addresses),
+        fenced_cards_(fenced_cards) {}
 
   /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
   /// is malformed.
@@ -48,7 +51,7 @@ class BatchProcessor {
 
   template <typename Address>
   void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
-                   std::optional<RingVersion> old_version);
+                   std::optional<RingVersion> old_version, TimePoint now);
   void answer_steady_lookups(TimePoint now);
   void refuse_flood_lookups(Reason reason, TimePoint now);
   template <typename Address>
@@ -63,6 +66,7 @@ class BatchProcessor {
   BacklogMonitor& backlog_;
   ConnectionSampler& sampler_;
   const HeavyAddressCache& heavy_addresses_;
+  FencedCards& fenced_cards_;
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;

@@ -71,6 +71,7 @@ class OutboundStream {
   /// Returns true if the link has not been taking messages as fast as they are built.
   bool is_congested() const { return chunks_.size() - send_index_ > 4; }
   WriteNumber get_appended_number() const { return appended_number_; }
+  WriteNumber get_acknowledged_number() const { return acknowledged_number_; }
 
  private:
   struct Chunk {

@@ -142,7 +142,16 @@ void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& head
   }
 }
 
+bool PeerTable::add_session_fence(const SessionFence& fence, TimePoint now) {
+  const bool is_new = session_fences_.add_fence(fence, now);
+  if (is_new) {
+    fence_write_number_ = last_write_number_;
+  }
+  return is_new;
+}
+
 void PeerTable::handle_link_reset(NodeId node_id) {
+  session_fences_.handle_link_reset(node_id);
   if (ServicePeer* peer = find_peer(node_id)) {
     peer->stream.rewind_items();
     peer->needs_acknowledgement = true;
@@ -198,6 +207,7 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     const StreamHeader header{make_header(MessageType::kStreamData), byte_offset, last_write_number,
                               peer.received_write_number, credit};
     const bool is_sent =
+        session_fences_.forward_fences(sink_, peer.node_id, header.header.ring_version, now) &&
         sink_.send_message(peer.node_id, Channel::kData, {to_bytes(header), items});
     peer.needs_acknowledgement &= !is_sent;
     peer.next_send_time =

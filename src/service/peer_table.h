@@ -10,6 +10,7 @@
 #include "cluster/member_agent.h"
 #include "service/outbound_stream.h"
 #include "table/table_view.h"
+#include "wire/session_fences.h"
 
 namespace flowring {
 
@@ -111,6 +112,15 @@ class PeerTable {
   /// Repeats whatever the link to `node_id` may have lost.
   void handle_link_reset(NodeId node_id);
 
+  /// Passes `fence` to each peer ahead of its stream (rule 15). Returns false if it is known.
+  bool add_session_fence(const SessionFence& fence, TimePoint now);
+  bool has_session_fences(TimePoint now) const { return session_fences_.has_fences(now); }
+  /// Returns whether the peer has yet to acknowledge a write that followed the last fence.
+  bool may_lack_session_fence(PeerIndex index, TimePoint now) const {
+    return has_session_fences(now) &&
+           get_peer(index).stream.get_acknowledged_number() <= fence_write_number_;
+  }
+
   /// Appends `item` to the peer's stream and returns its number.
   template <typename Item>
   WriteNumber send_item(ServicePeer& peer, const Item& item) {
@@ -157,6 +167,9 @@ class PeerTable {
   boost::unordered_flat_map<NodeId, ServicePeer*> peers_by_node_;
   std::vector<ServicePeer*> output_queue_;
   WriteNumber last_write_number_ = 0;
+  SessionFences session_fences_;
+  /// `last_write_number_` when the last fence arrived.
+  WriteNumber fence_write_number_ = 0;
   std::uint8_t refusal_state_ = 0;
   Duration min_lease_duration_{};
   TimePoint next_renewal_time_ = TimePoint::min();

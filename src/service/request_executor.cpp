@@ -61,8 +61,12 @@ template <typename Address>
   if (partition == nullptr) [[unlikely]] {
     return kRedirectReply;
   }
-  if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
-    execute_older_requests(*partition, now);
+  if (partition->hold_state != HoldState::kNone) [[unlikely]] {
+    // A re-sent packet must not overtake its first attempt, which may be awaiting admission.
+    if (partition->hold_state == HoldState::kAwaitingAuthority ||
+        (request.is_resent() && partition->copy.is_complete())) {
+      execute_older_requests(*partition, now);
+    }
   }
   // Only a write moves the entries of an owned partition while requests run.
   if (partition->last_write_number > lookup_write_number) {
@@ -156,6 +160,9 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
   }
 
   const bool is_unsent = partition.is_unsent(slot);
+  const auto may_lack_fence = [&](const RemoteCopy& remote) {
+    return peers_.may_lack_session_fence(remote.peer, now);
+  };
   bool is_written = true;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
     write_value(decision.value);
@@ -164,8 +171,10 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     }
   } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
     write_value(PartitionStore::make_tombstone());  // Rules 4 and 6.
-  } else if (has_entry && is_unsent && !partition.is_backfill_sent) {
-    write_value(slot.value);  // Rule 9.
+  } else if (has_entry && ((is_unsent && !partition.is_backfill_sent) ||
+                           (request.is_resent() &&
+                            std::ranges::any_of(partition.remote_copies, may_lack_fence)))) {
+    write_value(slot.value);  // Rules 9 and 15.
   } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
     is_written = false;
     slot.value.local_flags |= RecordValue::kDirtyFlag;

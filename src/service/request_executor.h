@@ -10,8 +10,8 @@
 
 namespace flowring {
 
-/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10 and 12), and holds
-/// those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10, 12 and 15), and
+/// holds those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
 class RequestExecutor {
  public:
   RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,

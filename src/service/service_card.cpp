@@ -76,6 +76,9 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (change.has_member_change) {
       peers_.remove_former_members();
       replies_.remove_dead_members();
+      if (!peers_.has_session_fences(now)) {
+        fenced_cards_.remove_dead_members();
+      }
       resizer_.handle_member_change(state_.get_members());
       admission_.update_capacity(state_.get_members(), state_.get_partition_count(), now);
     }
@@ -162,13 +165,27 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     // A reader is not a member, so it counts as dead.
     const bool is_accepted = state_.is_confirmed_dead(message.sender)
                                  ? inspection_server_.handle_message(message, now)
-                                 : (get_message_type(message) == MessageType::kRequests
-                                        ? batch_processor_.add_batch(message)
-                                        : handle_peer_message(message, now));
+                                 : handle_member_message(message, now);
     rejected_message_count_ += is_accepted ? 0 : 1;
   }
 
   /// Returns false if the message is malformed.
+  bool handle_member_message(const InboundMessage& message, TimePoint now) {
+    switch (get_message_type(message)) {
+      case MessageType::kRequests:
+        return batch_processor_.add_batch(message);
+      case MessageType::kSessionFences:
+        for (const SessionFence& fence : read_fences(message.bytes)) {
+          if (peers_.add_session_fence(fence, now)) {
+            fenced_cards_.add_fence(fence);
+          }
+        }
+        return true;
+      default:
+        return handle_peer_message(message, now);
+    }
+  }
+
   bool handle_peer_message(const InboundMessage& message, TimePoint now) {
     ServicePeer& peer = peers_.find_or_add_peer(message.sender);
     ByteReader reader(message.bytes);
@@ -278,8 +295,11 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
                             output_commit_, replies_, policy_, admission_};
-  BatchProcessor batch_processor_{store_,  peers_,   executor_, replies_,
-                                  policy_, backlog_, sampler_,  admission_.get_heavy_addresses()};
+  FencedCards fenced_cards_{loopback_, state_};
+  BatchProcessor batch_processor_{
+      store_,       peers_,   executor_, replies_,
+      policy_,      backlog_, sampler_,  admission_.get_heavy_addresses(),
+      fenced_cards_};
   ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};

@@ -35,6 +35,10 @@ enum class MessageType : std::uint8_t {
   kReplies,
   kDeferredReplies,
 
+  // Along the path of a packet, and back to a fenced interface card (wire/session_fences.h).
+  kSessionFences = 40,
+  kFenceNotice,
+
   // Between service cards (service/peer_messages.h).
   kLeaseRequest = 48,
   kLeaseGrant,
@@ -53,7 +57,8 @@ enum class MessageType : std::uint8_t {
 struct MessageHeader {
   MessageType type{};
   std::uint8_t flags = 0;  ///< Defined by `type`.
-  std::uint16_t reserved = 0;
+  /// kFenceNotice: names the notice. kRequests: the last notice that the sender has applied.
+  std::uint16_t fence_number = 0;
   /// The sender's ring version when it built the message; 0 if the message needs none.
   RingVersion ring_version = 0;
 };

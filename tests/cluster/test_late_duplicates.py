@@ -11,7 +11,7 @@ from faults.convergence import wait_for_convergence
 from faults.deployment import index_members
 from faults.injection import cut_link, send_signal
 from faults.traffic import check_admission
-from synthetic_packets import ACK, FIN, SYN, Direction, pack_capture
+from synthetic_packets import ACK, FIN, RST, SYN, Direction, pack_capture
 
 FLOW = Direction("100.64.0.1", "198.18.0.1", destination_port=80)
 # A cut link must not cause a failover before its interface card is paused.
@@ -41,8 +41,18 @@ def delay_first_attempt(deployment, capture_path):
     return cards
 
 
-@pytest.mark.parametrize("later_flags", [[ACK], [ACK, FIN | ACK]])
-def test_late_handshake_of_two_paused_cards_does_not_shorten_the_timeout(tmp_path, later_flags):
+def count_redirected_packets(deployment):
+    return sum(card["counters"].get("redirected_packet_count", 0)
+               for card in deployment.get_status()["service_cards"])
+
+
+def get_record_state(deployment):
+    return deployment.client_host.run_json("conntrack", "-L", "-p", "tcp", "--dport", 80)["state"]
+
+
+@pytest.mark.parametrize("later_flags, expected_state", [
+    ([ACK], "ESTABLISHED"), ([ACK, FIN | ACK], "FIN_WAIT"), ([ACK, RST], "CLOSE")])
+def test_late_handshake_of_two_paused_cards_has_no_effect(tmp_path, later_flags, expected_state):
     path = tmp_path / "packets.pcap"
     with start_idle_cluster(tmp_path, SETTINGS, interface_card_count=3, host_count=1,
                             transport="udp") as deployment:
@@ -54,9 +64,9 @@ def test_late_handshake_of_two_paused_cards_does_not_shorten_the_timeout(tmp_pat
         path.write_bytes(pack_capture([FLOW.build_tcp(flags, 1, 1) for flags in later_flags]))
         deployment.client_host.run_command("replay", path)
         for card in paused_cards:
-            previous_count = count_decided_packets(deployment)
+            previous_count = count_redirected_packets(deployment)
             send_signal([card], signal.SIGCONT)
-            wait_until(lambda: count_decided_packets(deployment) > previous_count)
+            wait_until(lambda: count_redirected_packets(deployment) > previous_count)
+            assert get_record_state(deployment) == expected_state
         wait_for_convergence(deployment)
-        record = deployment.client_host.run_json("conntrack", "-L", "-p", "tcp", "--dport", 80)
-        assert record["state"] == "ESTABLISHED"
+        assert get_record_state(deployment) == expected_state

@@ -68,6 +68,13 @@ MUTATIONS = {
         "service/assignment_applier.cpp", "partition.timers_restarted_at = now;", "(void)now;"),
     "exact_age_write": Edit(
         "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
+    "session_fence": Edit("service/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
+    "fence_in_stream": Edit(
+        "service/peer_table.cpp",
+        "session_fences_.forward_fences(sink_, peer.node_id, header.header.ring_version, now) &&",
+        ""),
+    "fence_commit": Edit(
+        "service/peer_table.h", "return has_session_fences(now) &&", "return now != now &&"),
     "reported_copy_name": Edit(
         "controller/report_queue.cpp", "replica->created_version == item.created_version()",
         "true"),

@@ -108,8 +108,7 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
   };
   const auto is_concurrent_delete = [&](const Operation& other) {
     return other.packet.kind == PacketKind::kDeleteRecord &&
-           (other.end_time >= operation.start_time || !other.is_decided() ||
-            other.is_resent_by_client);
+           (other.end_time >= operation.start_time || !other.is_decided());
   };
   const PartitionTimeline& timeline = monitor.get_partition_timeline(flow.partition);
   if (!is_record_on_two_cards(cluster, clients, flow) &&

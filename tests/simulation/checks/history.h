@@ -36,7 +36,7 @@ struct Operation {
   std::optional<Verdict> verdict = {};
   /// An attempt marked as re-sent was seen on a link, so the packet may be applied repeatedly.
   bool is_resent = false;
-  /// It was given to a second interface card, so an attempt may follow the verdict.
+  /// It was given to a second interface card.
   bool is_resent_by_client = false;
 
   bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }

@@ -90,7 +90,7 @@ class Checker {
   /// An abandoned attempt may stay in an unacknowledged or retired copy for any time. It is
   /// resolved once a later packet has been decided with no retired copy in existence.
   TimePoint compute_effect_end(const Step& step) const {
-    if (step.is_decided() && !step.is_resent_by_client) {
+    if (step.is_decided()) {
       return step.end_time;
     }
     const TimePoint last_attempt_time = step.end_time + 3 * context_.max_hold;

@@ -68,13 +68,13 @@ TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_handoff) {
   EXPECT_TRUE(is_accepted());
 }
 
-TEST_F(LinearizabilityTest, deleted_record_returns_only_through_a_late_attempt) {
+TEST_F(LinearizabilityTest, no_attempt_may_follow_its_verdict) {
   add_operation(kSyn, kAcceptNew, 10ms).is_resent = true;
   add_operation(kDelete, kAcceptEstablished, 20ms);
   add_operation(kLookup, kAcceptEstablished, 30ms);
   EXPECT_FALSE(is_accepted());
   flow_.operations[0].is_resent_by_client = true;
-  EXPECT_TRUE(is_accepted());
+  EXPECT_FALSE(is_accepted());
 }
 
 TEST_F(LinearizabilityTest, timeout_may_have_an_effect_but_refusal_may_not) {

@@ -79,6 +79,10 @@ class ClientCoreTest : public testing::Test {
     run_for(0s);
     std::vector<Ipv4Descriptor> packets;
     for (const MessageBytes& message : sink.take_messages(card)) {
+      if (ByteReader(message).read_value<MessageHeader>()->type == MessageType::kSessionFences) {
+        fenced_cards[card] = read_fences(message).back().interface_card;
+        continue;
+      }
       const ClientHeader& header = *ByteReader(message).read_value<ClientHeader>();
       if (header.header.type == MessageType::kClientHello) {
         sessions[card] = {{}, header.session_id};
@@ -89,6 +93,9 @@ class ClientCoreTest : public testing::Test {
         EXPECT_EQ(batch->batch_sequence, sessions[card].next_batch_sequence++);
         std::uint32_t position = batch->batch_id * 64;
         for (const Ipv4Descriptor& descriptor : reader.read_array<Ipv4Descriptor>(batch->count)) {
+          if (testing::Matches(IsAttempt(descriptor.sequence, true))(descriptor)) {
+            EXPECT_TRUE(fenced_cards.contains(card));
+          }
           packets.emplace_back(descriptor).reserved = position++;
         }
       }
@@ -122,6 +129,8 @@ class ClientCoreTest : public testing::Test {
   std::map<NodeId, SessionHeader> sessions;
   std::map<std::uint64_t, Verdict> results;
   RecordingSink sink;
+  /// By receiver: the card that its last fence named.
+  std::map<NodeId, NodeId> fenced_cards;
   ClientCore core{{{{"seed", "127.0.0.1", 9}}, kMaxPendingCount}, sink};
 };
 
@@ -225,6 +234,7 @@ TEST_F(ClientCoreTest, exit_moves_pending_packets_at_once_and_in_order) {
   exit_card(kCardA);
   const auto packets = receive_packets(kCardB);
   EXPECT_THAT(packets, ElementsAre(IsAttempt(0, true), IsAttempt(2, true), IsAttempt(3, false)));
+  EXPECT_EQ(fenced_cards[kCardB], kCardA);
   answer_packets(kCardB, packets, make_verdict(Action::kRefused, Reason::kTableFull));
   EXPECT_EQ(get_action(results.at(2)), Action::kTimeout);
   EXPECT_EQ(get_action(results.at(3)), Action::kRefused);
