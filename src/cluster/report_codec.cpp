@@ -44,6 +44,8 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_copied_record_count(statistics.copied_record_count);
   message.set_network_entry_interval_ns(statistics.network_entry_interval.count());
   message.set_compiled_policy_version(statistics.compiled_policy_version);
+  message.set_swept_policy_version(statistics.swept_policy_version);
+  message.set_swept_term(statistics.swept_term);
   message.set_busy_seconds(statistics.busy_seconds);
   message.set_table_bytes(statistics.table_bytes);
   message.set_request_cycle_count(statistics.request_cycle_count);
@@ -83,6 +85,8 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.copied_record_count = message.copied_record_count();
   statistics.network_entry_interval = Duration(message.network_entry_interval_ns());
   statistics.compiled_policy_version = message.compiled_policy_version();
+  statistics.swept_policy_version = message.swept_policy_version();
+  statistics.swept_term = message.swept_term();
   statistics.busy_seconds = message.busy_seconds();
   statistics.table_bytes = message.table_bytes();
   statistics.request_cycle_count = message.request_cycle_count();

@@ -68,6 +68,10 @@ struct CardStatistics {
   Duration network_entry_interval{};
   /// The version of the newest policy, active or staged, that is ready for use.
   RingVersion compiled_policy_version = 0;
+  /// No live copy of a partition that this card owns, in a term up to `swept_term`, has a record
+  /// that the policy `swept_policy_version` denies.
+  RingVersion swept_policy_version = 0;
+  RingVersion swept_term = 0;
   double busy_seconds = 0;
   /// The duty cycles in which a service card had requests.
   std::uint64_t request_cycle_count = 0;

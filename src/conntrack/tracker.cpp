@@ -36,24 +36,38 @@ PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, b
                            .state = state});
 }
 
+/// Returns true if the established rule decides the established packets of both directions.
+template <typename Address>
+bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key) {
+  const auto reaches_rule = [&](bool is_reversed) {
+    return evaluate_policy(policy, key, is_reversed, TrackingState::kEstablished).rule_index ==
+           policy.get_established_rule_index();
+  };
+  return !policy.filters_established() || (reaches_rule(false) && reaches_rule(true));
+}
+
+const Policy* find_retention_filter(const TrackerRules& rules, std::uint8_t generation) {
+  return generation == rules.previous_policy_generation ? rules.retention_filter : nullptr;
+}
+
 template <typename Address>
 bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, const TrackerRules& rules) {
-  if (value.policy_generation == rules.policy_generation) [[likely]] {
+  if (rules.is_validated(value)) [[likely]] {
     return true;
   }
   const auto is_accepted = [&](const Policy& policy) {
     return evaluate_policy(policy, key, value.is_origin_reversed(), TrackingState::kNew)
         .is_accepted;
   };
-  const bool is_retained = value.state == RecordState::kFragment ||
-                           (rules.retention_filter != nullptr &&
-                            value.policy_generation == rules.previous_policy_generation &&
-                            is_accepted(*rules.retention_filter));
+  const Policy* const filter = find_retention_filter(rules, value.policy_generation);
+  const bool is_retained =
+      value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
   if (!is_retained && !is_accepted(*rules.policy)) {
     return false;
   }
   value.policy_generation = rules.policy_generation;
-  if (rules.policy->get_established_rule_index() != 0U) {
+  if ((value.local_flags & RecordValue::kSteadyFlag) != 0 &&
+      !reaches_established_rule(*rules.policy, key)) {
     value.local_flags &= ~RecordValue::kSteadyFlag;
   }
   return true;
@@ -149,8 +163,8 @@ class PacketDecider {
   }
 
   PolicyMatch find_rule(TrackingState state, bool is_reversed) const {
-    if (state == TrackingState::kEstablished && rules_.policy->get_established_rule_index() == 0U) {
-      return {true, 0};
+    if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
+      return {true, *rules_.policy->get_established_rule_index()};
     }
     return evaluate_policy(*rules_.policy, key_, is_reversed, state, event_.kind);
   }
@@ -220,6 +234,9 @@ class PacketDecider {
     apply_policy(TrackingState::kEstablished, Reason::kEstablished);
     if (is_steady()) {
       value.local_flags |= RecordValue::kSteadyFlag;
+      if (rules_.staged_policy_filters_established) [[unlikely]] {
+        value.policy_generation = rules_.policy_generation;  // The flag holds only under this one.
+      }
     }
   }
 
@@ -324,6 +341,15 @@ template <typename Address>
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
   return revalidate_value(entry.key, entry.value, rules);
+}
+
+bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
+  // Such a classifier has one word per interval, and stays in the cache.
+  constexpr std::uint32_t kMaxRuleCount = 64;
+  const Policy* const filter = find_retention_filter(rules, generation);
+  return rules.policy->get_rule_count() <= kMaxRuleCount ||
+         (filter != nullptr && filter->get_rule_count() <= kMaxRuleCount &&
+          !rules.policy->filters_established());
 }
 
 template <typename Address>

@@ -15,12 +15,24 @@ namespace flowring {
 class Policy;
 
 struct TrackerRules {
+  static constexpr std::uint16_t kNoGeneration = 256;
+
+  /// Returns true if `policy` is known to permit the record.
+  bool is_validated(const RecordValue& value) const {
+    return value.policy_generation == policy_generation ||
+           value.policy_generation == staged_policy_generation;
+  }
+
   const Policy* policy = nullptr;
   const Timeouts* timeouts = nullptr;
   std::uint8_t policy_generation = 1;  ///< From 1 to 255.
   /// See PolicyChange. It applies to the records of `previous_policy_generation`.
   const Policy* retention_filter = nullptr;
   std::uint8_t previous_policy_generation = 0;
+  /// The generation of the records that both `policy` and the staged policy permit.
+  std::uint16_t staged_policy_generation = kNoGeneration;
+  /// See Policy::filters_established().
+  bool staged_policy_filters_established = false;
 };
 
 /// What the caller must do with Decision::value before it releases the verdict.
@@ -70,6 +82,9 @@ inline void restart_idle_timer(RecordValue& value, std::uint32_t now_ms) {
 /// unchanged, if the policy denies its original direction as `ct state new`.
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules);
+
+/// Returns true if revalidate_policy() evaluates only a few rules for a record of `generation`.
+bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation);
 
 /// Returns the index of the rule that decides a record's original direction as `ct state new`.
 template <typename Address>

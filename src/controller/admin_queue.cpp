@@ -35,7 +35,8 @@ void AdminQueue::process_commands(Processor process) {
 }
 
 void AdminQueue::submit_command(AdminCommandId id, AdminCommand command) {
-  commands_.push_back({id, make_admin_operation(std::move(command), context_)});
+  const bool is_policy_load = std::holds_alternative<LoadPolicyCommand>(command);
+  commands_.push_back({id, make_admin_operation(std::move(command), context_), is_policy_load});
 }
 
 void AdminQueue::cancel_command(AdminCommandId id) {
@@ -43,11 +44,15 @@ void AdminQueue::cancel_command(AdminCommandId id) {
 }
 
 void AdminQueue::add_changes(EntryBuilder& builder, TimePoint now) {
-  bool has_uncommitted_command = false;
+  // A load can wait for a recovery that needs a forced removal, so it delays only other loads.
+  bool has_uncommitted_load = false;
+  bool has_other_uncommitted_command = false;
   process_commands([&](PendingCommand& command) {
-    if (!command.is_committed && !has_uncommitted_command) {
+    bool& is_blocked =
+        command.is_policy_load ? has_uncommitted_load : has_other_uncommitted_command;
+    if (!command.is_committed && !is_blocked) {
       command.is_committed = command.operation->add_changes(builder, now);
-      has_uncommitted_command = !command.is_committed;
+      is_blocked = !command.is_committed;
     }
     return std::nullopt;
   });

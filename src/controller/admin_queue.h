@@ -18,7 +18,7 @@ class AdminQueue {
   void submit_command(AdminCommandId id, AdminCommand command);
   void cancel_command(AdminCommandId id);
 
-  /// Adds the changes of at most one command.
+  /// Adds the changes of at most one policy load and one other command.
   void add_changes(EntryBuilder& builder, TimePoint now);
   /// Passes the result of each complete command to the listener.
   void finish_complete_commands(TimePoint now);
@@ -31,6 +31,7 @@ class AdminQueue {
   struct PendingCommand {
     AdminCommandId id = 0;
     std::unique_ptr<AdminOperation> operation;
+    bool is_policy_load;
     bool is_committed = false;
   };
 

@@ -318,13 +318,11 @@ class Controller::Implementation {
 
   void add_paced_changes(EntryBuilder& builder, TimePoint now) {
     admin_queue_.add_changes(builder, now);
-    const RingVersion staged_version = state_.get_staged_policy().version;
-    if (builder.is_empty() && staged_version != 0 && is_policy_compiled(staged_version, context_)) {
-      builder.activate_policy();
-    }
+    const bool awaits_sweeps = policy_activator_.add_activation(builder);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
-    rebalancer_.add_planned_steps(builder, now);
+    // The sweep of a degraded partition can wait for a card that never returns.
+    rebalancer_.add_planned_steps(builder, !awaits_sweeps || rebalancer_.is_degraded(), now);
   }
 
   const ControllerConfig config_;
@@ -348,6 +346,7 @@ class Controller::Implementation {
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
   const ControllerContext context_{config_, state_, peers_, membership_, rebalancer_};
+  PolicyActivator policy_activator_{context_};
   AdminQueue admin_queue_{context_, listener_};
   StatusPoller status_poller_{context_, session_, store_, channel_, listener_};
   EventReporter event_reporter_{state_, listener_};

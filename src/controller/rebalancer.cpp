@@ -19,7 +19,7 @@ void Rebalancer::add_failover_steps(EntryBuilder& builder) {
   }
 }
 
-void Rebalancer::add_planned_steps(EntryBuilder& builder, TimePoint now) {
+void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, TimePoint now) {
   ring_manager_.update_tokens(builder, now);
   ring_manager_.shift_load(peers_, get_summary(), moving_partition_count_ == 0, builder, now);
   if (reports_.is_empty() && moving_partition_count_ == 0) {
@@ -28,7 +28,7 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, TimePoint now) {
   AssignmentSummary summary = get_summary();
   uncommitted_moved_record_count_ = reports_.add_steps(builder, summary);
   // A member update can change the targets, and stale tokens would move partitions twice.
-  if (!builder.has_member_update() && !ring_manager_.has_stale_tokens()) {
+  if (allows_moves && !builder.has_member_update() && !ring_manager_.has_stale_tokens()) {
     targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                             state_.get_partition_count());
     promotion_pacer_.advance_time(now);

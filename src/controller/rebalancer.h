@@ -21,8 +21,8 @@ class Rebalancer {
 
   /// Adds the steps that take failed cards out of the assignments.
   void add_failover_steps(EntryBuilder& builder);
-  /// Adds new tokens, the answers to reports, and the next steps of planned moves.
-  void add_planned_steps(EntryBuilder& builder, TimePoint now);
+  /// Adds new tokens, the answers to reports, and if `allows_moves` the next steps of moves.
+  void add_planned_steps(EntryBuilder& builder, bool allows_moves, TimePoint now);
   /// Returns whether a planned step waits only for time to pass.
   bool has_deferred_step(TimePoint now) const {
     return promotion_pacer_.has_deferred_transfer(now);

@@ -18,6 +18,8 @@ using policy::Ruleset;
 struct EstablishedHandling {
   std::optional<std::uint32_t> accepting_rule_index;
   bool can_drop = false;
+  /// An earlier rule matches some established packets.
+  bool has_conditional_rule = false;
 };
 
 bool is_unconditional_except_state(const Rule& rule) {
@@ -31,6 +33,7 @@ bool is_unconditional_except_state(const Rule& rule) {
 
 EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::size_t family_index) {
   bool can_drop = false;
+  bool has_conditional_rule = false;
   bool is_remainder_accepted = ruleset.is_accepted_by_default[family_index];
   std::uint32_t rule_index = 0;
   for (; rule_index < ruleset.rules.size(); ++rule_index) {
@@ -44,11 +47,12 @@ EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::si
       break;
     }
     can_drop = can_drop || !*rule.is_accepted;
+    has_conditional_rule = true;
   }
   if (!is_remainder_accepted) {
     return {std::nullopt, true};
   }
-  return {rule_index, can_drop};
+  return {rule_index, can_drop, has_conditional_rule};
 }
 
 /// Appends a rule's text as one line: each continuation, with its comment lines, becomes a space.
@@ -80,6 +84,8 @@ Policy::Policy(const Ruleset& ruleset)
     const auto [earlier, later] =
         std::minmax(*ipv4.accepting_rule_index, *ipv6.accepting_rule_index);
     established_rule_index_ = can_drop_established_ ? later : earlier;
+    filters_established_ =
+        earlier != later || ipv4.has_conditional_rule || ipv6.has_conditional_rule;
   }
 
   rule_sources_.reserve(ruleset.rules.size());
@@ -121,11 +127,23 @@ std::shared_ptr<const Policy> compile_policy(std::string_view text) {
   return std::make_shared<const Policy>(policy::parse_ruleset(text));
 }
 
-PolicyChange compile_policy_change(std::string_view previous_text, std::string_view text) {
+struct policy::ParsedText {
+  explicit ParsedText(std::string_view source_text) : text(source_text) {}
+
+  std::string text;
+  Ruleset ruleset = parse_ruleset(text);
+};
+
+PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text) {
   constexpr std::size_t kMinRuleCountRatio = 4;
-  const Ruleset ruleset = policy::parse_ruleset(text);
-  PolicyChange change{std::make_shared<const Policy>(ruleset), nullptr};
-  const Ruleset filter = make_retention_filter(policy::parse_ruleset(previous_text), ruleset);
+  PolicyChange change;
+  change.source = std::make_shared<const policy::ParsedText>(text);
+  const Ruleset& ruleset = change.source->ruleset;
+  change.policy = std::make_shared<const Policy>(ruleset);
+  if (!previous.source) {
+    return change;
+  }
+  const Ruleset filter = make_retention_filter(previous.source->ruleset, ruleset);
   try {
     if (filter.rules.size() * kMinRuleCountRatio <= ruleset.rules.size()) {
       change.retention_filter = std::make_shared<const Policy>(filter);

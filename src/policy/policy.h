@@ -56,7 +56,8 @@ class PolicyError : public std::runtime_error {
 
 namespace policy {
 struct Ruleset;
-}
+struct ParsedText;
+}  // namespace policy
 
 /// A compiled nftables policy. Immutable, so any number of threads may share one.
 class Policy {
@@ -79,6 +80,8 @@ class Policy {
   }
   /// False if evaluate() accepts every query whose state is kEstablished.
   bool can_drop_established() const { return can_drop_established_; }
+  /// False if get_established_rule_index() decides every query whose state is kEstablished.
+  bool filters_established() const { return filters_established_; }
 
   /// Valid constructs whose effect the author may not expect, for display to the operator.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
@@ -96,6 +99,7 @@ class Policy {
   std::unique_ptr<const Classifiers> classifiers_;
   std::optional<std::uint32_t> established_rule_index_;
   bool can_drop_established_ = false;
+  bool filters_established_ = true;
   std::vector<RuleSource> rule_sources_;
   std::string rule_texts_;
   std::vector<std::string> warnings_;
@@ -110,10 +114,12 @@ struct PolicyChange {
   /// If it and the previous policy accept a query, so does `policy`. It is nullptr unless it is
   /// much smaller than `policy`.
   std::shared_ptr<const Policy> retention_filter;
+  /// Saves the next change from parsing this text again.
+  std::shared_ptr<const policy::ParsedText> source;
 };
 
-/// As compile_policy(), for a `text` that replaces `previous_text`.
-PolicyChange compile_policy_change(std::string_view previous_text, std::string_view text);
+/// As compile_policy(), for a `text` that replaces `previous`, which is empty for a first policy.
+PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text);
 
 /// The text of examples/mobile_core.nft, the policy of a cluster started without one.
 std::string_view get_example_policy_text();

@@ -3,72 +3,120 @@
 #include "base/background_thread.h"
 
 namespace flowring {
+namespace {
 
-void ActivePolicy::handle_state_change() {
-  rules_.timeouts = &state_.get_settings().timeouts;
+using namespace std::chrono_literals;
 
-  const VersionedPolicy& active = state_.get_active_policy();
-  if (active.version != active_version_) {
-    active_ = active.version == staged_version_
-                  ? staged_change_.get()
-                  : PolicyChange{compile_policy(*active.text), nullptr};
-    rules_.policy = active_.policy.get();
-    rules_.retention_filter =
-        staged_base_version_ == active_version_ ? active_.retention_filter.get() : nullptr;
-    active_version_ = active.version;
-    compiled_version_ = std::max(compiled_version_, active_version_);
-    established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
-    rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
-    advance_generation();
+constexpr Duration kCompilationPollInterval = 1ms;
+
+/// Staggers the compilations, which together would take half of a host's cores. The cards of a
+/// host usually have consecutive ids. See journal/policy-reload.md.
+Duration compute_compilation_delay(CardId card_id, const std::string& text) {
+  constexpr CardId kGroupCount = 16;
+  constexpr Duration kCompilationTimePerByte = 100ns;
+  return card_id % kGroupCount * std::ssize(text) * kCompilationTimePerByte;
+}
+
+}  // namespace
+
+void ActivePolicy::handle_state_change(TimePoint now) {
+  if (state_.get_active_policy().version != active_version_) {
+    activate_policy(state_.get_active_policy());
   }
-
   const VersionedPolicy& staged = state_.get_staged_policy();
-  if (staged.version > std::max(staged_version_, active_version_)) {
-    start_compilation(staged);
+  if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
+    staged_ = StagedPolicy{staged, now + compute_compilation_delay(card_id_, *staged.text)};
   }
 }
 
-void ActivePolicy::start_compilation(const VersionedPolicy& policy) {
-  staged_version_ = policy.version;
-  staged_base_version_ = active_version_;
+// The controller does not wait for the compilation of a new or a suspected card.
+void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
+  if (!staged_ || staged_->source.version != policy.version) {
+    staged_ = StagedPolicy{policy, {}};
+  }
+  if (!staged_->change.policy) {
+    staged_->change = staged_->compilation.valid() ? staged_->compilation.get()
+                                                   : compile_policy_change(active_, *policy.text);
+  }
+  active_ = std::move(staged_->change);
+  if (staged_->rules) {
+    rules_ = *staged_->rules;
+  } else {
+    rules_ = make_next_rules(active_);
+    rules_.policy_generation = allocate_generation();
+  }
+  staged_.reset();
+  active_version_ = policy.version;
+  established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
+  rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
+}
+
+TimePoint ActivePolicy::advance_compilation(TimePoint now) {
+  if (now < staged_->compilation_start_time) {
+    return staged_->compilation_start_time;
+  }
+  if (!staged_->compilation.valid()) {
+    start_compilation();
+  }
+  if (staged_->compilation.wait_for(Duration::zero()) == std::future_status::timeout) {
+    return now + kCompilationPollInterval;
+  }
+  finish_compilation();
+  return now;
+}
+
+void ActivePolicy::start_compilation() {
   // Constant, because libstdc++ would move from it again after a failed start of a thread.
-  const auto compile_change = [previous_text = state_.get_active_policy().text, text = policy.text,
+  const auto compile_change = [previous = active_, text = staged_->source.text,
                                polling_thread_id = std::this_thread::get_id()] {
     if (std::this_thread::get_id() != polling_thread_id) {
       move_thread_to_background();
     }
-    return previous_text ? compile_policy_change(*previous_text, *text)
-                         : PolicyChange{compile_policy(*text), nullptr};
+    return compile_policy_change(previous, *text);
   };
-  // If no thread can start, the activation compiles. A host's cards would otherwise exit together.
-  staged_change_ = std::async(
+  // If no thread can start, the polling thread compiles. A host's cards would otherwise all exit.
+  staged_->compilation = std::async(
       uses_background_threads_ ? std::launch::async | std::launch::deferred : std::launch::deferred,
       compile_change);
 }
 
-bool ActivePolicy::poll_compilation() {
-  if (!is_compiling() || staged_change_.wait_for(Duration::zero()) == std::future_status::timeout) {
-    return false;
+void ActivePolicy::finish_compilation() {
+  staged_->change = staged_->compilation.get();
+  TrackerRules rules = make_next_rules(staged_->change);
+  // allocate_generation() permits no generation for a policy that replaces another staged one.
+  staged_->is_ready = is_revalidation_fast(rules, rules_.policy_generation) ||
+                      rules_.staged_policy_generation != TrackerRules::kNoGeneration;
+  if (!staged_->is_ready) {
+    rules.policy_generation = allocate_generation();
+    rules_.staged_policy_generation = rules.policy_generation;
+    rules_.staged_policy_filters_established = rules.policy->filters_established();
+    staged_->rules = rules;
   }
-  compiled_version_ = staged_version_;
-  return true;
 }
 
-// A record has 8 bits for its generation. Each activation clears it in 1 of 254 partitions, so no
-// record keeps a generation until the number is used again, 255 activations later.
-void ActivePolicy::advance_generation() {
+/// The result has yet to get its `policy_generation`.
+TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
+  return {.policy = change.policy.get(),
+          .timeouts = &state_.get_settings().timeouts,
+          .retention_filter = change.retention_filter.get(),
+          .previous_policy_generation = rules_.policy_generation};
+}
+
+// A record has 8 bits for its generation, so a number is used again 255 calls later. Records get
+// it at most until the second of those calls. Each call clears the generation in 1 of 254
+// partitions, so by then no record has it.
+std::uint8_t ActivePolicy::allocate_generation() {
   constexpr std::uint32_t kGenerationCount = 255;
   constexpr std::uint32_t kClearingPeriod = kGenerationCount - 1;
-  ++activation_count_;
-  rules_.previous_policy_generation = rules_.policy_generation;
-  rules_.policy_generation = static_cast<std::uint8_t>(1 + activation_count_ % kGenerationCount);
-  for (auto id = static_cast<PartitionId>(activation_count_ % kClearingPeriod);
+  ++generation_count_;
+  for (auto id = static_cast<PartitionId>(generation_count_ % kClearingPeriod);
        id < store_.get_partition_count(); id += kClearingPeriod) {
     if (const Partition* partition = store_.find_partition(id)) {
       partition->copy.visit_entries(
           [](const auto& /*table*/, auto& slot) { slot.value.policy_generation = 0; });
     }
   }
+  return static_cast<std::uint8_t>(1 + generation_count_ % kGenerationCount);
 }
 
 }  // namespace flowring

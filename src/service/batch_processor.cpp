@@ -22,15 +22,15 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     const auto& request = *lookup.request;
     RecordValue& value = lookup.slot->value;
+    bool is_permitted = true;
     if (value.policy_generation != generation) [[unlikely]] {
       // After a policy change, too many packets would leave the steady path.
-      if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
-        revalidate_policy(*lookup.slot, rules);
-      }
+      is_permitted = (value.local_flags & RecordValue::kSteadyFlag) != 0 &&
+                     (rules.is_validated(value) || revalidate_policy(*lookup.slot, rules));
     }
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
     if ((value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
-        request.get_kind() == PacketKind::kData && value.policy_generation == generation &&
+        request.get_kind() == PacketKind::kData && is_permitted &&
         (idle_ms < min_timeout_ms ||
          idle_ms <
              (request.key.protocol == ip_protocol::kTcp ? tcp_timeout_ms : other_timeout_ms)) &&

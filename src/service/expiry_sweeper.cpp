@@ -22,11 +22,11 @@ constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 constexpr std::uint32_t kExactAgeDivisor = 8;
 
 /// Returns a bit for each of the at most 64 `slots` that may need work. A replied or established
-/// record needs none under `policy_generation` while it is idle for less than `min_idle_ms`.
+/// record needs none while it is idle for less than `min_idle_ms`.
 /// Branch-free, because the content of a slot is unpredictable.
 template <typename Address>
 std::uint64_t find_candidates(std::span<const Slot<Address>> slots, std::uint32_t min_idle_ms,
-                              std::uint8_t policy_generation, std::uint32_t now_ms) {
+                              std::uint32_t now_ms) {
   constexpr std::uintptr_t kPrefetchByteCount = 32 * kCacheLineSize;
   constexpr unsigned kUsedStates = ~(1U << static_cast<unsigned>(RecordState::kEmpty));
   constexpr unsigned kOpenStates = 1U << static_cast<unsigned>(RecordState::kReplied) |
@@ -35,9 +35,8 @@ std::uint64_t find_candidates(std::span<const Slot<Address>> slots, std::uint32_
   for (std::size_t index = 0; index < slots.size(); ++index) {
     const RecordValue& value = slots[index].value;
     prefetch_line(reinterpret_cast<const std::byte*>(&value) + kPrefetchByteCount);
-    const unsigned is_current = static_cast<unsigned>(now_ms - value.last_seen_ms < min_idle_ms) &
-                                static_cast<unsigned>(value.policy_generation == policy_generation);
-    const unsigned states = kUsedStates & ~(kOpenStates * is_current);
+    const auto is_recent = static_cast<unsigned>(now_ms - value.last_seen_ms < min_idle_ms);
+    const unsigned states = kUsedStates & ~(kOpenStates * is_recent);
     mask |= std::uint64_t{states >> static_cast<unsigned>(value.state) % 32 & 1U} << index;
   }
   return mask;
@@ -121,19 +120,17 @@ template <typename Address>
 bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now) {
   const RecordTable<Address>& table = partition.copy.tables.get<Address>();
   const std::span slots = table.get_slots();
-  const TrackerRules& rules = policy_.get_rules();
-  const std::uint32_t min_idle_ms =
-      get_marking_age_ms(RecordState::kEstablished, get_min_open_timeout_ms(*rules.timeouts));
+  const std::uint32_t min_idle_ms = get_marking_age_ms(
+      RecordState::kEstablished, get_min_open_timeout_ms(state_.get_settings().timeouts));
   bool can_write = false;
   while (slot_index_ < slots.size() && slot_budget > 0) {
     const std::span group =
         slots.subspan(slot_index_, std::min(kGroupSlotCount, slots.size() - slot_index_));
-    for (std::uint64_t mask =
-             find_candidates<Address>(group, min_idle_ms, rules.policy_generation, to_tick_ms(now));
+    for (std::uint64_t mask = find_candidates<Address>(group, min_idle_ms, to_tick_ms(now));
          mask != 0; mask &= mask - 1) {
       Slot<Address>& slot = group[std::countr_zero(mask)];
       if (const std::optional<RecordValue> value = examine_slot(partition, slot, now)) {
-        can_write = can_write || can_write_records(partition, now);
+        can_write = can_write || executor_.can_write_records(partition, now);
         if (!can_write) {
           blocked_since_ = blocked_since_.value_or(now);
           return false;
@@ -165,11 +162,9 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition, Slo
   if (!slot.value.is_live()) {
     return std::nullopt;
   }
-  const TrackerRules& rules = policy_.get_rules();
   const std::uint32_t idle_ms = partition.get_idle_ms(slot.value, now);
-  const std::uint32_t timeout_ms = get_timeout_ms<Address>(slot, *rules.timeouts);
-  if (idle_ms >= timeout_ms || (slot.value.policy_generation != rules.policy_generation &&
-                                !revalidate_policy<Address>(slot, rules))) {
+  const std::uint32_t timeout_ms = get_timeout_ms<Address>(slot, state_.get_settings().timeouts);
+  if (idle_ms >= timeout_ms) {
     return PartitionStore::make_tombstone();
   }
   if (slot.value.has_exact_age() || slot.value.state == RecordState::kFragment ||
@@ -181,14 +176,6 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition, Slo
   value.shared_flags |= RecordValue::kExactAgeFlag;
   value.local_flags &= ~RecordValue::kSteadyFlag;
   return value;
-}
-
-bool ExpirySweeper::can_write_records(const Partition& partition, TimePoint now) {
-  return executor_.acquire_authority(partition, now) &&
-         std::none_of(partition.remote_copies.begin(), partition.remote_copies.end(),
-                      [&](const RemoteCopy& remote) {
-                        return peers_.get_peer(remote.peer).stream.is_congested();
-                      });
 }
 
 }  // namespace flowring

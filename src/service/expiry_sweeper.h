@@ -7,22 +7,17 @@
 
 namespace flowring {
 
-/// Scans the owned tables from a cursor, and deletes records that have expired or that the policy
-/// now denies. It only reclaims memory: a packet that finds such a record treats it as absent.
+/// Scans the owned tables from a cursor, and deletes records that have expired. It only reclaims
+/// memory: a packet that finds such a record treats it as absent.
 /// It also replicates the age of idle records, so that a repair does not prolong them.
 class ExpirySweeper {
  public:
   /// A record is deleted up to this long after it has expired.
   static constexpr std::chrono::seconds kMaxPassDuration{10};
 
-  ExpirySweeper(const ClusterState& state, PartitionStore& store, const PeerTable& peers,
-                Replicator& replicator, RequestExecutor& executor, const ActivePolicy& policy)
-      : state_(state),
-        store_(store),
-        peers_(peers),
-        replicator_(replicator),
-        executor_(executor),
-        policy_(policy) {}
+  ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,
+                RequestExecutor& executor)
+      : state_(state), store_(store), replicator_(replicator), executor_(executor) {}
 
   /// Scans a number of slots that is small, or proportional to `request_count`, the requests of
   /// this duty cycle. Returns the latest time for the next call.
@@ -38,14 +33,11 @@ class ExpirySweeper {
   bool sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now);
   template <typename Address>
   std::optional<RecordValue> examine_slot(Partition& partition, Slot<Address>& slot, TimePoint now);
-  bool can_write_records(const Partition& partition, TimePoint now);
 
   const ClusterState& state_;
   PartitionStore& store_;
-  const PeerTable& peers_;
   Replicator& replicator_;
   RequestExecutor& executor_;
-  const ActivePolicy& policy_;
 
   /// Twice the partition, plus 1 for its IPv6 table.
   std::uint32_t table_index_ = 0;

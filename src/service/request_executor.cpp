@@ -51,6 +51,14 @@ bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint no
   return has_authority;
 }
 
+bool RequestExecutor::can_write_records(const Partition& partition, TimePoint now) {
+  return acquire_authority(partition, now) &&
+         std::none_of(partition.remote_copies.begin(), partition.remote_copies.end(),
+                      [&](const RemoteCopy& remote) {
+                        return peers_.get_peer(remote.peer).stream.is_congested();
+                      });
+}
+
 template <typename Address>
 [[gnu::flatten]] Verdict RequestExecutor::execute_request(const Request<Address>& request,
                                                           Slot<Address>* slot,

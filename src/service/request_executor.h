@@ -36,6 +36,8 @@ class RequestExecutor {
 
   /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
   bool acquire_authority(const Partition& partition, TimePoint now);
+  /// As acquire_authority(), for background writes, which also wait for congested streams.
+  bool can_write_records(const Partition& partition, TimePoint now);
 
   /// Call after any event that may let a held request run.
   void schedule_retry() { held_.schedule_pass(); }

@@ -7,6 +7,7 @@
 #include "service/expiry_sweeper.h"
 #include "service/inspection/inspection_server.h"
 #include "service/loopback_sink.h"
+#include "service/policy_sweeper.h"
 #include "service/stream_receiver.h"
 #include "service/table_resizer.h"
 
@@ -14,7 +15,6 @@ namespace flowring {
 namespace {
 
 constexpr Duration kBlockedOutputRetryInterval = std::chrono::microseconds(200);
-constexpr Duration kCompilationPollInterval = std::chrono::milliseconds(1);
 
 MessageType get_message_type(const InboundMessage& message) {
   const auto* header = ByteReader(message.bytes).read_value<MessageHeader>();
@@ -32,7 +32,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
         admission_(config.hash_key, state_.get_settings(), backlog_),
         replies_(sink, state_),
-        policy_(state_, store_, config.uses_background_threads) {}
+        policy_(state_, store_, config.member.card_id, config.uses_background_threads) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     while (!messages.empty()) {
@@ -67,7 +67,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   void handle_state_change(const StateChange& change, TimePoint now) override {
     store_.set_partition_count(state_.get_partition_count());
-    policy_.handle_state_change();
+    policy_.handle_state_change(now);
     assignment_applier_.apply_change(change, now);
     if (!change.partitions.empty()) {
       output_commit_.handle_assignment_change(state_);
@@ -102,7 +102,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     statistics.table_bytes = store_.get_table_context().get_allocated_bytes();
     statistics.copied_record_count = copy_sender_.get_copied_record_count();
     statistics.network_entry_interval = releaser_.get_network_entry_interval();
-    statistics.compiled_policy_version = policy_.get_compiled_version();
+    policy_sweeper_.fill_statistics(statistics);
     replies_.fill_statistics(statistics);
     backlog_.fill_statistics(statistics);
     sampler_.fill_statistics(store_.get_partition_count(), statistics);
@@ -113,7 +113,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     statistics.latency = peers_.get_replication_lag();
     statistics.rule_hit_counts = policy_.get_rule_hit_counts();
     statistics.counters.insert({
-        {"expired_record_count", sweeper_.get_deleted_record_count()},
+        {"expired_record_count",
+         sweeper_.get_deleted_record_count() + policy_sweeper_.get_deleted_record_count()},
         {"orphan_fragment_count", executor_.get_orphan_fragment_count()},
         {"stream_item_count", peers_.get_sent_item_count()},
         {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
@@ -246,9 +247,6 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     for (const std::vector<std::byte>& bytes : loopback_.take_messages()) {
       dispatch_message({agent_.get_config().node_id, Channel::kData, bytes}, now);
     }
-    if (policy_.poll_compilation()) {
-      agent_.request_heartbeat();
-    }
     replicator_.drop_acknowledged_tombstones();
     // The elements of a braced list are evaluated in order.
     return std::min({
@@ -260,10 +258,12 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         copy_sender_.send_copies(backlog_.are_packets_delayed(now), now),
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
+        policy_.poll_compilation(now),
+        policy_sweeper_.sweep_partitions(assignment_applier_.get_latest_term(),
+                                         backlog_.are_packets_delayed(now), now),
         flush_output(now),
         resizer_.resize_tables(now),
         reporter_.send_reports(now),
-        policy_.is_compiling() ? now + kCompilationPollInterval : TimePoint::max(),
         loopback_.has_messages() ? now : TimePoint::max(),
     });
   }
@@ -300,7 +300,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       store_,       peers_,   executor_, replies_,
       policy_,      backlog_, sampler_,  admission_.get_heavy_addresses(),
       fenced_cards_};
-  ExpirySweeper sweeper_{state_, store_, peers_, replicator_, executor_, policy_};
+  ExpirySweeper sweeper_{state_, store_, replicator_, executor_};
+  PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_{state_, store_, peers_};

@@ -18,8 +18,6 @@ from recording import Violation, parse_history, parse_listing
 MAX_EXAMPLE_COUNT = 3
 # Faster packets are omitted from the search for each event's longest delay.
 MIN_REPORTED_DELAY_NS = 5_000_000
-# Counted, but permitted by docs/guarantees.md.
-DOCUMENTED_EXCEPTIONS = {"denial_reverted"}
 AVAILABILITY_CHECKS = {"packet_timed_out", "refused_unavailable", "saved_packet_refused",
                        "generator_unanswered_packet_count", "generator_refused_saved_packet_count"}
 
@@ -85,7 +83,7 @@ def main() -> int:
             print(f"{violation.check}: {violation.detail}")
     print(f"violations: {dict(counts) or 'none'}")
     allowed_checks = AVAILABILITY_CHECKS if options.allow_unavailability else set()
-    return 1 if set(counts) - allowed_checks - DOCUMENTED_EXCEPTIONS else 0
+    return 1 if set(counts) - allowed_checks else 0
 
 
 if __name__ == "__main__":

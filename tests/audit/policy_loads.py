@@ -11,8 +11,6 @@ EXAMPLE_POLICY_PATH = Path(__file__).parents[2] / "examples/mobile_core.nft"
 # Only the scripted client opens connections to them.
 DENIABLE_PORTS = range(701, 710)
 PADDING_RULE_COUNT = 8000
-# The sweep deletes a denied record within this time, even if it gets no packet.
-SWEEP_DURATION_NS = 10 * 10**9
 
 
 def make_policy_text(denied_ports: Collection[int]) -> str:
@@ -55,8 +53,8 @@ class DenialChecker:
                 yield Violation("packet_timed_out", str(packet))
             elif packet.verdict == "accept" and self._is_denied(packet.send_ns, packet.receive_ns):
                 yield Violation("denied_packet_accepted", str(packet))
-            elif packet.reason == "established" and (check := self._find_return(packet)):
-                yield Violation(check, str(packet))
+            elif packet.reason == "established" and self._has_record_returned(packet):
+                yield Violation("record_returned", str(packet))
                 return
 
     def check_record(self, record: JsonObject | None, start_ns: int,
@@ -74,17 +72,13 @@ class DenialChecker:
         return any(first_ns <= start_ns and end_ns <= last_ns
                    for first_ns, last_ns in self._list_denials())
 
-    def _find_return(self, packet: Packet) -> str | None:
+    def _has_record_returned(self, packet: Packet) -> bool:
         """`packet` has found a record, which a load since its creation must not have denied."""
         creation_ns = max((other.receive_ns for other in self._packets
                            if (other.reason == "new" or other.verdict == "timeout")
                            and other.send_ns < packet.receive_ns), default=math.inf)
         if any(other.verdict == "drop" and creation_ns <= other.send_ns
                and other.receive_ns <= packet.send_ns for other in self._packets):
-            return "record_returned"
-        durations_ns = [last_ns - first_ns for load, (first_ns, last_ns)
-                        in zip(self._denying_loads, self._list_denials())
-                        if creation_ns <= load["start_ns"] and first_ns <= packet.send_ns]
-        if not durations_ns:
-            return None
-        return "record_returned" if max(durations_ns) > SWEEP_DURATION_NS else "denial_reverted"
+            return True
+        return any(creation_ns <= load["start_ns"] and load["end_ns"] <= packet.send_ns
+                   for load in self._denying_loads)

@@ -82,6 +82,9 @@ MUTATIONS = {
         "controller/report_queue.cpp", "assignment->term == item.term()", "true"),
     "loss_awaits_retired_holders": Edit(
         "controller/report_queue.cpp", "return is_dead(retired.copy.holder) ||", "return true ||"),
+    "policy_sweep": Edit("controller/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
+    "policy_sweep_in_repair": Edit(
+        "service/policy_sweeper.cpp", "return partition->is_repairing ||", "return"),
 }
 
 

@@ -10,8 +10,7 @@ namespace flowring {
 template <typename Address>
 std::uint32_t compute_remaining_ms(const Partition& partition, Entry<Address> entry,
                                    const TrackerRules& rules, TimePoint now) {
-  if (entry.value.policy_generation != rules.policy_generation &&
-      !revalidate_policy(entry, rules)) {
+  if (!revalidate_policy(entry, rules)) {
     return 0;
   }
   // An owner without a replica expires nothing.

@@ -43,6 +43,8 @@ struct Step : Operation {
   TimePoint effect_end_time = {};
   /// A lower bound on the record's idle time when this packet was decided.
   Duration min_idle_time = {};
+  /// A policy load has ended every connection that an earlier packet can have opened.
+  bool follows_denial = false;
   std::uint64_t bit = 0;
 
   bool has_hidden_attempts() const { return is_resent || !is_decided(); }
@@ -111,6 +113,9 @@ class Checker {
         step.min_idle_time =
             step.start_time -
             std::max(activity_end, context_.partition.handoffs.find_last_end(step.end_time));
+        step.follows_denial =
+            context_.policy.permissions.has_gap(activity_end, step.start_time) &&
+            !context_.partition.single_copy.has_overlap(activity_end, step.end_time);
       }
       if (step.packet.kind != PacketKind::kRelatedLookup &&
           step.packet.kind != PacketKind::kLaterFragment) {
@@ -212,7 +217,7 @@ class Checker {
     candidate.applied_mask |= is_final ? step.bit : 0;
     const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
     if (!step.has_hidden_attempts() &&
-        step.min_idle_time > timeout + get_timer_tolerance(timeout)) {
+        (step.follows_denial || step.min_idle_time > timeout + get_timer_tolerance(timeout))) {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);

@@ -28,6 +28,10 @@ class Periods {
   }
 
   bool has_overlap(TimePoint begin, TimePoint end) const { return find_last_end(end) >= begin; }
+  /// Returns true if the condition was false at some time between `begin` and `end`.
+  bool has_gap(TimePoint begin, TimePoint end) const {
+    return std::max(begin, find_last_end(begin)) < end;
+  }
 
  private:
   struct Period {

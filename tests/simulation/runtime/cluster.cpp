@@ -25,11 +25,14 @@ Settings make_short_settings() {
 }
 
 std::string make_policy_text(std::uint16_t denied_port) {
-  // Rules without a verdict make the policy large enough for its changes to get a retention filter.
-  const std::vector<std::string_view> padding(denied_port % 2 == 0 ? 0 : 12, "counter\n");
+  // With 12 rules that have no verdict, a change gets a retention filter. With 64, and a rule ahead
+  // of the established one, records are evaluated before the activation.
+  const bool is_large = denied_port != 0 && denied_port % 2 == 0;
+  const std::vector<std::string_view> padding(is_large ? 64 : denied_port % 2 * 12, "counter\n");
   return fmt::format(R"(table inet filter {{
   chain forward {{
     type filter hook forward priority 0; policy drop;
+    {2}
     ct state established,related accept
     tcp dport {0} drop
     udp dport {0} drop
@@ -37,7 +40,7 @@ std::string make_policy_text(std::uint16_t denied_port) {
 {1}  }}
 }}
 )",
-                     denied_port, fmt::join(padding, ""));
+                     denied_port, fmt::join(padding, ""), is_large ? "tcp sport 1 drop" : "");
 }
 
 Cluster::Cluster(Environment& environment, const ClusterConfig& config)

@@ -109,5 +109,17 @@ TEST_F(LinearizabilityTest, old_policy_applies_only_until_the_load_completes) {
   EXPECT_FALSE(is_accepted());
 }
 
+TEST_F(LinearizabilityTest, later_policy_does_not_revive_a_denied_connection) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  Operation& reply = add_operation(kSynAck, kAcceptEstablished, 30ms);
+  policy_.denials.set_condition(true, TimePoint(15ms));
+  policy_.permissions.set_condition(false, TimePoint(16ms));
+  policy_.permissions.set_condition(true, TimePoint(17ms));
+  policy_.denials.set_condition(false, TimePoint(18ms));
+  EXPECT_FALSE(is_accepted());
+  reply.verdict = kDropUnknown;
+  EXPECT_TRUE(is_accepted());
+}
+
 }  // namespace
 }  // namespace flowring::simulation

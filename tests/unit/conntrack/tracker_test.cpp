@@ -108,6 +108,30 @@ TEST_F(TrackerTest, rule_before_the_established_rule_prevents_the_steady_path) {
   EXPECT_TRUE(is_steady());
 }
 
+TEST_F(TrackerTest, record_stays_steady_under_an_earlier_rule_that_does_not_match_it) {
+  send_from_client();
+  send_from_server();
+  tracker_.load_policy(make_chain_text("udp sport 444 drop\naccept"));
+  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  EXPECT_TRUE(revalidate_policy(entry, tracker_.get_rules()));
+  EXPECT_NE(entry.value.local_flags & RecordValue::kSteadyFlag, 0);
+}
+
+TEST_F(TrackerTest, record_that_becomes_steady_is_evaluated_again_if_the_staged_policy_filters) {
+  send_from_client();
+  send_from_server();
+  TrackerRules rules = tracker_.get_rules();
+  RecordValue value = get_record();
+  rules.staged_policy_generation = ++value.policy_generation;
+  const auto decide_generation = [&] {
+    return decide_packet(tracker_.hasher.make_request(flow_), &value, rules, tracker_.now_ms)
+        .value.policy_generation;
+  };
+  EXPECT_EQ(decide_generation(), rules.staged_policy_generation);
+  rules.staged_policy_filters_established = true;
+  EXPECT_EQ(decide_generation(), rules.policy_generation);
+}
+
 TEST_F(TrackerTest, retention_filter_applies_only_to_the_previous_policy_generation) {
   send_from_client();
   Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};

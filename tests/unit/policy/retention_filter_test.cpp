@@ -65,9 +65,10 @@ TEST(RetentionFilterTest, drops_every_query_that_the_change_denies) {
 
 TEST(RetentionFilterTest, has_only_the_changed_rules_and_is_omitted_for_a_large_change) {
   const std::string rules = "counter\nct zone 1 accept\nct zone 2 drop\nct zone 3 accept\n";
-  const std::string text = make_policy_text(rules);
+  const PolicyChange first = compile_policy_change({}, make_policy_text(rules));
+  EXPECT_EQ(first.retention_filter, nullptr);
   const auto get_filter = [&](const std::string& next_rules) {
-    return compile_policy_change(text, make_policy_text(next_rules)).retention_filter;
+    return compile_policy_change(first, make_policy_text(next_rules)).retention_filter;
   };
   EXPECT_EQ(get_filter("ct zone 4 accept\n" + rules)->get_rule_count(), 0);
   EXPECT_EQ(get_filter("ct zone 4 drop\n" + rules)->get_rule_count(), 1);
