@@ -1,6 +1,7 @@
 #include "daemon/cpu_balancer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowring {
 namespace {
@@ -11,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinWaitTime = 100us;
 /// The round time of a target CPU, relative to the card's present waiting time.
 constexpr int kMaxTargetPercent = 60;
-constexpr Duration kLockDuration = 1500us;
+constexpr Duration kLockDuration = 700us;
 /// Limits a sample, because one stall of the host is no reason to move.
 constexpr Duration kMaxSampleTime = 400us;
 constexpr int kMeanSampleCount = 8;
@@ -19,6 +20,8 @@ constexpr Duration kSearchInterval = 500us;
 /// A CPU without an update is taken to be stalled, and much later to have no busy card.
 constexpr Duration kStallTimeout = 500us;
 constexpr Duration kUnusedTimeout = 100ms;
+/// A CPU counts as having an interface card for this long after one has run there.
+constexpr Duration kInterfaceTimeout = 10ms;
 
 Duration estimate_round_time(const CpuLoad& load, TimePoint now) {
   const Duration age = now - load.update_time.load(std::memory_order_relaxed);
@@ -49,7 +52,9 @@ std::optional<int> CpuBalancer::record_cycle(Duration busy_time, Duration wait_t
       std::memory_order_relaxed);
   load.update_time.store(now, std::memory_order_relaxed);
   mean_wait_time_ = update_mean(mean_wait_time_, wait_time);
-  if (std::min(mean_wait_time_, wait_time) < kMinWaitTime || now < next_search_time_) {
+  const bool may_leave = !is_interface_card_ || record_interface_cycle(now);
+  if (!may_leave || std::min(mean_wait_time_, wait_time) < kMinWaitTime ||
+      now < next_search_time_) {
     return std::nullopt;
   }
   next_search_time_ = now + kSearchInterval;
@@ -61,12 +66,22 @@ std::optional<int> CpuBalancer::record_cycle(Duration busy_time, Duration wait_t
   return target;
 }
 
+bool CpuBalancer::record_interface_cycle(TimePoint now) {
+  std::atomic<TimePoint>& update_time = loads_[cpu_].interface_update_time;
+  const TimePoint last_update_time = update_time.load(std::memory_order_relaxed);
+  update_time.store(now, std::memory_order_relaxed);
+  return last_update_time > std::exchange(interface_cycle_time_, now);
+}
+
 std::optional<int> CpuBalancer::find_target_cpu(TimePoint now) const {
   std::optional<int> target;
   Duration min_round_time = mean_wait_time_ * kMaxTargetPercent / 100;
   for (const int cpu : shared_cpus_) {
     const Duration round_time = estimate_round_time(loads_[cpu], now);
-    if (cpu != cpu_ && round_time < min_round_time) {
+    const bool is_excluded =
+        cpu == cpu_ ||
+        (is_interface_card_ && now - loads_[cpu].interface_update_time.load() < kInterfaceTimeout);
+    if (!is_excluded && round_time < min_round_time) {
       min_round_time = round_time;
       target = cpu;
     }

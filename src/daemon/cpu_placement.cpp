@@ -25,7 +25,8 @@ CpuPlacement::CpuPlacement(const DaemonConfig& config)
   set_thread_cpus(config.cpus);
   if (!config.shared_cpus.empty()) {
     cpu_loads_ = attach_cpu_load_table(config.cpu_load_file);
-    balancer_.emplace(*cpu_loads_, config.shared_cpus, config.cpus.front());
+    balancer_.emplace(*cpu_loads_, config.shared_cpus, config.cpus.front(),
+                      config.role == MemberRole::kInterfaceCard);
   }
   // Background work already uses the interface cards' CPUs, and clients avoid a stalled one.
   const bool is_dedicated_service_card =

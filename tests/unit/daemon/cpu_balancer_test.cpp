@@ -23,7 +23,7 @@ class CpuBalancerTest : public testing::Test {
       for (std::size_t card = 0; card < cards_.size(); ++card) {
         const Duration wait_time = card < 2 ? busy_times[1 - card] : 0us;
         if (busy_times[card] == 0us) continue;
-        if (const auto cpu = cards_[card].record_cycle(busy_times[card], wait_time, now_)) {
+        if (const auto cpu = cards_[card].value().record_cycle(busy_times[card], wait_time, now_)) {
           moves.emplace_back(card, *cpu);
         }
       }
@@ -31,10 +31,13 @@ class CpuBalancerTest : public testing::Test {
     return moves;
   }
 
-  CpuBalancer make_card(int cpu) { return {*loads_, {0, 1, 2}, cpu}; }
+  CpuBalancer make_card(int cpu, bool is_interface_card = false) {
+    return {*loads_, {0, 1, 2}, cpu, is_interface_card};
+  }
 
   std::unique_ptr<CpuLoadTable> loads_ = std::make_unique<CpuLoadTable>();
-  std::array<CpuBalancer, 4> cards_{make_card(0), make_card(0), make_card(1), make_card(2)};
+  std::array<std::optional<CpuBalancer>, 4> cards_{make_card(0), make_card(0), make_card(1),
+                                                   make_card(2)};
   TimePoint now_{1s};
 };
 
@@ -45,6 +48,20 @@ TEST_F(CpuBalancerTest, one_card_leaves_a_saturated_cpu_for_the_least_loaded) {
 TEST_F(CpuBalancerTest, no_card_moves_below_saturation_or_if_all_cpus_are_saturated) {
   EXPECT_EQ(run_cycles(50ms, {60us, 60us, 1us, 1us}), Moves{});
   EXPECT_EQ(run_cycles(50ms, {200us, 200us, 300us, 300us}), Moves{});
+}
+
+TEST_F(CpuBalancerTest, interface_card_stays_and_its_neighbour_leaves) {
+  cards_[0].emplace(make_card(0, true));
+  EXPECT_EQ(run_cycles(50ms, {200us, 200us, 30us, 10us}), (Moves{{1, 2}}));
+}
+
+TEST_F(CpuBalancerTest, one_of_two_interface_cards_leaves_for_a_cpu_without_one) {
+  cards_[0].emplace(make_card(0, true));
+  cards_[1].emplace(make_card(0, true));
+  cards_[3].emplace(make_card(2, true));
+  const Moves moves = run_cycles(50ms, {200us, 200us, 30us, 10us});
+  ASSERT_EQ(moves.size(), 1U);
+  EXPECT_EQ(moves.front().second, 1);
 }
 
 TEST_F(CpuBalancerTest, one_stall_causes_no_move) {
