@@ -111,6 +111,10 @@ std::span<const ReceivedDatagram> UdpSocket::receive_datagrams() {
   received_datagrams_.clear();
   received_message_count_ =
       std::max(::recvmmsg(socket_.get(), receive_batch_.headers.data(), kBatchSize, 0, nullptr), 0);
+  if (received_message_count_ != 0 && context_.config.uses_receive_timestamps) {
+    const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+    wall_clock_epoch_ = Clock::now() - wall_time;
+  }
   for (std::size_t index = 0; index < received_message_count_; ++index) {
     split_message(receive_batch_.headers[index]);
   }
@@ -144,10 +148,9 @@ void UdpSocket::split_message(mmsghdr& message) {
 
 /// `timestamp` is on the wall clock, which can step, so the result is limited to what is possible.
 TimePoint UdpSocket::to_arrival_time(const timespec& timestamp) const {
-  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
-                       std::chrono::seconds(timestamp.tv_sec) -
-                       std::chrono::nanoseconds(timestamp.tv_nsec);
-  return std::min(std::max(Clock::now() - age, drain_time_), context_.now);
+  const TimePoint time = wall_clock_epoch_ + std::chrono::seconds(timestamp.tv_sec) +
+                         std::chrono::nanoseconds(timestamp.tv_nsec);
+  return std::min(std::max(time, drain_time_), context_.now);
 }
 
 std::byte* UdpSocket::reserve_datagram() {

@@ -101,6 +101,8 @@ class UdpSocket {
   std::size_t received_message_count_ = 0;
   /// When a poll last emptied the socket.
   TimePoint drain_time_{};
+  /// The monotonic time at which the wall clock read 0, as of the last poll with timestamps.
+  TimePoint wall_clock_epoch_{};
   std::vector<ReceivedDatagram> received_datagrams_;
   Batch send_batch_;
   Batch receive_batch_;
