@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "service/expiry_sweeper.h"
+#include "service/sweep_pacer.h"
 
 namespace flowring {
 namespace {
@@ -87,7 +87,7 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
     inherited_count_ = quota_;
     const Timeouts& timeouts = settings_.timeouts;
     inheritance_end_time_ =
-        now + ExpirySweeper::kMaxPassDuration +
+        now + SweepPacer::kMaxPassDuration +
         std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
   }
   const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;

@@ -77,25 +77,19 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
     }
   }
 
-  const std::chrono::duration<double> cost(static_cast<double>(initial_budget - slot_budget) /
-                                           compute_slots_per_second());
-  next_step_time_ =
-      std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) + std::chrono::ceil<Duration>(cost);
+  next_step_time_ = std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
+                    pacer_.finish_step(static_cast<double>(initial_budget - slot_budget),
+                                       estimate_pass_slot_count());
   if (blocked_since_) {
     return now + kBlockedRetryInterval;
   }
   return next_step_time_ <= now ? now : next_step_time_ + kWakeUpSlack;
 }
 
-/// A pass takes 1 s on a small card, and up to 10 s on a large one, where memory bandwidth counts.
-double ExpirySweeper::compute_slots_per_second() const {
-  constexpr double kPreferredRate = 500'000;
+double ExpirySweeper::estimate_pass_slot_count() const {
   // About half of the tables are owned.
-  const auto pass_slot_count =
-      static_cast<double>(store_.get_table_context().get_slot_count()) / 2 +
-      2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
-  return std::clamp(kPreferredRate, pass_slot_count / to_seconds(kMaxPassDuration),
-                    pass_slot_count);
+  return static_cast<double>(store_.get_table_context().get_slot_count()) / 2 +
+         2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
 }
 
 // Little's law. A flood must not shorten the estimate, so only confirmed records count.
@@ -135,8 +129,11 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
           blocked_since_ = blocked_since_.value_or(now);
           return false;
         }
-        deleted_record_count_ += value->is_live() ? 0 : 1;
-        pass_deleted_count_ += value->is_live() || is_unconfirmed(slot.value.state) ? 0 : 1;
+        if (!value->is_live()) {
+          ++deleted_record_count_;
+          pass_deleted_count_ += is_unconfirmed(slot.value.state) ? 0 : 1;
+          pacer_.record_deletion();
+        }
         replicator_.write_entry(partition, slot, slot.key, table.get_hash(slot), *value, now);
       }
     }
@@ -147,6 +144,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
   if (slot_index_ < slots.size()) {
     return false;
   }
+  pacer_.finish_table(table.get_entry_count());
   store_.update_table<Address>(partition, [](auto& swept) { swept.shrink_if_sparse(); });
   return true;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "service/request_executor.h"
+#include "service/sweep_pacer.h"
 
 namespace flowring {
 
@@ -12,9 +13,6 @@ namespace flowring {
 /// It also replicates the age of idle records, so that a repair does not prolong them.
 class ExpirySweeper {
  public:
-  /// A record is deleted up to this long after it has expired.
-  static constexpr std::chrono::seconds kMaxPassDuration{10};
-
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,
                 RequestExecutor& executor)
       : state_(state), store_(store), replicator_(replicator), executor_(executor) {}
@@ -26,7 +24,7 @@ class ExpirySweeper {
   std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
 
  private:
-  double compute_slots_per_second() const;
+  double estimate_pass_slot_count() const;
   void finish_pass(TimePoint now);
   std::uint32_t get_marking_age_ms(RecordState state, std::uint32_t timeout_ms) const;
   template <typename Address>
@@ -42,6 +40,7 @@ class ExpirySweeper {
   /// Twice the partition, plus 1 for its IPv6 table.
   std::uint32_t table_index_ = 0;
   std::uint32_t slot_index_ = 0;
+  SweepPacer pacer_;
   /// When the scan rate permits the next step.
   TimePoint next_step_time_ = TimePoint::min();
   /// Since when the cursor has been waiting for a lease or for room in a stream.
