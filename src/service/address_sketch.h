@@ -60,6 +60,8 @@ class AddressSketch {
     }
   }
 
+  /// Returns the connections per counter, as of the last decay step.
+  std::int64_t get_mean_count() const { return mean_counter_ / kCountUnit; }
   /// Returns true if the address has `count` connections, beyond those of others in its counters.
   bool has_reached_count(const CounterIndexes& indexes, std::int64_t count) const {
     return std::ranges::all_of(indexes, [&](std::uint16_t index) {

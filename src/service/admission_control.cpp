@@ -17,9 +17,14 @@ constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
 /// the room, so any number of heavy addresses leave some of it to the others.
 constexpr std::int64_t kHeavyRoomDivisor = 16;
 
-/// While the card is falling behind, an address is heavy from this count, which is reached by
-/// about 500 unconfirmed connections a second on a card with the mean number of partitions.
-constexpr double kOverloadHeavyCount = 2048;
+/// While the card is falling behind, an address is heavy from this count in the whole cluster. A
+/// flood is admitted up to it at once, so it must not grow with the number of cards.
+constexpr double kClusterOverloadHeavyCount = 16384;
+/// The range of the share of that count for a card with the mean number of partitions.
+constexpr double kMinMeanOverloadHeavyCount = 256;
+constexpr double kMaxMeanOverloadHeavyCount = 2048;
+/// The sampling noise of other addresses stays below the sketch's mean count over this divisor.
+constexpr std::int64_t kSamplingNoiseDivisor = 4;
 /// A card with very few partitions still needs several samples to find a heavy address.
 constexpr double kMinOverloadHeavyCount = 128;
 /// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
@@ -55,7 +60,10 @@ void AdmissionControl::update_capacity(std::span<const Member> members,
   const auto card_count = std::ranges::count_if(members, [](const Member& member) {
     return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
   });
-  mean_partition_count_ = partition_count / std::max(static_cast<double>(card_count), 1.0);
+  const double card_share = 1 / std::max(static_cast<double>(card_count), 1.0);
+  partition_heavy_count_ = std::clamp(kClusterOverloadHeavyCount * card_share,
+                                      kMinMeanOverloadHeavyCount, kMaxMeanOverloadHeavyCount) /
+                           (partition_count * card_share);
   target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
   partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
   next_quota_update_time_ = TimePoint::min();
@@ -100,7 +108,7 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
 // partition that moves during a flood has had its initial part. So the threshold then follows the
 // partitions as slowly as the counts decay, and only the rate of admission changes.
 void AdmissionControl::update_overload_heavy_count(TimePoint now) {
-  const double target_count = kOverloadHeavyCount * owned_partition_count_ / mean_partition_count_;
+  const double target_count = partition_heavy_count_ * owned_partition_count_;
   const Duration elapsed = now - std::min(std::exchange(heavy_count_update_time_, now), now);
   const double fraction =
       backlog_.is_flood_refused(now)
@@ -122,7 +130,9 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
-    limit.address_count = refuses_all ? 0 : static_cast<std::int64_t>(overload_heavy_count_);
+    limit.address_count = refuses_all ? 0
+                                      : static_cast<std::int64_t>(overload_heavy_count_) +
+                                            sketch_.get_mean_count() / kSamplingNoiseDivisor;
     sample_period_ = kOverloadSamplePeriod;
   }
 

@@ -151,7 +151,8 @@ class AdmissionControl {
   /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
   /// handshakes cannot exhaust it.
   std::uint32_t min_partition_count_ = 0;
-  double mean_partition_count_ = 1;
+  /// What each owned partition adds to the target of `overload_heavy_count_`.
+  double partition_heavy_count_ = 0;
   /// Of `owned_partition_count_` partitions.
   std::int64_t quota_ = 0;
   TimePoint next_quota_update_time_ = TimePoint::min();

@@ -21,14 +21,18 @@ class AdmissionControlTest : public testing::Test {
  protected:
   using Flood = std::function<Ipv6Request()>;
 
-  AdmissionControlTest() {
-    for (CardId id = 1; id <= 4; ++id) {
+  AdmissionControlTest() { set_card_count(4); }
+
+  void set_card_count(CardId card_count) {
+    members_.clear();
+    partition_count_ = card_count * kOwnedPartitionCount;
+    for (CardId id = 1; id <= card_count; ++id) {
       members_.push_back({.card_id = id, .address = {}, .record_limit = kRecordLimit});
     }
     update_capacity();
   }
 
-  void update_capacity() { admission_.update_capacity(members_, 4 * kOwnedPartitionCount, now_); }
+  void update_capacity() { admission_.update_capacity(members_, partition_count_, now_); }
   void remove_record_limits() {
     for (Member& member : members_) {
       member.record_limit = free_record_count_ = 1'000'000'000;
@@ -116,6 +120,7 @@ class AdmissionControlTest : public testing::Test {
   std::mt19937_64 random_{1};
   TimePoint now_{1h};
   Duration flood_timeout_ = 10s;
+  std::uint32_t partition_count_ = 0;
   std::uint32_t owned_partition_count_ = kOwnedPartitionCount;
   std::uint64_t free_record_count_ = kRecordLimit;
   std::uint32_t queue_length_ = 10;
@@ -318,6 +323,24 @@ TEST_F(AdmissionControlTest, millions_of_distinct_addresses_make_none_heavy) {
   queue_length_ = 2000;
   run_traffic(2s, 4000, [&] { return make_request(random_(), random_()); });
   EXPECT_EQ(flood_refusal_counts_[Reason::kOverload], 0);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, distinct_addresses_stay_below_the_threshold_of_a_large_cluster) {
+  set_card_count(1000);
+  remove_record_limits();
+  queue_length_ = 2000;
+  run_traffic(4s, 2000, [&] { return make_request(random_(), random_()); });
+  EXPECT_EQ(flood_refusal_counts_[Reason::kOverload], 0);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, initial_burst_of_a_flood_is_divided_among_the_cards) {
+  set_card_count(48);
+  queue_length_ = 2000;
+  run_traffic(1s, 0, {});
+  run_traffic(100ms, 1600, make_spoofed_flood(16));
+  EXPECT_NEAR(flood_expiry_times_.size() * 48 / 16.0, 16384, 2048);
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
