@@ -42,12 +42,18 @@ void LogReplicator::apply_entry(std::string entry_bytes, TimePoint now) {
   recent_byte_count_ += entry_bytes.size();
   recent_entries_.push_back({std::move(entry_bytes), previous_history_hash});
   finish_change(change, now);
+  if (change.has_member_change && state_.get_leader() != self_) {
+    send_first_snapshots(now);
+  }
 }
 
 void LogReplicator::apply_snapshot(std::string_view snapshot_bytes, TimePoint now) {
   const StateChange change = state_.apply_snapshot(snapshot_bytes);
   recent_entries_.clear();
   recent_byte_count_ = 0;
+  if (fetch_) {
+    fetch_->request_time = now;  // Entries that overtook the snapshot have been discarded.
+  }
   finish_change(change, now);
 }
 
@@ -79,32 +85,51 @@ void LogReplicator::synchronize_peers() {
   }
 }
 
+bool LogReplicator::is_new_card(const Member& member) const {
+  return member.joined_version == state_.get_version() && member.role != MemberRole::kController &&
+         member.state != MemberState::kDead;
+}
+
 void LogReplicator::publish_last_entry(TimePoint now) {
   std::vector<const Member*> recipients;
-  std::vector<const Member*> new_cards;
   for (const Member& member : state_.get_members()) {
-    if (member.state == MemberState::kDead || member.node_id == self_) {
-      continue;
-    }
-    if (member.joined_version == state_.get_version() && member.role != MemberRole::kController) {
-      new_cards.push_back(&member);
-      record_response(member.node_id, now);
-    } else {
+    if (member.state != MemberState::kDead && member.node_id != self_ && !is_new_card(member)) {
       recipients.push_back(&member);
     }
   }
-  broadcast_message(recipients, make_entries_message(recent_entries_.empty() ? 0 : 1));
-  if (!new_cards.empty()) {
-    broadcast_message(new_cards, make_snapshot_message());
+  broadcast_message(recipients, kMaxDirectEntryCount,
+                    make_entries_message(recent_entries_.empty() ? 0 : 1));
+  send_first_snapshots(now);
+}
+
+// The snapshots of a mass join would saturate the network of the leader's host.
+NodeId LogReplicator::select_snapshot_source(const Member& card) const {
+  const Member* leader = state_.find_member(state_.get_leader());
+  const bool prefers_leader = state_.get_members().size() <= kMaxDirectEntryCount ||
+
+                              (leader != nullptr && leader->address.host == card.address.host);
+  const NodeId source =
+      prefers_leader ? kNoNode : find_local_snapshot_source(card, state_.get_members());
+  return source != kNoNode ? source : state_.get_leader();
+}
+
+void LogReplicator::send_first_snapshots(TimePoint now) {
+  std::vector<const Member*> cards;
+  for (const Member& member : state_.get_members()) {
+    if (is_new_card(member) && select_snapshot_source(member) == self_) {
+      cards.push_back(&member);
+      record_response(member.node_id, now);
+    }
+  }
+  if (!cards.empty()) {
+    const bool is_large = state_.get_members().size() > kMaxDirectEntryCount;
+    broadcast_message(cards, is_large ? kMaxDirectSnapshotCount : kMaxDirectEntryCount,
+                      make_snapshot_message());
   }
 }
 
 void LogReplicator::broadcast_message(const std::vector<const Member*>& recipients,
-                                      proto::ControlMessage message) {
-  const std::size_t max_direct_count =
-      message.log_data().snapshot().empty() || state_.get_members().size() <= kMaxDirectEntryCount
-          ? kMaxDirectEntryCount
-          : kMaxDirectSnapshotCount;
+                                      std::size_t max_direct_count, proto::ControlMessage message) {
   for (const RelayGroup& group : make_relay_groups(recipients, max_direct_count)) {
     message.mutable_log_data()->mutable_relay_targets()->Assign(group.targets.begin(),
                                                                 group.targets.end());

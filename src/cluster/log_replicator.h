@@ -28,7 +28,8 @@ class LogReplicator {
   void apply_entry(std::string entry_bytes, TimePoint now);
   void apply_snapshot(std::string_view snapshot_bytes, TimePoint now);
 
-  /// Sends the last entry to every live member, and a snapshot to those that joined with it.
+  /// Sends the last entry to every live member. Those that joined with it get a snapshot instead,
+  /// which in a large cluster a card of their own host sends, if there is one.
   void publish_last_entry(TimePoint now);
 
   /// Handles LogRequest and LogData, and ignores other messages.
@@ -63,10 +64,13 @@ class LogReplicator {
 
   void finish_change(const StateChange& change, TimePoint now);
   void synchronize_peers();
+  bool is_new_card(const Member& member) const;
+  NodeId select_snapshot_source(const Member& card) const;
+  void send_first_snapshots(TimePoint now);
   void handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now);
   void send_missing_entries(NodeId peer, RingVersion peer_version, TimePoint now);
   void record_response(NodeId peer, TimePoint now);
-  void broadcast_message(const std::vector<const Member*>& recipients,
+  void broadcast_message(const std::vector<const Member*>& recipients, std::size_t max_direct_count,
                          proto::ControlMessage message);
   proto::ControlMessage make_snapshot_message();
   proto::ControlMessage make_entries_message(std::size_t entry_count) const;

@@ -1,5 +1,6 @@
 #include "cluster/relay_groups.h"
 
+#include <algorithm>
 #include <map>
 
 namespace flowring {
@@ -30,6 +31,14 @@ std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& reci
         .push_back(member->node_id);
   }
   return groups;
+}
+
+NodeId find_local_snapshot_source(const Member& card, const std::vector<Member>& members) {
+  const auto source = std::ranges::find_if(members, [&](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.is_reachable() &&
+           member.joined_version < card.joined_version && member.address.host == card.address.host;
+  });
+  return source != members.end() ? source->node_id : kNoNode;
 }
 
 }  // namespace flowring

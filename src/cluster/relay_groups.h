@@ -17,4 +17,8 @@ struct RelayGroup {
 std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& recipients,
                                           std::size_t max_direct_count);
 
+/// Returns the service card that gives the new `card` its first snapshot: the oldest reachable one
+/// of its host, or kNoNode. `members` are in the order in which they joined.
+NodeId find_local_snapshot_source(const Member& card, const std::vector<Member>& members);
+
 }  // namespace flowring

@@ -116,6 +116,8 @@ bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<B
   }
   output_.push_back({&stream, concatenate_bytes(parts)});
   FLOWRING_CHECK(output_.back().bytes.size() <= kMaxMessageSize && peer != node_id);
+  remote_byte_count +=
+      stream.receiver->address.host != address.host ? output_.back().bytes.size() : 0;
   network_.observe_message(output_.back().bytes);
   return true;
 }

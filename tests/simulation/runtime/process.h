@@ -36,6 +36,8 @@ class Process : public MessageSink {
   const NodeId node_id;
   const std::string name;
   const NodeAddress address;
+  /// The bytes that it has sent to other hosts.
+  std::uint64_t remote_byte_count = 0;
 
  protected:
   virtual StateMachine& get_state_machine() = 0;
