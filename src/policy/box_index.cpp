@@ -1,5 +1,6 @@
 #include "policy/box_index.h"
 
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "policy/field_index.h"
@@ -43,14 +44,17 @@ std::uint16_t compute_state_mask(const Rule& rule) {
   return mask;
 }
 
+template <typename Key>
+using RuleBoxes = boost::container::static_vector<Box<Key>, kMaxBoxesPerRule>;
+
 /// Returns the cross product of the rule's intervals, or nothing if it exceeds kMaxBoxesPerRule.
 template <typename Key>
-std::vector<Box<Key>> expand_rule(const Rule& rule, std::uint32_t rule_index) {
-  std::vector<Box<Key>> boxes(1);
+RuleBoxes<Key> expand_rule(const Rule& rule, std::uint32_t rule_index) {
+  RuleBoxes<Key> boxes(1);
   boxes[0].state_mask = compute_state_mask(rule);
   boxes[0].result = encode_result(rule_index, *rule.is_accepted);
   for (std::size_t field = 0; field <= kProtocol; ++field) {
-    const std::vector<Interval>& intervals = rule.fields[field].get_intervals();
+    const Intervals& intervals = rule.fields[field].get_intervals();
     if (boxes.size() * intervals.size() > kMaxBoxesPerRule) {
       return {};
     }
@@ -71,7 +75,9 @@ std::vector<std::size_t> select_boxes(const std::vector<Box<Key>>& boxes, Field 
   for (const Box<Key>& box : boxes) {
     candidates.emplace_back(get_interval(box, field).last, candidates.size());
   }
-  std::sort(candidates.begin(), candidates.end());
+  if (!std::ranges::is_sorted(candidates)) {  // They are if no rule tests the field.
+    std::ranges::sort(candidates);
+  }
   constexpr std::size_t kWindowLength = BoxIndex<Key>::kWindowLength;
   std::vector<std::size_t> selected;
   for (const auto& [last_key, index] : candidates) {

@@ -19,7 +19,7 @@ constexpr std::uint32_t encode_state_and_protocol(std::uint32_t state, FieldValu
 }
 
 IntervalSet combine_states_and_protocols(const Rule& rule) {
-  std::vector<Interval> intervals;
+  Intervals intervals;
   for (std::uint32_t state = 0; state <= static_cast<std::uint32_t>(TrackingState::kUntracked);
        ++state) {
     if (rule.fields[kState].contains(state)) {
@@ -29,7 +29,7 @@ IntervalSet combine_states_and_protocols(const Rule& rule) {
       }
     }
   }
-  return IntervalSet(std::move(intervals));
+  return IntervalSet(intervals);
 }
 
 /// Returns the lowest bit that is set in every bitmap, or kRulesPerBlock.

@@ -97,8 +97,7 @@ Interval evaluate_interval(const Expression& expression, const DataType& type) {
   return {first & ~host_mask, first | host_mask};
 }
 
-void append_intervals(const Expression& expression, const DataType& type,
-                      std::vector<Interval>& output) {
+void append_intervals(const Expression& expression, const DataType& type, Intervals& output) {
   if (expression.kind == Kind::kFlagList && &type != &kStateType) {
     throw_error(expression.source, "a list of values needs braces");
   }
@@ -157,12 +156,12 @@ void ExpressionEvaluator::load_sets(const TableDeclaration& table) {
     if (set.type == nullptr) {
       throw_error(set.name, "the set has no type");
     }
-    std::vector<Interval> intervals;
+    Intervals intervals;
     for (const Expression* elements : set.element_lists) {
       count_values(set.name, elements->value_count);
       append_intervals(*elements, *set.type, intervals);
     }
-    sets_.emplace(name, NamedSet{set.type, IntervalSet(std::move(intervals))});
+    sets_.emplace(name, NamedSet{set.type, IntervalSet(intervals)});
   }
 }
 
@@ -183,12 +182,12 @@ IntervalSet ExpressionEvaluator::evaluate_operand(const Match& match) {
     return set.values;
   }
   count_values(match.source, expression.value_count);
-  std::vector<Interval> intervals;
+  Intervals intervals;
   append_intervals(expression, type, intervals);
   if (intervals.empty()) {
     throw_error(match.source, "an anonymous set must not be empty");
   }
-  return IntervalSet(std::move(intervals));
+  return IntervalSet(intervals);
 }
 
 IntervalSet ExpressionEvaluator::evaluate_match(const Match& match) {

@@ -29,7 +29,8 @@ using ExactText =
 // White space. As in nft, a line that holds only a comment does not end a continued statement.
 struct Comment : seq<one<'#'>, star<not_one<'\r', '\n'>>> {};
 struct Continuation : seq<one<'\\'>, eol, star<star<blank>, Comment, eol>> {};
-struct Skip : star<sor<blank, Comment, Continuation>> {};
+struct Skip : seq<star<blank>, star<at<one<'#', '\\'>>, sor<Comment, Continuation>, star<blank>>> {
+};
 struct SkipLines : seq<Skip, star<eol, Skip>> {};
 
 /// Matches `Rules` and passes their text to the ScriptBuilder member function `kAction`.

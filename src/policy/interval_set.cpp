@@ -1,11 +1,11 @@
 #include "policy/interval_set.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace flowring::policy {
 
-IntervalSet::IntervalSet(std::vector<Interval> intervals) : intervals_(std::move(intervals)) {
+IntervalSet::IntervalSet(const Intervals& intervals)
+    : intervals_(intervals.begin(), intervals.end()) {
   if (intervals_.empty()) {
     return;
   }
@@ -30,7 +30,7 @@ bool IntervalSet::contains(FieldValue first, FieldValue last) const {
 }
 
 IntervalSet IntervalSet::compute_complement(FieldValue max_value) const {
-  std::vector<Interval> gaps;
+  Intervals gaps;
   FieldValue next_value = 0;
   for (const Interval& interval : intervals_) {
     if (interval.first > next_value) {
@@ -41,11 +41,11 @@ IntervalSet IntervalSet::compute_complement(FieldValue max_value) const {
   if (!contains(max_value)) {
     gaps.push_back({next_value, max_value});
   }
-  return IntervalSet(std::move(gaps));
+  return IntervalSet(gaps);
 }
 
 void IntervalSet::intersect_with(const IntervalSet& other) {
-  std::vector<Interval> intersection;
+  Intervals intersection;
   auto left = intervals_.cbegin();
   auto right = other.intervals_.cbegin();
   while (left != intervals_.cend() && right != other.intervals_.cend()) {
@@ -55,7 +55,7 @@ void IntervalSet::intersect_with(const IntervalSet& other) {
     }
     ++(left->last < right->last ? left : right);
   }
-  intervals_ = std::move(intersection);
+  intervals_ = intersection;
 }
 
 }  // namespace flowring::policy

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 namespace flowring::policy {
 
@@ -21,6 +21,9 @@ struct Interval {
   bool operator==(const Interval&) const = default;
 };
 
+/// Most fields of a rule are one interval, which then needs no allocation.
+using Intervals = boost::container::small_vector<Interval, 1>;
+
 /// A set of values, stored as sorted intervals that neither overlap nor adjoin.
 class IntervalSet {
  public:
@@ -28,9 +31,9 @@ class IntervalSet {
   IntervalSet() : IntervalSet(0, kMaxFieldValue) {}
   IntervalSet(FieldValue first, FieldValue last) : intervals_{{first, last}} {}
   /// The union of `intervals`, which may be in any order.
-  explicit IntervalSet(std::vector<Interval> intervals);
+  explicit IntervalSet(const Intervals& intervals);
 
-  const std::vector<Interval>& get_intervals() const { return intervals_; }
+  const Intervals& get_intervals() const { return intervals_; }
   bool is_empty() const { return intervals_.empty(); }
   bool contains(FieldValue first, FieldValue last) const;
   bool contains(FieldValue value) const { return contains(value, value); }
@@ -42,7 +45,7 @@ class IntervalSet {
   bool operator==(const IntervalSet&) const = default;
 
  private:
-  std::vector<Interval> intervals_;
+  Intervals intervals_;
 };
 
 }  // namespace flowring::policy

@@ -1,14 +1,15 @@
 #include "policy/retention_filter.h"
 
 #include <algorithm>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace flowring::policy {
 
 // An accepted query is dropped afterwards only if its accepting rule or default is gone, or if a
 // dropping rule is new or has moved ahead of the accepting one.
 Ruleset make_retention_filter(const Ruleset& previous, const Ruleset& next) {
-  std::unordered_map<std::string_view, std::size_t> previous_indexes;
+  boost::unordered_flat_map<std::string_view, std::size_t, std::hash<std::string_view>>
+      previous_indexes(previous.rules.size());
   for (std::size_t index = 0; index < previous.rules.size(); ++index) {
     previous_indexes.try_emplace(previous.rules[index].source.text, index);
   }

@@ -47,7 +47,7 @@ void add_dependency(const Match& match, IntervalSet& field, const IntervalSet& r
 
 /// Converts ICMP types or codes to values of the field kSourcePort.
 IntervalSet encode_icmp_values(const Selector& selector, const IntervalSet& values) {
-  std::vector<Interval> intervals;
+  Intervals intervals;
   for (const auto& [first, last] : values.get_intervals()) {
     if (selector.name == "type") {
       intervals.push_back({first << 8U, last << 8U | UINT8_MAX});
@@ -57,7 +57,7 @@ IntervalSet encode_icmp_values(const Selector& selector, const IntervalSet& valu
       intervals.push_back({type << 8U | first, type << 8U | last});
     }
   }
-  return IntervalSet(std::move(intervals));
+  return IntervalSet(intervals);
 }
 
 class RulesetBuilder {
@@ -98,6 +98,7 @@ class RulesetBuilder {
                         "unsupported hook: only a forward chain may have rules or 'policy drop'");
     }
     claim_families(chain, families);
+    ruleset_.rules.reserve(ruleset_.rules.size() + chain.rules.size());
     for (const RuleDeclaration& declaration : chain.rules) {
       add_rule(declaration, families);
     }

@@ -97,7 +97,7 @@ TEST(BoundaryTreeTest, equals_binary_search_when_high_words_are_equal) {
 TEST(IntervalSetTest, operations_equal_those_on_individual_values) {
   using Bounds = std::vector<std::pair<std::uint8_t, std::uint8_t>>;
   const auto make_set = [](const Bounds& bounds, std::array<bool, 256>& members) {
-    std::vector<Interval> intervals;
+    Intervals intervals;
     for (const auto& [first, length] : bounds) {
       const unsigned last = std::min(255, first + length % 8);
       intervals.push_back({first, last});
