@@ -1,6 +1,5 @@
 #include "policy/box_index.h"
 
-#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "policy/field_index.h"
@@ -9,30 +8,54 @@ namespace flowring::policy {
 namespace {
 
 constexpr std::size_t kMaxBoxesPerRule = 4;
+/// Each box adds up to two ranks, which have 16 bits.
+constexpr std::size_t kMaxBoxCount = UINT16_MAX / 2;
+constexpr std::size_t kMaxIndexCount = 8;
 /// Fewer boxes cost less as bit vectors than the search of another index does.
-constexpr std::size_t kMinBoxesPerIndex = 256;
+constexpr std::size_t kMinBoxesPerIndex = 32;
 
-template <typename Key>
-Interval get_interval(const Box<Key>& box, Field field) {
-  if (field < kSourcePort) {
-    return {box.first_addresses[field], box.first_addresses[field] + box.address_spans[field]};
+/// Returns the size of the cross product of the rule's intervals, or any value above
+/// kMaxBoxesPerRule if it exceeds that.
+std::size_t count_boxes(const Rule& rule) {
+  std::size_t count = 1;
+  for (std::size_t field = 0; field <= kProtocol && count <= kMaxBoxesPerRule; ++field) {
+    count *= rule.fields[field].get_intervals().size();
   }
-  return {box.first_short_fields[field - kSourcePort], box.last_short_fields[field - kSourcePort]};
+  return count;
 }
 
-/// Only a wildcard exceeds a field's width, and truncation turns it into the field's maximum.
-template <typename Key>
-void set_interval(Box<Key>& box, std::size_t field, const Interval& interval) {
-  if (field < kSourcePort) {
-    box.first_addresses[field] = static_cast<Key>(interval.first);
-    box.address_spans[field] = static_cast<Key>(interval.last - interval.first);
-  } else {
-    box.first_short_fields[field - kSourcePort] = static_cast<std::uint16_t>(interval.first);
-    box.last_short_fields[field - kSourcePort] = static_cast<std::uint16_t>(interval.last);
+std::vector<std::uint32_t> select_box_rules(std::span<const Rule> rules,
+                                            std::span<const std::uint32_t> rule_indexes) {
+  std::vector<std::uint32_t> selected;
+  std::size_t total_count = 0;
+  for (const std::uint32_t rule_index : rule_indexes) {
+    const std::size_t count = count_boxes(rules[rule_index]);
+    if (count <= kMaxBoxesPerRule && total_count + count <= kMaxBoxCount) {
+      selected.push_back(rule_index);
+      total_count += count;
+    }
   }
+  return selected;
 }
 
-std::uint16_t compute_state_mask(const Rule& rule) {
+template <typename Key>
+BoundaryTree<Key> build_address_tree(std::span<const Rule> rules,
+                                     std::span<const std::uint32_t> rule_indexes, Field field) {
+  std::vector<Key> last_keys;
+  for (const std::uint32_t rule_index : rule_indexes) {
+    for (const auto& [first, last] : rules[rule_index].fields[field].get_intervals()) {
+      last_keys.push_back(static_cast<Key>(first - 1));  // Wraps around to the maximum.
+      last_keys.push_back(static_cast<Key>(last));
+    }
+  }
+  std::erase(last_keys, ~Key{0});
+  std::sort(last_keys.begin(), last_keys.end());
+  last_keys.erase(std::unique(last_keys.begin(), last_keys.end()), last_keys.end());
+  last_keys.push_back(~Key{0});
+  return BoundaryTree<Key>(last_keys);
+}
+
+std::uint16_t compute_excluded_states(const Rule& rule) {
   unsigned mask = 0;
   for (unsigned state = 0; state < kAbsentHeaderStateOffset; ++state) {
     mask |= (rule.fields[kState].contains(state) ? 1U : 0U) << state;
@@ -41,85 +64,36 @@ std::uint16_t compute_state_mask(const Rule& rule) {
       rule.fields[kDestinationPort].contains(kAbsentPort)) {
     mask |= mask << kAbsentHeaderStateOffset;
   }
-  return mask;
-}
-
-template <typename Key>
-using RuleBoxes = boost::container::static_vector<Box<Key>, kMaxBoxesPerRule>;
-
-/// Returns the cross product of the rule's intervals, or nothing if it exceeds kMaxBoxesPerRule.
-template <typename Key>
-RuleBoxes<Key> expand_rule(const Rule& rule, std::uint32_t rule_index) {
-  RuleBoxes<Key> boxes(1);
-  boxes[0].state_mask = compute_state_mask(rule);
-  boxes[0].result = encode_result(rule_index, *rule.is_accepted);
-  for (std::size_t field = 0; field <= kProtocol; ++field) {
-    const Intervals& intervals = rule.fields[field].get_intervals();
-    if (boxes.size() * intervals.size() > kMaxBoxesPerRule) {
-      return {};
-    }
-    for (const Box<Key>& partial_box : std::exchange(boxes, {})) {
-      for (const Interval& interval : intervals) {
-        set_interval(boxes.emplace_back(partial_box), field, interval);
-      }
-    }
-  }
-  return boxes;
+  return ~mask;
 }
 
 /// Greedy interval scheduling. Returns indexes into `boxes` by ascending upper bound, such that
 /// each box starts after the end of the one that is a window length before it.
-template <typename Key>
-std::vector<std::size_t> select_boxes(const std::vector<Box<Key>>& boxes, Field field) {
-  std::vector<std::pair<Key, std::size_t>> candidates;
-  for (const Box<Key>& box : boxes) {
-    candidates.emplace_back(get_interval(box, field).last, candidates.size());
+std::vector<std::size_t> select_boxes(const std::vector<Box>& boxes, Field field) {
+  // Each is `last_value << 16 | index`.
+  std::vector<std::uint32_t> candidates(boxes.size());
+  for (std::uint32_t index = 0; index < boxes.size(); ++index) {
+    candidates[index] = std::uint32_t{boxes[index].get_last_value(field)} << 16U | index;
   }
   if (!std::ranges::is_sorted(candidates)) {  // They are if no rule tests the field.
     std::ranges::sort(candidates);
   }
-  constexpr std::size_t kWindowLength = BoxIndex<Key>::kWindowLength;
   std::vector<std::size_t> selected;
-  for (const auto& [last_key, index] : candidates) {
-    if (selected.size() < kWindowLength ||
-        get_interval(boxes[index], field).first >
-            get_interval(boxes[selected[selected.size() - kWindowLength]], field).last) {
+  for (const std::uint32_t candidate : candidates) {
+    const std::size_t index = candidate & UINT16_MAX;
+    if (selected.size() < BoxIndex::kWindowLength ||
+        boxes[index].first_values[field] >
+            boxes[selected[selected.size() - BoxIndex::kWindowLength]].get_last_value(field)) {
       selected.push_back(index);
     }
   }
   return selected;
 }
 
-}  // namespace
-
-template <typename Key>
-BoxIndex<Key>::BoxIndex(std::vector<Box<Key>>& boxes, Field field) : field_(field) {
-  const std::vector<std::size_t> selected = select_boxes(boxes, field);
-  boxes_.resize(selected.size() + kWindowLength);
-  std::vector<Key> last_keys(selected.size() + 1, ~Key{0});
-  for (std::size_t index = 0; index < selected.size(); ++index) {
-    std::swap(boxes_[index], boxes[selected[index]]);
-    last_keys[index] = static_cast<Key>(get_interval(boxes_[index], field).last);
-  }
-  std::erase_if(boxes, [](const Box<Key>& box) { return box.state_mask == 0; });
-  tree_ = BoundaryTree<Key>(last_keys);
-}
-
-template <typename Key>
-std::vector<BoxIndex<Key>> extract_box_indexes(std::span<const Rule> rules,
-                                               std::vector<std::uint32_t>& rule_indexes) {
-  std::vector<BoxIndex<Key>> indexes;
-  if (rule_indexes.size() <= kRulesPerBlock) {
-    return indexes;
-  }
-  std::vector<Box<Key>> boxes;
-  std::vector<bool> is_covered(rules.size());
-  for (const std::uint32_t rule_index : rule_indexes) {
-    const auto rule_boxes = expand_rule<Key>(rules[rule_index], rule_index);
-    boxes.insert(boxes.end(), rule_boxes.begin(), rule_boxes.end());
-    is_covered[rule_index] = !rule_boxes.empty();
-  }
-  while (indexes.size() < kMaxBoxIndexCount) {
+/// Leaves the boxes that no index holds in `boxes`.
+std::vector<BoxIndex> extract_indexes(std::vector<Box>& boxes) {
+  std::vector<BoxIndex> indexes;
+  while (indexes.size() < kMaxIndexCount) {
     std::pair<std::size_t, Field> best_choice{};
     for (const Field field : kSelectiveFields) {
       best_choice = std::max(best_choice, {select_boxes(boxes, field).size(), field});
@@ -129,17 +103,80 @@ std::vector<BoxIndex<Key>> extract_box_indexes(std::span<const Rule> rules,
     }
     indexes.emplace_back(boxes, best_choice.second);
   }
-  for (const Box<Key>& box : boxes) {
-    is_covered[decode_result(box.result).rule_index] = false;
-  }
-  std::erase_if(rule_indexes,
-                [&](std::uint32_t rule_index) -> bool { return is_covered[rule_index]; });
   return indexes;
 }
 
-template std::vector<BoxIndex<std::uint32_t>> extract_box_indexes(std::span<const Rule>,
-                                                                  std::vector<std::uint32_t>&);
-template std::vector<BoxIndex<FieldValue>> extract_box_indexes(std::span<const Rule>,
-                                                               std::vector<std::uint32_t>&);
+}  // namespace
+
+BoxIndex::BoxIndex(std::vector<Box>& boxes, Field field) : field_(field) {
+  const std::vector<std::size_t> selected = select_boxes(boxes, field);
+  boxes_.resize(selected.size() + kWindowLength);
+  for (std::size_t index = 0; index < selected.size(); ++index) {
+    std::swap(boxes_[index], boxes[selected[index]]);
+    window_starts_.resize(boxes_[index].get_last_value(field) + 1, index);
+  }
+  window_starts_.shrink_to_fit();
+  std::erase_if(boxes, [](const Box& box) { return box.is_empty(); });
+}
+
+template <typename Key>
+BoxClassifier<Key>::BoxClassifier(std::span<const Rule> rules,
+                                  std::vector<std::uint32_t>& rule_indexes) {
+  if (rule_indexes.size() <= kRulesPerBlock) {
+    return;
+  }
+  const std::vector<std::uint32_t> box_rule_indexes = select_box_rules(rules, rule_indexes);
+  for (const Field field : {kSourceAddress, kDestinationAddress}) {
+    address_trees_[field] = build_address_tree<Key>(rules, box_rule_indexes, field);
+  }
+  std::vector<Box> boxes;
+  std::vector<bool> is_covered(rules.size());
+  for (const std::uint32_t rule_index : box_rule_indexes) {
+    append_boxes(rules[rule_index], rule_index, boxes);
+    is_covered[rule_index] = true;
+  }
+  indexes_ = extract_indexes(boxes);
+  for (const Box& box : boxes) {
+    is_covered[decode_result(box.first_values[Box::kResultLane]).rule_index] = false;
+  }
+  std::erase_if(rule_indexes,
+                [&](std::uint32_t rule_index) -> bool { return is_covered[rule_index]; });
+}
+
+template <typename Key>
+void BoxClassifier<Key>::append_boxes(const Rule& rule, std::uint32_t rule_index,
+                                      std::vector<Box>& boxes) const {
+  // Only a wildcard exceeds a field's width, and truncation turns it into the field's maximum.
+  const auto encode_value = [&](std::size_t field, FieldValue value) {
+    return field < kSourcePort ? find_rank(field, static_cast<Key>(value))
+                               : static_cast<std::uint16_t>(value);
+  };
+  const std::size_t box_count = count_boxes(rule);
+  for (std::size_t box_index = 0; box_index < box_count; ++box_index) {
+    Box& box = boxes.emplace_back();
+    box.first_values[Box::kExcludedStatesLane] = compute_excluded_states(rule);
+    box.first_values[Box::kResultLane] = encode_result(rule_index, *rule.is_accepted);
+    // `box_index` is a mixed-radix number, whose digits select the intervals.
+    for (std::size_t field = 0, digits = box_index; field <= kProtocol; ++field) {
+      const Intervals& intervals = rule.fields[field].get_intervals();
+      const auto& [first, last] = intervals[digits % intervals.size()];
+      digits /= intervals.size();
+      box.first_values[field] = encode_value(field, first);
+      box.spans[field] = encode_value(field, last) - box.first_values[field];
+    }
+  }
+}
+
+template <typename Key>
+std::size_t BoxClassifier<Key>::get_byte_count() const {
+  std::size_t byte_count = address_trees_[0].get_byte_count() + address_trees_[1].get_byte_count();
+  for (const BoxIndex& index : indexes_) {
+    byte_count += index.get_byte_count();
+  }
+  return byte_count;
+}
+
+template class BoxClassifier<std::uint32_t>;
+template class BoxClassifier<FieldValue>;
 
 }  // namespace flowring::policy

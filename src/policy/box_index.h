@@ -14,104 +14,100 @@
 
 namespace flowring::policy {
 
-/// A query's field values. Key is the integer type of an address.
-template <typename Key>
-struct Point {
-  std::array<Key, 2> addresses;
-  /// The fields from kSourcePort to kProtocol.
-  alignas(16) std::array<std::uint32_t, 4> short_fields;
-  std::uint32_t state;
+/// One 16-bit value for each Field up to kProtocol, and two more. An address is represented by its
+/// rank: the index of its interval between the bounds of all boxes.
+struct alignas(16) Lanes : std::array<std::uint16_t, 8> {};
 
-  Key get_value(Field field) const {
-    return field < kSourcePort ? addresses[field] : short_fields[field - kSourcePort];
-  }
-};
-
-/// A rule, or a part of one, that matches a single interval in each field.
-template <typename Key>
-struct Box {
-  std::array<Key, 2> first_addresses;
-  std::array<Key, 2> address_spans;
-  std::array<std::uint16_t, 4> first_short_fields;
-  std::array<std::uint16_t, 4> last_short_fields;
-  /// Bit N is set if the box matches TrackingState N.
-  std::uint16_t state_mask;
-  std::uint16_t result;
-
-  /// Returns `result`, or UINT32_MAX if `point` is outside the box. Has no branches.
-  std::uint32_t match_point(const Point<Key>& point) const {
-    const auto widen = [](const std::array<std::uint16_t, 4>& values) {
-      return _mm_cvtepu16_epi32(_mm_loadu_si64(values.data()));
-    };
-    const auto values = std::bit_cast<__m128i>(point.short_fields);
-    const __m128i is_outside = _mm_cmpgt_epi32(widen(first_short_fields), values) |
-                               _mm_cmpgt_epi32(values, widen(last_short_fields));
-    std::uint32_t is_inside = state_mask >> point.state & _mm_testz_si128(is_outside, is_outside);
-    is_inside &= point.addresses[0] - first_addresses[0] <= address_spans[0];
-    is_inside &= point.addresses[1] - first_addresses[1] <= address_spans[1];
-    return result | (is_inside - 1);
-  }
-};
-
-/// Added to Point::state for a packet without a transport header.
+/// Added to the state of a packet without a transport header.
 inline constexpr std::uint32_t kAbsentHeaderStateOffset = 8;
 
-inline constexpr std::size_t kMaxBoxIndexCount = 6;
+/// A rule, or a part of one, that matches a single interval in each field.
+struct alignas(32) Box {
+  /// Bit N of this lane of `first_values` is set if the box does not match state N.
+  static constexpr std::size_t kExcludedStatesLane = kProtocol + 1;
+  /// This lane of `first_values` holds encode_result().
+  static constexpr std::size_t kResultLane = kProtocol + 2;
 
-/// Boxes that barely overlap in one field, sorted by it, so that one search yields a fixed window
-/// of candidates. Immutable.
-template <typename Key>
+  /// Returns the result, or UINT32_MAX if `point` is outside the box. Has no branches.
+  std::uint32_t match_point(__m128i point, __m128i state_bit) const {
+    const auto first = std::bit_cast<__m128i>(first_values);
+    const __m128i excess =
+        _mm_subs_epu16(_mm_sub_epi16(point, first), std::bit_cast<__m128i>(spans)) |
+        (first & state_bit);
+    return first_values[kResultLane] |
+           static_cast<std::uint32_t>(_mm_testz_si128(excess, excess) - 1);
+  }
+
+  std::uint16_t get_last_value(Field field) const { return first_values[field] + spans[field]; }
+  bool is_empty() const { return first_values[kExcludedStatesLane] == UINT16_MAX; }
+
+  Lanes first_values{{0, 0, 0, 0, 0, 0, UINT16_MAX, 0}};
+  Lanes spans{{0, 0, 0, 0, 0, 0, UINT16_MAX, UINT16_MAX}};
+};
+
+/// Boxes that barely overlap in one field, sorted by it, so that the field's value selects a fixed
+/// window of candidates. Immutable.
 class BoxIndex {
  public:
   static constexpr std::size_t kWindowLength = 4;
 
   /// Moves out of `boxes` as many as one index on `field` can hold.
-  BoxIndex(std::vector<Box<Key>>& boxes, Field field);
+  BoxIndex(std::vector<Box>& boxes, Field field);
 
-  /// Returns the lowest result of the boxes in `indexes` that contain `point`, or UINT32_MAX.
-  /// The searches advance level by level, so that their latencies overlap.
-  static std::uint32_t find_min_result(std::span<const BoxIndex> indexes, const Point<Key>& point) {
-    std::array<Key, kMaxBoxIndexCount> keys;
-    std::array<std::size_t, kMaxBoxIndexCount> positions;
-    for (std::size_t search = 0; search < indexes.size(); ++search) {
-      keys[search] = point.get_value(indexes[search].field_);
-      positions[search] = indexes[search].tree_.search_root(keys[search]);
-    }
-    std::size_t level_count = 0;
-    for (const BoxIndex& index : indexes) {
-      level_count = std::max(level_count, index.tree_.get_level_count());
-    }
-    for (std::size_t level = 0; level < level_count; ++level) {
-      for (std::size_t search = 0; search < indexes.size(); ++search) {
-        positions[search] =
-            indexes[search].tree_.search_level(level, positions[search], keys[search]);
-      }
-    }
+  std::span<const Box, kWindowLength> find_window(const Lanes& point) const {
+    const std::size_t value = std::min<std::size_t>(point[field_], window_starts_.size() - 1);
+    return std::span(boxes_).subspan(window_starts_[value]).first<kWindowLength>();
+  }
+
+  std::size_t get_byte_count() const {
+    return std::span(window_starts_).size_bytes() + std::span(boxes_).size_bytes();
+  }
+
+ private:
+  Field field_;
+  /// Indexed by the field's value. The last element also serves all higher values.
+  std::vector<std::uint16_t> window_starts_;
+  /// Ends with a window of empty boxes.
+  std::vector<Box> boxes_;
+};
+
+/// The box indexes of one address family. Key is the integer type of an address. Immutable.
+template <typename Key>
+class BoxClassifier {
+ public:
+  BoxClassifier() = default;
+  /// Indexes what it can of `rule_indexes`, and removes from it the rules that are fully covered.
+  BoxClassifier(std::span<const Rule> rules, std::vector<std::uint32_t>& rule_indexes);
+
+  bool is_empty() const { return indexes_.empty(); }
+
+  /// Requires !is_empty(). `field` is one of the two address fields.
+  std::uint16_t find_rank(std::size_t field, Key address) const {
+    return static_cast<std::uint16_t>(address_trees_[field].find_interval(address));
+  }
+
+  /// Returns the lowest result of the boxes that contain `point` in `state`, or UINT32_MAX.
+  std::uint32_t find_min_result(__m128i point, std::uint32_t state) const {
+    const auto lanes = std::bit_cast<Lanes>(point);
+    const __m128i state_bit =
+        _mm_slli_si128(_mm_cvtsi32_si128(1 << state), 2 * Box::kExcludedStatesLane);
     std::uint32_t min_result = UINT32_MAX;
-    for (std::size_t search = 0; search < indexes.size(); ++search) {
-      const Box<Key>* window = &indexes[search].boxes_[positions[search]];
+    for (const BoxIndex& index : indexes_) {
 #pragma GCC unroll 4
-      for (std::size_t index = 0; index < kWindowLength; ++index) {
-        min_result = std::min(min_result, window[index].match_point(point));
+      for (const Box& box : index.find_window(lanes)) {
+        min_result = std::min(min_result, box.match_point(point, state_bit));
       }
     }
     return min_result;
   }
 
-  std::size_t get_byte_count() const {
-    return tree_.get_byte_count() + std::span(boxes_).size_bytes();
-  }
+  std::size_t get_byte_count() const;
 
  private:
-  Field field_;
-  BoundaryTree<Key> tree_;
-  /// Ends with a window of empty boxes.
-  std::vector<Box<Key>> boxes_;
-};
+  void append_boxes(const Rule& rule, std::uint32_t rule_index, std::vector<Box>& boxes) const;
 
-/// Indexes what it can of `rule_indexes`, and removes from it the rules that are fully covered.
-template <typename Key>
-std::vector<BoxIndex<Key>> extract_box_indexes(std::span<const Rule> rules,
-                                               std::vector<std::uint32_t>& rule_indexes);
+  std::array<BoundaryTree<Key>, 2> address_trees_;
+  std::vector<BoxIndex> indexes_;
+};
 
 }  // namespace flowring::policy

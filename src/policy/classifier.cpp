@@ -32,6 +32,12 @@ IntervalSet combine_states_and_protocols(const Rule& rule) {
   return IntervalSet(intervals);
 }
 
+/// Builds the Lanes in a register, because a load that spans several stores waits for all earlier
+/// cache misses.
+__m128i make_point(auto... values) {
+  return _mm_setr_epi16(static_cast<std::int16_t>(values)..., 0, 0);
+}
+
 /// Returns the lowest bit that is set in every bitmap, or kRulesPerBlock.
 template <typename... Bitmaps>
 std::size_t find_common_bit(const Bitmaps&... bitmaps) {
@@ -80,7 +86,7 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
       rule_indexes.push_back(rule_index);
     }
   }
-  box_indexes_ = extract_box_indexes<AddressKey>(ruleset.rules, rule_indexes);
+  boxes_ = BoxClassifier<AddressKey>(ruleset.rules, rule_indexes);
   build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
 }
 
@@ -125,16 +131,14 @@ template <typename Address>
   const AddressKey source_address = get_address_value(query.source_address);
   const AddressKey destination_address = get_address_value(query.destination_address);
   const auto state = static_cast<std::uint32_t>(query.state);
-  // The compiler builds a Point with loads that are wider than the preceding stores. They wait for
-  // all earlier cache misses, so a small policy builds none.
-  const std::uint32_t box_result =
-      box_indexes_.empty()
-          ? UINT32_MAX
-          : BoxIndex<AddressKey>::find_min_result(
-                box_indexes_,
-                {{source_address, destination_address},
-                 {source_value, query.destination_port, query.zone, query.protocol},
-                 state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset)});
+  std::uint32_t box_result = UINT32_MAX;
+  if (!boxes_.is_empty()) {
+    box_result = boxes_.find_min_result(
+        make_point(boxes_.find_rank(kSourceAddress, source_address),
+                   boxes_.find_rank(kDestinationAddress, destination_address), source_value,
+                   query.destination_port, query.zone, query.protocol),
+        state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset));
+  }
   const auto search_fields = [&](auto search, auto combine) {
     return combine(search(source_addresses_, source_address),
                    search(destination_addresses_, destination_address),
@@ -161,14 +165,10 @@ template <typename Address>
 
 template <typename Address>
 std::size_t Classifier<Address>::get_byte_count() const {
-  std::size_t box_bytes = 0;
-  for (const auto& index : box_indexes_) {
-    box_bytes += index.get_byte_count();
-  }
-  return box_bytes + source_addresses_.get_byte_count() + destination_addresses_.get_byte_count() +
-         source_ports_.get_byte_count() + destination_ports_.get_byte_count() +
-         zones_.get_byte_count() + states_and_protocols_.get_byte_count() +
-         std::span(results_).size_bytes();
+  return boxes_.get_byte_count() + source_addresses_.get_byte_count() +
+         destination_addresses_.get_byte_count() + source_ports_.get_byte_count() +
+         destination_ports_.get_byte_count() + zones_.get_byte_count() +
+         states_and_protocols_.get_byte_count() + std::span(results_).size_bytes();
 }
 
 template class Classifier<Ipv4Address>;

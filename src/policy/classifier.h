@@ -30,7 +30,7 @@ class Classifier {
 
   void build_bit_vectors(const Ruleset& ruleset, const std::vector<std::uint32_t>& order);
 
-  std::vector<BoxIndex<AddressKey>> box_indexes_;
+  BoxClassifier<AddressKey> boxes_;
   FieldIndex<AddressKey> source_addresses_;
   FieldIndex<AddressKey> destination_addresses_;
   FieldIndex<std::uint32_t> source_ports_;
