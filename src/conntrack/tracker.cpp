@@ -344,12 +344,9 @@ bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
 }
 
 bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
-  // Such a classifier has one word per interval, and stays in the cache.
-  constexpr std::uint32_t kMaxRuleCount = 64;
   const Policy* const filter = find_retention_filter(rules, generation);
-  return rules.policy->get_rule_count() <= kMaxRuleCount ||
-         (filter != nullptr && filter->get_rule_count() <= kMaxRuleCount &&
-          !rules.policy->filters_established());
+  return rules.policy->is_small() ||
+         (filter != nullptr && filter->is_small() && !rules.policy->filters_established());
 }
 
 template <typename Address>

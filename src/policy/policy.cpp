@@ -76,6 +76,9 @@ struct Policy::Classifiers {
 Policy::Policy(const Ruleset& ruleset)
     : classifiers_(new Classifiers{decltype(Classifiers::by_family)(ruleset, ruleset)}),
       warnings_(ruleset.warnings) {
+  constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
+  is_small_ =
+      ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes;
   const auto ipv4 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv4Address>);
   const auto ipv6 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv6Address>);
   can_drop_established_ = ipv4.can_drop || ipv6.can_drop;

@@ -87,6 +87,8 @@ class Policy {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   /// The heap memory of the lookup structures.
   std::size_t get_classifier_bytes() const;
+  /// True if evaluate() is short, and its structures stay in the cache of a card under load.
+  bool is_small() const { return is_small_; }
 
  private:
   struct Classifiers;
@@ -100,6 +102,7 @@ class Policy {
   std::optional<std::uint32_t> established_rule_index_;
   bool can_drop_established_ = false;
   bool filters_established_ = true;
+  bool is_small_ = false;
   std::vector<RuleSource> rule_sources_;
   std::string rule_texts_;
   std::vector<std::string> warnings_;

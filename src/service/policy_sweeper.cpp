@@ -12,23 +12,27 @@ constexpr Duration kFastRevalidationCost = 30ns;
 constexpr Duration kSlowRevalidationCost = 250ns;
 constexpr Duration kDeletionCost = 100ns;
 constexpr Duration kMinStepCost = 40us;
+/// Packets evict a large classifier from the cache between two steps.
+constexpr Duration kMinPrevalidationStepCost = 500us;
 
-/// Returns the reciprocal of the share of a core that the sweep takes.
-int select_slowdown_factor(bool is_load_waiting, bool are_packets_delayed) {
-  if (!is_load_waiting) {
-    return 50;
-  }
-  return are_packets_delayed ? 25 : 3;
-}
+// A sweep takes the reciprocal of one of these factors of a core.
+constexpr int kIdleSlowdownFactor = 3;
+/// A card does not see the queue of an interface card that shares its core, so it also limits the
+/// sweep while it has kBusyRequestCount requests between two steps.
+constexpr int kBusySlowdownFactor = 20;
+constexpr std::size_t kBusyRequestCount = 256;
+/// While packets queue, or no policy load waits for the sweep.
+constexpr int kBackgroundSlowdownFactor = 64;
 
 }  // namespace
 
-TimePoint PolicySweeper::sweep_partitions(RingVersion latest_term, bool are_packets_delayed,
-                                          TimePoint now) {
+TimePoint PolicySweeper::sweep_partitions(RingVersion latest_term, std::size_t request_count,
+                                          bool are_packets_delayed, TimePoint now) {
   handle_policy_change();
   if (pass_version_ == swept_term_ && latest_term <= swept_term_) [[likely]] {
     return TimePoint::max();
   }
+  request_count_ += request_count;
   if (now >= compute_step_time(are_packets_delayed)) {
     run_step(now);
   }
@@ -62,9 +66,11 @@ void PolicySweeper::start_pass() {
 }
 
 TimePoint PolicySweeper::compute_step_time(bool are_packets_delayed) const {
-  return step_time_ +
-         std::max(step_cost_, kMinStepCost) *
-             select_slowdown_factor(state_.get_staged_policy().version != 0, are_packets_delayed);
+  int factor = kBackgroundSlowdownFactor;
+  if (state_.get_staged_policy().version != 0 && !are_packets_delayed) {
+    factor = request_count_ >= kBusyRequestCount ? kBusySlowdownFactor : kIdleSlowdownFactor;
+  }
+  return step_time_ + std::max(step_cost_, kMinStepCost) * factor;
 }
 
 void PolicySweeper::run_step(TimePoint now) {
@@ -72,8 +78,10 @@ void PolicySweeper::run_step(TimePoint now) {
     start_pass();
   }
   step_time_ = now;
+  request_count_ = 0;
   step_cost_ = {};
-  for (std::size_t count = pending_partitions_.size(); count != 0 && step_cost_ < kMinStepCost;
+  const Duration min_cost = is_prevalidating_ ? kMinPrevalidationStepCost : kMinStepCost;
+  for (std::size_t count = pending_partitions_.size(); count != 0 && step_cost_ < min_cost;
        --count) {
     step_cost_ += kPartitionCost;
     const Progress progress = advance_partition(pending_partitions_.front(), now);

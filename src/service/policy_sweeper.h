@@ -26,9 +26,10 @@ class PolicySweeper {
         executor_(executor),
         policy_(policy) {}
 
-  /// `latest_term` is the highest term in which this card has owned a partition. Returns the latest
-  /// time for the next call.
-  TimePoint sweep_partitions(RingVersion latest_term, bool are_packets_delayed, TimePoint now);
+  /// `latest_term` is the highest term in which this card has owned a partition, and
+  /// `request_count` counts this duty cycle. Returns the latest time for the next call.
+  TimePoint sweep_partitions(RingVersion latest_term, std::size_t request_count,
+                             bool are_packets_delayed, TimePoint now);
 
   void fill_statistics(CardStatistics& statistics) const;
   std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
@@ -70,6 +71,8 @@ class PolicySweeper {
   bool is_prevalidating_ = false;
 
   TimePoint step_time_;
+  /// Since `step_time_`.
+  std::size_t request_count_ = 0;
   /// An estimate of the last step's CPU time.
   Duration step_cost_{};
   std::uint64_t deleted_record_count_ = 0;

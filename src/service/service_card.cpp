@@ -257,9 +257,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
         copy_sender_.send_copies(backlog_.are_packets_delayed(now), now),
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
-        sweeper_.sweep_tables(std::exchange(cycle_request_count_, 0), now),
+        sweeper_.sweep_tables(cycle_request_count_, now),
         policy_.poll_compilation(now),
         policy_sweeper_.sweep_partitions(assignment_applier_.get_latest_term(),
+                                         std::exchange(cycle_request_count_, 0),
                                          backlog_.are_packets_delayed(now), now),
         flush_output(now),
         resizer_.resize_tables(now),
