@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <optional>
 #include <set>
 #include <sstream>
 #include <stdexcept>
@@ -13,6 +14,8 @@ namespace flowring {
 namespace {
 
 constexpr std::uint32_t kMinPinnedCoreCount = 8;
+/// If the cards leave fewer CPUs, the clients get all of them.
+constexpr std::size_t kMinCpuCountForControlCpu = 4;
 
 bool contains_cpu(const std::vector<int>& cpus, int cpu) {
   return std::find(cpus.begin(), cpus.end(), cpu) != cpus.end();
@@ -78,6 +81,28 @@ void add_shared_cpus(CpuLayout& layout) {
   if (!layout.spare_cpus.empty()) layout.shared_cpus.pop_back();
 }
 
+/// Divides the CPUs that no card has between the clients and `spare_cpus`.
+void add_client_cpus(const Machine& machine, bool is_automatic, std::vector<int> cpus,
+                     CpuLayout& layout) {
+  // The other cores take the controller and the page faults, which would otherwise stall cards.
+  std::size_t max_client_count = std::max(4U, machine.core_count * 5 / 32);
+  layout.uses_all_cpus = cpus.size() <= max_client_count;
+  if (is_automatic && layout.uses_all_cpus && cpus.size() >= kMinCpuCountForControlCpu) {
+    max_client_count = cpus.size() - 1;
+  }
+  for (; cpus.size() > max_client_count; cpus.pop_back()) {
+    if (is_automatic) layout.spare_cpus.push_back(cpus.back());
+  }
+  layout.client_cpus = std::move(cpus);
+}
+
+/// Returns the CPU that is reserved for the controllers and their store.
+std::optional<int> find_control_cpu(const CpuLayout& layout) {
+  const bool is_reserved =
+      !layout.spare_cpus.empty() && (layout.uses_all_cpus || !layout.shared_cpus.empty());
+  return is_reserved ? std::optional(layout.spare_cpus.back()) : std::nullopt;
+}
+
 }  // namespace
 
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
@@ -91,21 +116,16 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
     layout = choose_card_cpus(machine, counts);
   }
   layout.client_cpus = client_cpus;
-  if (overrides.client_cpus.empty() &&
-      !(layout.service_cpus.empty() && layout.interface_cpus.empty())) {
-    std::copy_if(machine.cpus.begin(), machine.cpus.end(), std::back_inserter(layout.client_cpus),
-                 [&](int cpu) {
-                   return !contains_cpu(layout.service_cpus, cpu) &&
-                          !contains_cpu(layout.interface_cpus, cpu);
-                 });
-    // The other cores take the controller and the page faults, which would otherwise stall cards.
-    const std::size_t max_client_count = std::max(4U, machine.core_count * 5 / 32);
-    layout.uses_all_cpus = layout.client_cpus.size() <= max_client_count;
-    for (; layout.client_cpus.size() > max_client_count; layout.client_cpus.pop_back()) {
-      if (is_automatic) layout.spare_cpus.push_back(layout.client_cpus.back());
-    }
-  }
   const std::size_t card_cpu_count = layout.service_cpus.size() + layout.interface_cpus.size();
+  std::vector<int> free_cpus = machine.cpus;
+  std::erase_if(free_cpus, [&](int cpu) {
+    return contains_cpu(layout.service_cpus, cpu) || contains_cpu(layout.interface_cpus, cpu) ||
+           contains_cpu(client_cpus, cpu);
+  });
+  layout.uses_all_cpus = free_cpus.empty();
+  if (overrides.client_cpus.empty() && card_cpu_count != 0) {
+    add_client_cpus(machine, is_automatic, free_cpus, layout);
+  }
   if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total()) {
     add_shared_cpus(layout);
   }
@@ -113,19 +133,21 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
 }
 
 std::vector<int> choose_background_cpus(const CpuLayout& layout, MemberRole role) {
-  if (!layout.shared_cpus.empty()) {
-    // Cards that share cores have little weight on each, and would wait for any long computation.
-    return role == MemberRole::kController && !layout.spare_cpus.empty()
-               ? std::vector{layout.spare_cpus.back()}
-               : layout.shared_cpus;
+  // A card would wait for any long computation of the controller or its store.
+  if (const std::optional<int> cpu = find_control_cpu(layout);
+      cpu && role == MemberRole::kController) {
+    return {*cpu};
   }
+  if (!layout.shared_cpus.empty()) return layout.shared_cpus;
   // Every polling core looks fully used to the kernel. A packet costs an interface card less than
   // half of what it costs a service card, so with this many cores the interface cards have the
   // spare time.
   const bool has_ample_interface_cores =
       !layout.service_cpus.empty() && 2 * layout.interface_cpus.size() > layout.service_cpus.size();
-  return layout.uses_all_cpus && has_ample_interface_cores ? layout.interface_cpus
-                                                           : std::vector<int>();
+  if (!layout.uses_all_cpus || !has_ample_interface_cores) return {};
+  std::vector<int> cpus = layout.interface_cpus;
+  cpus.insert(cpus.end(), layout.spare_cpus.begin(), layout.spare_cpus.end());
+  return cpus;
 }
 
 void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& existing_cards,
@@ -144,9 +166,8 @@ void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& exist
         card.role == MemberRole::kServiceCard ? layout.service_cpus : layout.interface_cpus;
     const auto is_full = [&](int cpu) { return card_counts[cpu] >= max_card_counts.at(card.role); };
     if (max_card_counts.contains(card.role) && std::all_of(cpus.begin(), cpus.end(), is_full)) {
-      std::ranges::copy_if(layout.spare_cpus, std::back_inserter(cpus), [&](int cpu) {
-        return layout.shared_cpus.empty() || contains_cpu(layout.shared_cpus, cpu);
-      });
+      std::ranges::copy_if(layout.spare_cpus, std::back_inserter(cpus),
+                           [&](int cpu) { return cpu != find_control_cpu(layout); });
     }
     // A card with a dedicated CPU never yields it. If no other is left, the card stays unpinned.
     std::erase_if(cpus, [&](int cpu) { return dedicated_cpus.contains(cpu); });

@@ -17,6 +17,7 @@ struct CpuLayout {
   std::vector<int> spare_cpus{};
   /// If cards share CPUs in such a layout: the CPUs between which they move, spare ones included.
   std::vector<int> shared_cpus{};
+  /// No CPU is spare, except possibly one for the controllers and their store.
   bool uses_all_cpus = false;
 };
 

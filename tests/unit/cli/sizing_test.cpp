@@ -98,7 +98,7 @@ TEST(MachineTest, ReadsAncestorCgroupLimitsAndLoad) {
 
 TEST(CpuLayoutTest, CardsThatFitGetACoreEach) {
   const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
-  EXPECT_EQ(layout.client_cpus, (std::vector{28, 29, 30, 31}));
+  EXPECT_EQ(layout.client_cpus, (std::vector{28, 29, 30}));
   const std::vector<DaemonConfig> cards = place_cards(layout, {16, 12});
   for (int index = 0; index < 28; ++index) {
     EXPECT_EQ(cards[index].cpus, std::vector{index});
@@ -131,12 +131,21 @@ TEST(CpuLayoutTest, AnAddedCardTakesASpareCoreOnlyIfItsRoleHasNoVacancy) {
 }
 
 TEST(CpuLayoutTest, BackgroundThreadsUseInterfaceCoresOnlyOnAFullMachine) {
-  const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12}, {"", "", "28-31"});
   for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kController}) {
     EXPECT_EQ(choose_background_cpus(layout, role), layout.interface_cpus);
     EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(48), {16, 12}), role).empty());
     EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4}), role).empty());
   }
+}
+
+TEST(CpuLayoutTest, ClientsOfAFullMachineLeaveOneCoreToTheController) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {16, 12});
+  EXPECT_EQ(choose_background_cpus(layout, MemberRole::kController), std::vector{31});
+  std::vector<int> expected_cpus = layout.interface_cpus;
+  expected_cpus.push_back(31);
+  EXPECT_EQ(choose_background_cpus(layout, MemberRole::kServiceCard), expected_cpus);
+  EXPECT_EQ(plan_cpu_layout(make_machine(16), {8, 6}).client_cpus, (std::vector{14, 15}));
 }
 
 TEST(CpuLayoutTest, CardsThatShareCoresLeaveOneToTheController) {
