@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "flowring/descriptor.h"
 
 namespace flowring {
@@ -72,6 +73,9 @@ class BatchPool {
     }
     const std::uint32_t batch_index = free_indexes_.back();
     free_indexes_.pop_back();
+    if (has_backlog() && free_indexes_.size() >= kPrefetchDistance) [[unlikely]] {
+      prefetch_object(&batches_[free_indexes_[free_indexes_.size() - kPrefetchDistance]]);
+    }
     batches_[batch_index].storage = take_storage(StoredBatch::kFullSizeClass);
     return batch_index;
   }
@@ -86,7 +90,7 @@ class BatchPool {
   /// Frees the storage of a batch with few pending packets if there is a backlog: while one service
   /// card is down, nearly every batch keeps a few. The batch can then take no further packet.
   void compact_if_sparse(Batch& batch) {
-    if (get_used_count() > kBacklogBatchCount && !batch.is_compacted() &&
+    if (has_backlog() && !batch.is_compacted() &&
         std::popcount(batch.pending_mask) <= kSparsePacketCount) [[unlikely]] {
       compact_batch(batch);
     }
@@ -96,6 +100,10 @@ class BatchPool {
   /// A healthy cluster rarely needs more batches (3 MiB), so it pays for no compaction.
   static constexpr std::size_t kBacklogBatchCount = 1024;
   static constexpr int kSparsePacketCount = StoredBatch::kCapacity / 3;
+  /// A growing backlog takes the free batches and storage that have long left the cache.
+  static constexpr std::size_t kPrefetchDistance = 8;
+
+  bool has_backlog() const { return get_used_count() > kBacklogBatchCount; }
 
   [[gnu::noinline]] void add_batch() {
     // Reallocating megabytes in a backlog would stall on page faults.
@@ -121,6 +129,11 @@ class BatchPool {
         std::size_t{batch.packet_size} * std::popcount(batch.pending_mask);
     const std::uint8_t size_class = std::bit_width((byte_count - 1) / sizeof(Ipv6Descriptor));
     StoredBatch::Storage storage = take_storage(size_class);
+    if (const auto& free_storage = free_storage_[size_class];
+        free_storage.size() >= kPrefetchDistance) {
+      prefetch_bytes(free_storage[free_storage.size() - kPrefetchDistance].get(),
+                     sizeof(Ipv6Descriptor) << size_class);
+    }
     batch.pack_pending_packets(storage.get());
     free_storage_[batch.size_class].push_back(std::exchange(batch.storage, std::move(storage)));
     batch.stored_mask = batch.pending_mask;

@@ -67,11 +67,19 @@ class PendingBatches {
     }
     PendingBatch& batch = *free_batches_.back();
     free_batches_.pop_back();
+    if (has_backlog() && free_batches_.size() >= kPrefetchDistance) [[unlikely]] {
+      prefetch_object(free_batches_[free_batches_.size() - kPrefetchDistance]);
+    }
     batch.first_packet_id += std::uint64_t{1} << 32U;
     return batch;
   }
 
-  void release_batch(PendingBatch& batch) { free_batches_.push_back(&batch); }
+  void release_batch(PendingBatch& batch) {
+    if (has_backlog()) [[unlikely]] {
+      prefetch_object(&batch);
+    }
+    free_batches_.push_back(&batch);
+  }
 
   void prefetch_batch(std::uint64_t packet_id) const {
     if (get_batch_index(packet_id) < batches_.size()) {
@@ -98,6 +106,15 @@ class PendingBatches {
   static constexpr std::size_t kMaxBatchCount = std::size_t{1} << 20U;
   /// The ids of two batches are never consecutive, so no ResultGroup spans both.
   static constexpr std::uint32_t kIdStride = 2 * PacketBatch::kCapacity;
+
+  static constexpr std::size_t kPrefetchDistance = 4;
+
+  /// Returns whether free batches have probably left the cache. While one service card is late,
+  /// nearly every batch waits for it.
+  bool has_backlog() const {
+    constexpr std::size_t kMaxCachedBatchCount = 1024;
+    return batches_.size() - free_batches_.size() > kMaxCachedBatchCount;
+  }
 
   static std::size_t get_batch_index(std::uint64_t packet_id) {
     return static_cast<std::uint32_t>(packet_id) / kIdStride;
