@@ -13,7 +13,9 @@ using namespace std::chrono_literals;
 /// A thread whose cycles are often a timeout apart is idle, or on a host without spare time.
 constexpr int kMinBusyTimeoutCount = 2;
 /// While page faults stall every CPU, frequent moves only make the stalls longer.
-constexpr Duration kMinMoveInterval = 800ms;
+constexpr Duration kMeanMoveInterval = 1500ms;
+/// A move after a short stall must not leave the thread exposed to a long one.
+constexpr int kMaxMoveBurstCount = 4;
 /// Shorter than a card's, so that the watchdog preempts one.
 constexpr std::uint64_t kTimeSliceNs = 100'000;
 
@@ -51,7 +53,8 @@ std::optional<int> StallWatchdog::restart_timer(TimePoint now) {
   if (cpu == kNoCpu) {
     return std::nullopt;
   }
-  busy_start_time_ = now + kMinMoveInterval;
+  budget_refill_time_ = std::max(budget_refill_time_, now) + kMeanMoveInterval;
+  busy_start_time_ = budget_refill_time_ - (kMaxMoveBurstCount - 1) * kMeanMoveInterval;
   return cpu;
 }
 

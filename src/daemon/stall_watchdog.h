@@ -45,8 +45,11 @@ class StallWatchdog {
   const pid_t polling_thread_id_ = ::gettid();
   const FileDescriptor timer_;
   TimePoint restart_time_{};
-  /// Since this time, no interval between two cycles has reached `timeout_`. A move postpones it.
+  /// Since this time, no interval between two cycles has reached `timeout_`. Frequent moves
+  /// postpone it.
   TimePoint busy_start_time_{};
+  /// From this time, a whole burst of moves is allowed again.
+  TimePoint budget_refill_time_{};
   std::atomic<int> target_cpu_ = kNoCpu;
   std::jthread thread_;
 };
