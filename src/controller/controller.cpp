@@ -274,6 +274,7 @@ class Controller::Implementation {
 
   void propose_entry(bool allows_paced_entry, TimePoint now) {
     EntryBuilder builder(state_, config_.member.node_id);
+    bool is_failover = false;
     if (!context_.is_started()) {
       if (start_guard_.allows_start(now)) {
         add_cluster_start(config_, state_, peers_, ring_manager_, builder, now);
@@ -289,7 +290,8 @@ class Controller::Implementation {
         rebalancer_.add_failover_steps(builder);
       }
       // A failover's entry has nothing else, so that it is small and commits quickly.
-      if (builder.is_empty() && allows_paced_entry) {
+      is_failover = !builder.is_empty();
+      if (!is_failover && allows_paced_entry) {
         add_paced_changes(builder, now);
       }
     }
@@ -299,7 +301,7 @@ class Controller::Implementation {
     }
     // A read may only have missed the newest entries, so the append is tried in any case.
     if (!builder.is_empty() && (allows_paced_entry || !store_.is_store_behind())) {
-      store_.append_entry(builder.serialize_entry(), now);
+      store_.append_entry(builder.serialize_entry(), is_failover, now);
     }
   }
 

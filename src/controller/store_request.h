@@ -21,6 +21,8 @@ struct StoreRequest {
   Kind kind{};
   RingVersion version = 0;
   std::string bytes;
+  /// Packets wait for this entry.
+  bool is_failover = false;
 };
 
 struct StoreResult {

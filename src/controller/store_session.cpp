@@ -15,16 +15,16 @@ bool StoreSession::is_available(TimePoint now) const {
          now - *unanswered_time_ < 3 * state_.get_settings().heartbeat_interval;
 }
 
-void StoreSession::append_entry(std::string entry_bytes, TimePoint now) {
+void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimePoint now) {
   FLOWRING_CHECK(is_ready());
   appended_entry_ = entry_bytes;
-  start_request(StoreRequest::Kind::kAppend, std::move(entry_bytes), now);
+  start_request({StoreRequest::Kind::kAppend, 0, std::move(entry_bytes), is_failover}, now);
 }
 
-void StoreSession::start_request(StoreRequest::Kind kind, std::string bytes, TimePoint now) {
-  request_version_ = state_.get_version() + 1;
+void StoreSession::start_request(StoreRequest request, TimePoint now) {
+  request_version_ = request.version = state_.get_version() + 1;
   unanswered_time_ = unanswered_time_.value_or(now);
-  listener_.start_store_request({kind, *request_version_, std::move(bytes)});
+  listener_.start_store_request(std::move(request));
 }
 
 void StoreSession::save_snapshot(TimePoint now) {
@@ -118,7 +118,7 @@ TimePoint StoreSession::process_timeouts(TimePoint now) {
   }
   // The periodic read finds entries whose author died before it published them.
   if (!request_version_ && now >= read_time_) {
-    start_request(StoreRequest::Kind::kRead, {}, now);
+    start_request({StoreRequest::Kind::kRead, 0, {}}, now);
   }
   return request_version_ ? TimePoint::max() : read_time_;
 }

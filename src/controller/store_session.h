@@ -29,7 +29,7 @@ class StoreSession {
   bool is_store_behind() const { return is_store_behind_; }
 
   /// Requires is_ready(). The entry is applied and published once it is committed.
-  void append_entry(std::string entry_bytes, TimePoint now);
+  void append_entry(std::string entry_bytes, bool is_failover, TimePoint now);
   /// Saves the state, unless a save is outstanding or recent. This restores a store that is behind.
   void save_snapshot(TimePoint now);
 
@@ -37,7 +37,7 @@ class StoreSession {
   TimePoint process_timeouts(TimePoint now);
 
  private:
-  void start_request(StoreRequest::Kind kind, std::string bytes, TimePoint now);
+  void start_request(StoreRequest request, TimePoint now);
   void apply_read_result(const StoreResult& result, RingVersion request_version, TimePoint now);
   void handle_failure(const std::string& error_message, TimePoint now);
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }

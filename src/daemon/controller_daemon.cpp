@@ -19,6 +19,10 @@
 namespace flowring {
 namespace {
 
+/// The repeated reports of a failure would take 40% of a core that etcd may share, and no other
+/// entry can follow before the commit. So the controller reads no input for up to this long.
+constexpr Duration kMaxFailoverCommitWait = std::chrono::milliseconds(7);
+
 std::unique_ptr<MetadataStore> open_store(const ControllerOptions& options) {
   if (options.metadata_store == "sqlite") {
     return open_sqlite_store(std::filesystem::path(options.data_directory) / "metadata.db");
@@ -78,7 +82,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     const AdminServer server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
     try {
       runtime_.run_polling_loop(controller_, [this] {
-        for (const TaskQueue::Task& task : polling_tasks_.take_tasks()) task();
+        run_polling_tasks();
         return true;
       });
     } catch (...) {
@@ -148,6 +152,16 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     return config;
   }
 
+  void run_polling_tasks() {
+    if (std::exchange(has_started_failover_, false)) {
+      polling_tasks_.wait_for_task(kMaxFailoverCommitWait);
+    }
+    for (const TaskQueue::Task& task : polling_tasks_.take_tasks()) {
+      task();
+      runtime_.transmit_output();  // A new entry must not wait for the input that has queued.
+    }
+  }
+
   void post_to_polling_thread(TaskQueue::Task task) {
     polling_tasks_.push_task(std::move(task));
     runtime_.interrupt_wait();
@@ -202,6 +216,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   }
 
   void start_store_request(StoreRequest request) override {
+    has_started_failover_ |= request.is_failover;
     run_in_background(
         store_thread_, [this, request = std::move(request)] { return run_store_request(request); },
         [this](const StoreResult& result) {
@@ -242,6 +257,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   Controller controller_;
   std::map<AdminCommandId, std::promise<AdminResult>> pending_commands_;
   CardId next_card_id_;
+  bool has_started_failover_ = false;
 
   std::unique_ptr<MetadataStore> store_;  ///< `store_thread_` only.
 

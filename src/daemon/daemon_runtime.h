@@ -20,6 +20,8 @@ class DaemonRuntime {
 
   const ClusterKey& get_key() const { return key_; }
   MessageSink& get_sink() { return transport_; }
+  /// Polling thread only.
+  void transmit_output() { transport_.transmit_output(Clock::now()); }
   MemberConfig make_member_config();
   void interrupt_wait() { transport_.interrupt_wait(); }
 
