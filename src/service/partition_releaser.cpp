@@ -4,7 +4,8 @@ namespace flowring {
 
 bool PartitionReleaser::release_partitions(TimePoint now) {
   network_pacer_.advance_time(now);
-  std::int64_t entry_budget = 8192;
+  // About 1 ms of work, and more than the controller lets one card transfer at once.
+  std::int64_t entry_budget = 32768;
   std::erase_if(releasing_partitions_, [&](PartitionId id) {
     Partition* partition = store_.find_partition(id);
     if (partition == nullptr || partition->role != PartitionRole::kReleasing) {

@@ -68,7 +68,11 @@ class SharedMemoryLink final : public Link {
   /// As QueueReader::read_message().
   ByteSpan read_message(Channel channel) {
     has_new_data_traffic_ |= channel == Channel::kData;
-    return get_reader(channel).read_message();
+    const ByteSpan message = get_reader(channel).read_message();
+    if (is_partition_data(message)) [[unlikely]] {
+      min_read_budget_ = std::max(min_read_budget_, kPartitionReadBudget);
+    }
+    return message;
   }
 
   std::size_t get_min_read_budget() const { return min_read_budget_; }
@@ -87,6 +91,15 @@ class SharedMemoryLink final : public Link {
   TimePoint update_data_traffic_time(TimePoint now);
 
  private:
+  /// A handoff's packets wait for the idle ages of whole partitions, which would take a dozen duty
+  /// cycles at the usual budget. The controller and the receiver limit how many are in flight.
+  static constexpr std::uint32_t kPartitionReadBudget = 320 * 1024;
+
+  static bool is_partition_data(ByteSpan message) {
+    return message.size() > kMaxMessageSize * 3 / 4 &&
+           reinterpret_cast<const MessageHeader*>(message.data())->type == MessageType::kStreamData;
+  }
+
   std::array<QueueReader, kChannels.size()> readers_;
   NodeId peer_;
   std::uint32_t min_read_budget_ = 0;
