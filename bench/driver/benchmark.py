@@ -9,7 +9,7 @@ from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from typing import Any
 
-from .layout import Layout, get_available_cpus, get_scale_factor
+from .layout import Layout, get_available_cpus, get_scale_factor, list_client_cpu_arguments
 from .local_cluster import LocalCluster, start_cluster
 from .measurement import Measurement
 
@@ -57,6 +57,8 @@ class Load:
     # Each has the form NAME=VALUE.
     settings: Sequence[str] = ()
     is_above_peak: bool = False
+    # The generator also takes the core that the dedicated layout reserves for the controller.
+    uses_control_cpu: bool = False
     # The load starts only when the cards have resized their tables for the open connections.
     # It then opens no connections of its own, unless `connection_count` is set.
     awaits_resizing: bool = False
@@ -98,6 +100,8 @@ class Benchmark:
         """Each load has a new cluster, because the generator leaves its connections open."""
         options = self.options
         up_arguments = [*self.link_arguments, *shlex.split(options.up_arguments)]
+        if load.uses_control_cpu and "-cpus" not in options.up_arguments:
+            up_arguments += list_client_cpu_arguments(self.layout)
         with start_cluster(options.build_directory / "flowring", self.layout,
                            up_arguments) as cluster:
             for setting in load.settings:

@@ -40,6 +40,14 @@ def get_available_cpus() -> list[int]:
     return sorted(os.sched_getaffinity(0))
 
 
+def list_client_cpu_arguments(layout: Layout) -> list[str]:
+    """Returns the arguments of `flowring up` that give the generator the controller's core too."""
+    cpus = get_available_cpus()
+    if len(cpus) != REFERENCE_CORE_COUNT or layout.card_count != DEDICATED.card_count:
+        return []
+    return [f"--client-cpus={','.join(map(str, cpus[layout.card_count:]))}"]
+
+
 def get_scale_factor(layout: Layout) -> float:
     """Returns the fraction of `layout` that this machine's cores and available memory allow."""
     memory_kib = int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0])

@@ -20,10 +20,9 @@ def count_cores(process_count: int) -> int:
 def measure_dedicated(options: Options) -> Result:
     """packets/s of the dedicated layout at a fixed rate, 84 M by default, and their latency"""
     benchmark = Benchmark(options, layout.DEDICATED)
-    load = Load(rate=84e6 * benchmark.scale_factor, warm_up_s=10)
-    if (options.rate or load.rate) <= MAX_RATE_OF_THREE_WORKERS and benchmark.scale_factor == 1:
-        # The fourth core takes the kernel's threads, which would stall a card for milliseconds.
-        load = replace(load, profile_arguments=["--workers=3"])
+    # A free core takes the kernel's threads, which would stall a card for milliseconds.
+    load = Load(rate=84e6 * benchmark.scale_factor, warm_up_s=10,
+                uses_control_cpu=(options.rate or 0) > MAX_RATE_OF_THREE_WORKERS)
     measurement = benchmark.measure_main_load(load)
     if options.is_full:
         benchmark.measure_load(Load(rate=1e6 * benchmark.scale_factor))
@@ -48,7 +47,7 @@ def measure_table_growth(benchmark: Benchmark, profile: str) -> Measurement:
     new_connection_count = 2 * benchmark.layout.connection_count
     return benchmark.measure_main_load(Load(
         duration_s=60, warm_up_s=0, settings=["unconfirmed_quota_percent=100"],
-        awaits_resizing=not benchmark.options.is_cold,
+        awaits_resizing=not benchmark.options.is_cold, uses_control_cpu=True,
         profile_arguments=[f"--profile={profile}",
                            f"--max-new-connections={new_connection_count}"]))
 

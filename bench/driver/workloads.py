@@ -11,7 +11,7 @@ from .benchmark import Benchmark, Load, Options, Result
 from .layout import Layout, get_scale_factor
 
 LAYOUT = Layout(16, 12, 10_000_000, 24_000_000)
-LOAD = Load(duration_s=2, warm_up_s=2)
+LOAD = Load(duration_s=2, warm_up_s=2, uses_control_cpu=True)
 EXAMPLE_POLICY_PATH = Path(__file__).parents[2] / "examples/mobile_core.nft"
 RULE_COUNT = 10_000
 

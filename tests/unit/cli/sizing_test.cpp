@@ -135,7 +135,9 @@ TEST(CpuLayoutTest, BackgroundThreadsUseInterfaceCoresOnlyOnAFullMachine) {
   for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kController}) {
     EXPECT_EQ(choose_background_cpus(layout, role), layout.interface_cpus);
     EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(48), {16, 12}), role).empty());
-    EXPECT_TRUE(choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4}), role).empty());
+    EXPECT_TRUE(
+        choose_background_cpus(plan_cpu_layout(make_machine(32), {24, 4}, {"", "", "28-31"}), role)
+            .empty());
   }
 }
 
