@@ -12,6 +12,10 @@ using namespace std::chrono_literals;
 
 /// A thread whose cycles are often a timeout apart is idle, or on a host without spare time.
 constexpr int kMinBusyTimeoutCount = 2;
+/// For how long after that the thread is watched, because one stall often follows another.
+constexpr int kWatchedTimeoutCount = 16;
+/// A thread that runs or sleeps at the first check may wait for its CPU at a later one.
+constexpr int kMaxCheckCount = 4;
 /// While page faults stall every CPU, frequent moves only make the stalls longer.
 constexpr Duration kMeanMoveInterval = 1500ms;
 /// A move after a short stall must not leave the thread exposed to a long one.
@@ -45,17 +49,20 @@ void StallWatchdog::set_target_cpus(const std::vector<int>& cpus) {
 
 std::optional<int> StallWatchdog::restart_timer(TimePoint now) {
   if (now - std::exchange(restart_time_, now) >= timeout_) {
-    busy_start_time_ = std::max(busy_start_time_, now);
+    busy_start_time_ = now;
   } else if (now - busy_start_time_ >= kMinBusyTimeoutCount * timeout_) {
-    set_timer(timeout_);
+    watch_end_time_ = now + kWatchedTimeoutCount * timeout_;
   }
   const int cpu = target_cpu_.exchange(kNoCpu);
-  if (cpu == kNoCpu) {
-    return std::nullopt;
+  if (cpu != kNoCpu) {
+    budget_refill_time_ = std::max(budget_refill_time_, now) + kMeanMoveInterval;
   }
-  budget_refill_time_ = std::max(budget_refill_time_, now) + kMeanMoveInterval;
-  busy_start_time_ = budget_refill_time_ - (kMaxMoveBurstCount - 1) * kMeanMoveInterval;
-  return cpu;
+  if (now < watch_end_time_ &&
+      budget_refill_time_ - now <= (kMaxMoveBurstCount - 1) * kMeanMoveInterval) {
+    remaining_check_count_ = kMaxCheckCount;
+    set_timer(timeout_);
+  }
+  return cpu == kNoCpu ? std::nullopt : std::optional(cpu);
 }
 
 void StallWatchdog::set_timer(Duration delay) const {
@@ -66,7 +73,11 @@ void StallWatchdog::set_timer(Duration delay) const {
 void StallWatchdog::handle_timeouts(const std::stop_token& stop_token) {
   set_time_slice(kTimeSliceNs);
   for (std::uint64_t expiry_count = 0; !stop_token.stop_requested();) {
-    if (::read(timer_.get(), &expiry_count, sizeof expiry_count) < 0 || !is_waiting_for_cpu()) {
+    if (::read(timer_.get(), &expiry_count, sizeof expiry_count) < 0) {
+      continue;
+    }
+    if (!is_waiting_for_cpu()) {
+      if (--remaining_check_count_ > 0) set_timer(timeout_);
       continue;
     }
     // This thread runs, so its CPU is not stalled.

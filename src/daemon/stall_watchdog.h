@@ -45,12 +45,13 @@ class StallWatchdog {
   const pid_t polling_thread_id_ = ::gettid();
   const FileDescriptor timer_;
   TimePoint restart_time_{};
-  /// Since this time, no interval between two cycles has reached `timeout_`. Frequent moves
-  /// postpone it.
+  /// Since this time, no interval between two cycles has reached `timeout_`.
   TimePoint busy_start_time_{};
+  TimePoint watch_end_time_{};
   /// From this time, a whole burst of moves is allowed again.
   TimePoint budget_refill_time_{};
   std::atomic<int> target_cpu_ = kNoCpu;
+  std::atomic<int> remaining_check_count_ = 0;
   std::jthread thread_;
 };
 
