@@ -34,17 +34,13 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
       down_card_ids.push_back(card.card_id);
     }
   }
-  const Placement placement = compute_placement(ring_cards, tokens, partition_count, down_card_ids);
   const auto get_node = [&](CardId card_id) {
     return card_id == kNoCard ? kNoNode : members.find_card(card_id)->node_id;
   };
   runs_.clear();
-  for (PartitionId partition = 0; partition < partition_count; ++partition) {
-    const PartitionPlacement& cards = placement.partitions[partition];
-    if (partition == 0 || cards != placement.partitions[partition - 1]) {
-      runs_.push_back({{partition, partition}, get_node(cards.owner), get_node(cards.replica)});
-    }
-    ++runs_.back().range.end;
+  for (const auto& [begin, end, cards] :
+       compute_placement_runs(ring_cards, tokens, partition_count, down_card_ids)) {
+    runs_.push_back({{begin, end}, get_node(cards.owner), get_node(cards.replica)});
   }
 }
 

@@ -41,12 +41,23 @@ std::vector<RingCard> add_token_cards(std::span<const RingCard> cards,
   return all_cards;
 }
 
-/// Applies the owner and replica rules with every card up.
-void place_arcs(const CardSet& cards, std::span<const Token> tokens,
-                std::vector<PartitionPlacement>& partitions) {
-  if (tokens.empty()) {
-    return;
+/// Extends `runs` to `end`, unless they already reach it.
+void append_run(PartitionId end, PartitionPlacement cards, std::vector<PlacementRun>& runs) {
+  const PartitionId begin = runs.empty() ? 0 : runs.back().end;
+  if (!runs.empty() && runs.back().cards == cards) {
+    runs.back().end = end;
+  } else if (begin < end) {
+    runs.push_back({begin, end, cards});
   }
+}
+
+/// Applies the owner and replica rules with every card up.
+std::vector<PlacementRun> place_arcs(const CardSet& cards, std::span<const Token> tokens,
+                                     std::uint32_t partition_count) {
+  if (tokens.empty()) {
+    return {{0, partition_count, {}}};
+  }
+  std::vector<PartitionPlacement> arcs(tokens.size());
   Successors successors;
   CardIndex next_card = cards.find_index(tokens.front().card_id);
   for (std::size_t step = 2 * tokens.size(); step-- > 0;) {
@@ -57,22 +68,25 @@ void place_arcs(const CardSet& cards, std::span<const Token> tokens,
       continue;
     }
     const CardIndex replica = successors.get_replica(token.allows_same_host_replica);
-    const PartitionPlacement placement{token.card_id,
-                                       replica == kNoCardIndex ? kNoCard : cards[replica].id};
-    const PartitionId begin = step == 0 ? 0 : tokens[step - 1].position + 1;
-    std::fill(partitions.begin() + begin, partitions.begin() + token.position + 1, placement);
+    arcs[step] = {token.card_id, replica == kNoCardIndex ? kNoCard : cards[replica].id};
   }
-  std::fill(partitions.begin() + tokens.back().position + 1, partitions.end(), partitions.front());
+  std::vector<PlacementRun> runs;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    append_run(tokens[index].position + 1, arcs[index], runs);
+  }
+  append_run(partition_count, arcs.front(), runs);
+  return runs;
 }
 
 /// Replaces the copies of down cards with copies on cards that are up.
 class SubstituteSelector {
  public:
   SubstituteSelector(const CardSet& up_cards, std::span<const Token> tokens,
-                     std::vector<PartitionPlacement>& partitions)
+                     std::vector<PlacementRun>& runs)
       : up_cards_(up_cards),
         tokens_(tokens),
-        partitions_(partitions),
+        runs_(runs),
+        partition_count_(runs.back().end),
         held_counts_(up_cards.size()) {}
 
   void replace_down_cards() {
@@ -86,10 +100,7 @@ class SubstituteSelector {
   enum class Rank { kOtherHost, kSameHost, kOverloaded, kIneligible };
 
   void remove_down_cards() {
-    for (auto begin = partitions_.begin(); begin != partitions_.end();) {
-      PartitionPlacement placement = *begin;
-      const auto end = std::find_if(begin, partitions_.end(),
-                                    [&](const auto& other) { return other != placement; });
+    for (auto& [begin, end, placement] : runs_) {
       for (CardId* holder : std::array{&placement.owner, &placement.replica}) {
         const CardIndex card = up_cards_.find_index(*holder);
         if (card == kNoCardIndex) {
@@ -101,7 +112,6 @@ class SubstituteSelector {
       if (placement.owner == kNoCard) {
         std::swap(placement.owner, placement.replica);
       }
-      std::fill(std::exchange(begin, end), end, placement);
     }
   }
 
@@ -109,20 +119,23 @@ class SubstituteSelector {
   void fill_vacancies(CardId PartitionPlacement::*role) {
     CardIndex substitute = kNoCardIndex;
     PartitionPlacement previous;
-    for (PartitionId partition = 0; partition < partitions_.size(); ++partition) {
-      PartitionPlacement& placement = partitions_[partition];
-      const bool continues_run = std::exchange(previous, placement) == placement;
-      if (placement.*role != kNoCard) {
-        continue;
+    for (auto [begin, end, placement] : std::exchange(runs_, {})) {
+      if (std::exchange(previous, placement) != placement) {
+        substitute = kNoCardIndex;
       }
-      if (!continues_run || substitute == kNoCardIndex || !has_capacity(substitute)) {
-        substitute = select_substitute(partition, up_cards_.find_index(placement.owner));
+      for (PartitionId partition = begin; previous.*role == kNoCard && partition < end;
+           ++partition) {
+        if (substitute == kNoCardIndex || !has_capacity(substitute)) {
+          substitute = select_substitute(partition, up_cards_.find_index(previous.owner));
+        }
+        if (substitute == kNoCardIndex) {
+          break;  // Too few cards are up for this role, in every partition.
+        }
+        placement.*role = up_cards_[substitute].id;
+        ++held_counts_[substitute];
+        append_run(partition + 1, placement, runs_);
       }
-      if (substitute == kNoCardIndex) {
-        return;  // Too few cards are up for this role, in every partition.
-      }
-      placement.*role = up_cards_[substitute].id;
-      ++held_counts_[substitute];
+      append_run(end, placement, runs_);
     }
   }
 
@@ -178,8 +191,7 @@ class SubstituteSelector {
 
   /// Returns the held load of `card` with one more partition, relative to its fair share.
   double get_next_load_ratio(CardIndex card) const {
-    return (held_counts_[card] + 1) /
-           (2 * up_cards_[card].owned_share * static_cast<double>(partitions_.size()));
+    return (held_counts_[card] + 1) / (2 * up_cards_[card].owned_share * partition_count_);
   }
 
   bool has_capacity(CardIndex card) const {
@@ -188,30 +200,17 @@ class SubstituteSelector {
 
   const CardSet& up_cards_;
   std::span<const Token> tokens_;
-  std::vector<PartitionPlacement>& partitions_;
+  std::vector<PlacementRun>& runs_;
+  std::uint32_t partition_count_;
   std::vector<std::uint32_t> held_counts_;
 };
 
-std::uint32_t count_same_host_partitions(const CardSet& cards,
-                                         std::span<const PartitionPlacement> partitions) {
-  std::uint32_t count = 0;
-  PartitionPlacement previous;
-  bool is_same_host = false;
-  for (const PartitionPlacement& placement : partitions) {
-    if (std::exchange(previous, placement) != placement) {
-      is_same_host =
-          placement.replica != kNoCard && cards.is_same_host(cards.find_index(placement.owner),
-                                                             cards.find_index(placement.replica));
-    }
-    count += is_same_host ? 1 : 0;
-  }
-  return count;
-}
-
 }  // namespace
 
-Placement compute_placement(std::span<const RingCard> cards, std::span<const Token> tokens,
-                            std::uint32_t partition_count, std::span<const CardId> down_card_ids) {
+std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards,
+                                                 std::span<const Token> tokens,
+                                                 std::uint32_t partition_count,
+                                                 std::span<const CardId> down_card_ids) {
   ring_internal::validate_tokens(tokens, partition_count);
   std::vector<RingCard> up_card_list;
   std::copy_if(cards.begin(), cards.end(), std::back_inserter(up_card_list),
@@ -221,12 +220,25 @@ Placement compute_placement(std::span<const RingCard> cards, std::span<const Tok
   const CardSet all_cards(add_token_cards(cards, tokens));
   const CardSet up_cards(up_card_list);
 
-  Placement placement{.partitions = std::vector<PartitionPlacement>(partition_count)};
-  place_arcs(all_cards, tokens, placement.partitions);
-  if (up_cards.size() < all_cards.size() || placement.partitions.front().replica == kNoCard) {
-    SubstituteSelector(up_cards, tokens, placement.partitions).replace_down_cards();
+  std::vector<PlacementRun> runs = place_arcs(all_cards, tokens, partition_count);
+  if (up_cards.size() < all_cards.size() || runs.front().cards.replica == kNoCard) {
+    SubstituteSelector(up_cards, tokens, runs).replace_down_cards();
   }
-  placement.same_host_partition_count = count_same_host_partitions(up_cards, placement.partitions);
+  return runs;
+}
+
+Placement compute_placement(std::span<const RingCard> cards, std::span<const Token> tokens,
+                            std::uint32_t partition_count, std::span<const CardId> down_card_ids) {
+  const CardSet card_set(cards);
+  Placement placement;
+  for (const auto& [begin, end, holders] :
+       compute_placement_runs(cards, tokens, partition_count, down_card_ids)) {
+    placement.partitions.resize(end, holders);
+    if (holders.replica != kNoCard && card_set.is_same_host(card_set.find_index(holders.owner),
+                                                            card_set.find_index(holders.replica))) {
+      placement.same_host_partition_count += end - begin;
+    }
+  }
   return placement;
 }
 

@@ -18,6 +18,13 @@ struct PartitionPlacement {
   bool operator==(const PartitionPlacement&) const = default;
 };
 
+/// The partitions from `begin` to before `end`, which have the same `cards`.
+struct PlacementRun {
+  PartitionId begin = 0;
+  PartitionId end = 0;
+  PartitionPlacement cards;
+};
+
 struct Placement {
   /// Indexed by PartitionId.
   std::vector<PartitionPlacement> partitions;
@@ -33,6 +40,12 @@ struct Placement {
 /// preferably on another host.
 ///
 /// Pure and deterministic. Throws std::invalid_argument for the same inputs as plan_tokens().
+std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards,
+                                                 std::span<const Token> tokens,
+                                                 std::uint32_t partition_count,
+                                                 std::span<const CardId> down_card_ids = {});
+
+/// Expands the result of compute_placement_runs().
 Placement compute_placement(std::span<const RingCard> cards, std::span<const Token> tokens,
                             std::uint32_t partition_count,
                             std::span<const CardId> down_card_ids = {});
