@@ -48,3 +48,22 @@ which are about 75% idle here.
 
 Not built: a separate batched path that only creates records. It would write the admission, the replication and
 the output commit a second time.
+
+## The compiler and the host
+
+A flat profile with many small calls suggested the compiler. These are M first packets/s on 8 + 6 cards, in alternating runs.
+
+| Build of the 34 files on the packet path | Unchanged | Changed | Kept |
+|---|---|---|---|
+| Link-time optimization | 14.4, 13.8, 14.0 | 15.6, 14.9, 14.1 | No |
+| The same, guided by a profile | 15.2, 13.6, 14.3 | 15.9, 15.1, 14.4 | No |
+
+Both gain about 6%, with overlapping ranges, so call overhead and code layout are not the gap.
+
+The cards of one run differ far more: the executor took 10% of one card's time and 26% of another's, for the same packets. The guest
+reports one thread per core, but its CPUs behave like hyperthreads that the host moves around. A loop of independent `xor`
+instructions took 4.3 ms at best, and usually 5-6 ms. While all other CPUs ran the same loop, it took 8.9 ms on up to ten of them. While they ran
+`pause`, it never did. The card on whose CPU that loop ran at full speed was the one with 10%. The slowest cards had ordinary loop times, so the
+rest of their difference is probably the caches that they share with other guests; there are no counters to confirm it.
+
+A closed loop runs at the pace of its slowest card. **The roofline assumes a whole core for each card, and most cards have a part of one.**

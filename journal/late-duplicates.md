@@ -72,5 +72,12 @@ Two details came from asking who could own the partition next:
 The first version also cancelled the fenced card's held requests. That was unnecessary: they run before any newer request of
 their partition. The exception was a creation over an expired record that awaited admission, so a re-sent packet now retries those first.
 
+| Removed mechanism | Failed seeds of 3,000 | Failed scenarios |
+|---|---|---|
+| None | 0 | 0 |
+| The redirect, which is the previous behaviour | 5 | 2 |
+| The fence in the stream | 1 | 1 |
+| The write of a re-sent packet | 0 | 1 |
+
 `kRestarted` stays. A client that pipelines a handshake can lose the verdicts of its SYN and SYN-ACK but get the ACK's, and then sends
 only those two again.
