@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "policy/interval_set.h"
+#include "policy/memory_ranges.h"
 
 namespace flowring::policy {
 
@@ -112,7 +113,7 @@ class BoundaryTree {
   }
   std::size_t get_level_count() const { return level_count_; }
 
-  std::size_t get_byte_count() const { return nodes_.size() * sizeof(Node); }
+  void list_memory(MemoryRanges& ranges) const { append_memory(ranges, nodes_); }
 
  private:
   using Node = BoundaryNode<Key>;

@@ -168,12 +168,13 @@ void BoxClassifier<Key>::append_boxes(const Rule& rule, std::uint32_t rule_index
 }
 
 template <typename Key>
-std::size_t BoxClassifier<Key>::get_byte_count() const {
-  std::size_t byte_count = address_trees_[0].get_byte_count() + address_trees_[1].get_byte_count();
-  for (const BoxIndex& index : indexes_) {
-    byte_count += index.get_byte_count();
+void BoxClassifier<Key>::list_memory(MemoryRanges& ranges) const {
+  for (const BoundaryTree<Key>& tree : address_trees_) {
+    tree.list_memory(ranges);
   }
-  return byte_count;
+  for (const BoxIndex& index : indexes_) {
+    index.list_memory(ranges);
+  }
 }
 
 template class BoxClassifier<std::uint32_t>;

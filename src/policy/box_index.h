@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "policy/boundary_tree.h"
 #include "policy/rule.h"
 
@@ -59,9 +60,7 @@ class BoxIndex {
     return std::span(boxes_).subspan(window_starts_[value]).first<kWindowLength>();
   }
 
-  std::size_t get_byte_count() const {
-    return std::span(window_starts_).size_bytes() + std::span(boxes_).size_bytes();
-  }
+  void list_memory(MemoryRanges& ranges) const { append_memory(ranges, window_starts_, boxes_); }
 
  private:
   Field field_;
@@ -91,6 +90,13 @@ class BoxClassifier {
     const auto lanes = std::bit_cast<Lanes>(point);
     const __m128i state_bit =
         _mm_slli_si128(_mm_cvtsi32_si128(1 << state), 2 * Box::kExcludedStatesLane);
+    // The comparisons would fill the CPU's schedulers before it reaches the next index's misses.
+    for (const BoxIndex& index : indexes_) {
+      const std::span window = index.find_window(lanes);
+      prefetch_line(&window[0]);
+      prefetch_line(&window[2]);
+      prefetch_line(&window[3]);
+    }
     std::uint32_t min_result = UINT32_MAX;
     for (const BoxIndex& index : indexes_) {
 #pragma GCC unroll 4
@@ -101,7 +107,7 @@ class BoxClassifier {
     return min_result;
   }
 
-  std::size_t get_byte_count() const;
+  void list_memory(MemoryRanges& ranges) const;
 
  private:
   void append_boxes(const Rule& rule, std::uint32_t rule_index, std::vector<Box>& boxes) const;

@@ -164,11 +164,11 @@ template <typename Address>
 }
 
 template <typename Address>
-std::size_t Classifier<Address>::get_byte_count() const {
-  return boxes_.get_byte_count() + source_addresses_.get_byte_count() +
-         destination_addresses_.get_byte_count() + source_ports_.get_byte_count() +
-         destination_ports_.get_byte_count() + zones_.get_byte_count() +
-         states_and_protocols_.get_byte_count() + std::span(results_).size_bytes();
+void Classifier<Address>::list_memory(MemoryRanges& ranges) const {
+  const auto list_parts = [&](const auto&... parts) { (parts.list_memory(ranges), ...); };
+  list_parts(boxes_, source_addresses_, destination_addresses_, source_ports_, destination_ports_,
+             zones_, states_and_protocols_);
+  append_memory(ranges, results_);
 }
 
 template class Classifier<Ipv4Address>;

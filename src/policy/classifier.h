@@ -23,7 +23,7 @@ class Classifier {
   explicit Classifier(const Ruleset& ruleset);
 
   PolicyMatch find_match(const PolicyQuery<Address>& query) const;
-  std::size_t get_byte_count() const;
+  void list_memory(MemoryRanges& ranges) const;
 
  private:
   using AddressKey = decltype(get_address_value(Address{}));

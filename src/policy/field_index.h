@@ -79,9 +79,12 @@ class FieldIndex {
   /// kRulesPerWord constraints.
   std::uint64_t find_word(Key key) const { return words_[tree_.find_interval(key)]; }
 
-  std::size_t get_byte_count() const {
-    return tree_.get_byte_count() + std::span(words_).size_bytes() +
-           std::span(row_offsets_).size_bytes() + table_.byte_count;
+  void list_memory(MemoryRanges& ranges) const {
+    tree_.list_memory(ranges);
+    append_memory(ranges, words_, row_offsets_, table_.rows);
+    for (const std::vector<RuleBitmap>& bitmaps : table_.bitmaps_by_block) {
+      append_memory(ranges, bitmaps);
+    }
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/prefetch.h"
 #include "policy/classifier.h"
 #include "policy/retention_filter.h"
 #include "policy/ruleset.h"
@@ -70,12 +71,21 @@ void append_joined_lines(std::string_view text, std::string& output) {
 }  // namespace
 
 struct Policy::Classifiers {
+  explicit Classifiers(const Ruleset& ruleset) : by_family(ruleset, ruleset) {
+    std::apply([&](const auto&... classifiers) { (classifiers.list_memory(memory), ...); },
+               by_family);
+    for (const std::span range : memory) {
+      byte_count += range.size();
+    }
+  }
+
   std::tuple<Classifier<Ipv4Address>, Classifier<Ipv6Address>> by_family;
+  policy::MemoryRanges memory;
+  std::size_t byte_count = 0;
 };
 
 Policy::Policy(const Ruleset& ruleset)
-    : classifiers_(new Classifiers{decltype(Classifiers::by_family)(ruleset, ruleset)}),
-      warnings_(ruleset.warnings) {
+    : classifiers_(std::make_unique<const Classifiers>(ruleset)), warnings_(ruleset.warnings) {
   constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
   is_small_ =
       ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes;
@@ -121,9 +131,16 @@ std::string_view Policy::get_rule_text(std::uint32_t rule_index) const {
   return std::string_view(rule_texts_).substr(source.text_offset, source.text_length);
 }
 
-std::size_t Policy::get_classifier_bytes() const {
-  const auto& [ipv4, ipv6] = classifiers_->by_family;
-  return ipv4.get_byte_count() + ipv6.get_byte_count();
+std::size_t Policy::get_classifier_bytes() const { return classifiers_->byte_count; }
+
+void Policy::prefetch_classifier() const {
+  constexpr std::size_t kMaxPrefetchedBytes = std::size_t{2} << 20U;
+  if (get_classifier_bytes() > kMaxPrefetchedBytes) {
+    return;
+  }
+  for (const std::span range : classifiers_->memory) {
+    prefetch_bytes(range.data(), range.size());
+  }
 }
 
 std::shared_ptr<const Policy> compile_policy(std::string_view text) {

@@ -87,6 +87,9 @@ class Policy {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   /// The heap memory of the lookup structures.
   std::size_t get_classifier_bytes() const;
+  /// Loads them into the cache, unless they are far too large for it. That is several times as fast
+  /// as the dependent cache misses of a long series of evaluate() calls.
+  void prefetch_classifier() const;
   /// True if evaluate() is short, and its structures stay in the cache of a card under load.
   bool is_small() const { return is_small_; }
 

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPartitionCost = 200ns;
 constexpr Duration kEntryCost = 10ns;
 constexpr Duration kFastRevalidationCost = 30ns;
-constexpr Duration kSlowRevalidationCost = 250ns;
+constexpr Duration kSlowRevalidationCost = 200ns;
 constexpr Duration kDeletionCost = 100ns;
 constexpr Duration kMinStepCost = 40us;
 /// Packets evict a large classifier from the cache between two steps.
@@ -79,6 +79,7 @@ void PolicySweeper::run_step(TimePoint now) {
   }
   step_time_ = now;
   request_count_ = 0;
+  has_prefetched_classifier_ = false;
   step_cost_ = {};
   const Duration min_cost = is_prevalidating_ ? kMinPrevalidationStepCost : kMinStepCost;
   for (std::size_t count = pending_partitions_.size(); count != 0 && step_cost_ < min_cost;
@@ -134,6 +135,10 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
 /// Returns false if a denied record cannot be deleted yet.
 bool PolicySweeper::sweep_records(Partition& partition, TimePoint now) {
   const TrackerRules* const staged_rules = policy_.find_prevalidation_rules();
+  if (staged_rules != nullptr && partition.copy.get_entry_count() != 0 &&
+      !std::exchange(has_prefetched_classifier_, true)) {
+    staged_rules->policy->prefetch_classifier();
+  }
   std::optional<bool> can_write;
   step_cost_ += partition.copy.get_entry_count() * kEntryCost;
   partition.copy.visit_entries([&](const auto& table, auto& slot) {

@@ -73,6 +73,7 @@ class PolicySweeper {
   TimePoint step_time_;
   /// Since `step_time_`.
   std::size_t request_count_ = 0;
+  bool has_prefetched_classifier_ = false;
   /// An estimate of the last step's CPU time.
   Duration step_cost_{};
   std::uint64_t deleted_record_count_ = 0;
