@@ -33,9 +33,10 @@ void retain_freed_heap() {
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapReserveSize);
 }
 
-void prefault_heap(std::size_t size) {
+void prefault_heap(std::size_t size, bool uses_huge_pages) {
   size -= size % kStepSize;
   void* const block = std::aligned_alloc(kStepSize, size);
+  if (uses_huge_pages) ::madvise(block, size, MADV_HUGEPAGE);
   try {
     std::thread(populate_pages, reinterpret_cast<std::uintptr_t>(block), size).detach();
   } catch (const std::system_error&) {

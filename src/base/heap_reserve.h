@@ -14,6 +14,8 @@ void retain_freed_heap();
 
 /// Starts a background thread that faults in `size` <= kMaxHeapReserveSize free bytes of the
 /// calling thread's heap. Call retain_freed_heap() first. Does nothing if no thread can start.
-void prefault_heap(std::size_t size);
+/// `uses_huge_pages` makes a backlog's cache misses cheaper, but the faults can then stall the
+/// calling thread for milliseconds.
+void prefault_heap(std::size_t size, bool uses_huge_pages = false);
 
 }  // namespace flowring

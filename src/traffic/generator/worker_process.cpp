@@ -132,7 +132,7 @@ WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig
     configure_process(config.cpus, parent_pid);
     retain_freed_heap();
     if (options.packet_rate >= kMinRateForHeapReserve && options.packet_rate != kMaxRate) {
-      prefault_heap(kMaxHeapReserveSize);
+      prefault_heap(kMaxHeapReserveSize, /*uses_huge_pages=*/true);
     }
     ProcessEnvironment environment(options, config, control, output);
     run_worker(options, config.worker_index, environment, output.statistics);
