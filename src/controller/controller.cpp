@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinEntryInterval = 5ms;
 constexpr Duration kEntryIntervalPerMember = 50us;
 /// An entry also costs about 2 ms of a core that a card may need. From this many connections on,
-/// copying limits a rebalance, so the interval is 2 times as long, or 5 times during a repair.
+/// copying limits a rebalance, so the interval is 2 times as long, or 12 times during a repair.
 constexpr std::uint64_t kLargeTableConnectionCount = 4'000'000;
 
 ControllerConfig validate_config(ControllerConfig config) {
@@ -251,7 +251,7 @@ class Controller::Implementation {
   }
 
   Duration compute_entry_interval() const {
-    const int large_table_factor = rebalancer_.is_degraded() ? 5 : 2;
+    const int large_table_factor = rebalancer_.is_degraded() ? 12 : 2;
     return kMinEntryInterval *
                (peers_.count_connections() < kLargeTableConnectionCount ? 1 : large_table_factor) +
            kEntryIntervalPerMember * std::ssize(state_.get_members());
