@@ -15,7 +15,8 @@ namespace flowring {
 ///
 /// A shared memory header that another core wrote takes about 250 ns to load, and says where the
 /// next one is. `kReadsInRounds` reads one message of each link at a time, so that those loads
-/// overlap. Network links are read one after another, so that their replies fill fewer datagrams.
+/// overlap. A network link's turn is kTurnByteBudget, so that the replies to its small messages
+/// fill fewer datagrams.
 template <typename LinkType, bool kReadsInRounds = false>
 class DataReader {
  public:
@@ -53,8 +54,10 @@ class DataReader {
       std::size_t kept_count = 0;
       for (ReadyLink ready : ready_links) {
         const bool is_cycle_full = byte_count >= cycle_byte_budget_;
+        const std::size_t turn_end_count = byte_count + kTurnByteBudget;
         bool has_budget = try_read_message(ready, is_cycle_full, byte_count, messages);
-        while (!kReadsInRounds && has_budget && ready.link->has_message(Channel::kData)) {
+        while (!kReadsInRounds && has_budget && byte_count < turn_end_count &&
+               ready.link->has_message(Channel::kData)) {
           has_budget = try_read_message(ready, is_cycle_full, byte_count, messages);
         }
         if (has_budget) {
@@ -73,6 +76,8 @@ class DataReader {
   /// Each link may deliver this much beyond the cycle's budget, so that writes and acknowledgements
   /// never wait behind a backlog of requests.
   static constexpr std::size_t kMinLinkByteBudget = 2048;
+  /// With longer turns, a saturated card reaches each link so rarely that its peers report it.
+  static constexpr std::size_t kTurnByteBudget = 4096;
 
   [[gnu::always_inline]] bool try_read_message(ReadyLink& ready, bool is_cycle_full,
                                                std::size_t& cycle_byte_count,

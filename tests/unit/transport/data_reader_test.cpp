@@ -36,9 +36,12 @@ TEST(DataReaderTest, small_messages_pass_a_backlog_and_large_ones_take_turns) {
     const auto small_count = count_messages(storage.back());
     read_network_links(links, reader, messages);
     ASSERT_GT(count_messages(storage.back()), small_count);
+    for (const BackloggedLink& link : storage) {
+      ASSERT_GE(count_messages(link), (cycle_index + 1) / 2) << link.peer;
+    }
   }
   for (const BackloggedLink& link : std::span(storage).first(kCycleCount)) {
-    EXPECT_NEAR(count_messages(link), 12, 3) << link.peer;  // A cycle has 12, and a turn 3.
+    EXPECT_NEAR(count_messages(link), 12, 1) << link.peer;  // A cycle has 12, and a turn 1.
   }
 }
 
