@@ -11,7 +11,7 @@ from pathlib import Path
 
 from driver.benchmark import Options
 from driver.disturbances import FAILURE_KINDS, LAYOUTS
-from driver.flood import FAULTS, FLOOD_KINDS
+from driver.flood import FAULTS, FLOOD_KINDS, FLOOD_NAMES
 from driver.local_cluster import BenchmarkError
 from driver.targets import TARGETS
 
@@ -55,12 +55,13 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument = parser.add_argument_group("T9").add_argument
     add_argument("--flood-rate", dest="flood_rates", nargs="+", type=parse_count,
                  help="packets a second (default: 5M 10M)")
-    add_argument("--flood-kind", dest="flood_kinds", nargs="+", choices=FLOOD_KINDS,
-                 default=["spoofed"], help="the first runs at each rate, the others at the last")
+    add_argument("--flood-kind", dest="flood_kinds", nargs="+", choices=FLOOD_NAMES,
+                 default=["spoofed"], metavar="KIND[+FAULT]",
+                 help=f"{', '.join(FLOOD_KINDS)}; the first runs at each rate, others at the last")
     add_argument("--fault", dest="faults", nargs="+", choices=FAULTS, default=[],
                  help="card changes, each during one more flood; restart follows kill")
     add_argument("--variant-duration", dest="variant_duration_s", type=float,
-                 help="seconds without a flood, and of each other kind and each fault")
+                 help="seconds of each other kind and fault, and up to 15 before each flood")
     add_argument = parser.add_argument_group("T6, T7 and soak").add_argument
     add_argument("--store", choices=("sqlite", "etcd"), default="sqlite")
     add_argument("--transport", choices=("auto", "udp"), default="auto")

@@ -32,6 +32,10 @@ FAULTS: dict[str, Callable[[LocalCluster], object]] = {
     "restart": lambda cluster: cluster.run_command("restart", "--crashed"),
 }
 
+# A kind of flood, or KIND+FAULT for a fault during it.
+FLOOD_NAMES = [*FLOOD_KINDS, *(f"{kind}+{fault}" for kind in FLOOD_KINDS for fault in FAULTS)]
+MAX_BASELINE_DURATION_S = 15
+
 
 @dataclass(frozen=True)
 class Stage:
@@ -51,16 +55,20 @@ class Stage:
 
 
 def plan_stages(options: Options, scale_factor: float) -> list[Stage]:
-    """No flood; the first kind at each rate; the other kinds, then the faults, at the last rate."""
+    """The first kind at each rate; the other kinds, then the faults, at the last rate.
+
+    A stage without a flood precedes each, because a machine's speed drifts within minutes.
+    """
     duration_s = options.duration_s or (120 if options.is_full else 20)
     variant_s = options.variant_duration_s or duration_s
     rates = options.flood_rates or [5e6 * scale_factor, 10e6 * scale_factor]
-    first_kind, *other_kinds = options.flood_kinds
-    return [Stage(variant_s),
-            *(Stage(duration_s, rate, first_kind) for rate in rates),
-            *(Stage(variant_s, rates[-1], kind) for kind in other_kinds),
-            *(Stage(variant_s, rates[-1], first_kind, fault)
-              for fault in options.faults if fault != "none")]
+    first_kind, *other_kinds = (name.split("+") for name in options.flood_kinds)
+    floods = [*(Stage(duration_s, rate, *first_kind) for rate in rates),
+              *(Stage(variant_s, rates[-1], *kind) for kind in other_kinds),
+              *(Stage(variant_s, rates[-1], first_kind[0], fault)
+                for fault in options.faults if fault != "none")]
+    baseline = Stage(min(variant_s, MAX_BASELINE_DURATION_S))
+    return [stage for flood in floods for stage in (baseline, flood)]
 
 
 def list_start_times(stages: Sequence[Stage]) -> list[float]:
@@ -97,6 +105,7 @@ def measure_floods(options: Options) -> Result:
               f"{result['refused_connection_count']} other connections")
         recorder.print_balance(start_s, start_s + stage.duration_s)
     print(f"{recorder.suspicion_count} suspicions")
-    baseline_us, *flood_us = (result["saved_latency_us"]["p99"] for result in results)
-    return Result(100 * max(flood_us) / baseline_us, "percent of the p99 without a flood",
-                  benchmark.measurements)
+    p99_us = [result["saved_latency_us"]["p99"] for result in results]
+    ratios = [flood_us / baseline_us for baseline_us, flood_us in zip(p99_us[::2], p99_us[1::2])]
+    print("p99 of each flood, relative to the stage before:", *(f"{ratio:.2f}" for ratio in ratios))
+    return Result(100 * max(ratios), "percent of the p99 without a flood", benchmark.measurements)
