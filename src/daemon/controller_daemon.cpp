@@ -7,11 +7,11 @@
 #include <map>
 
 #include "admin/admin_server.h"
-#include "base/process_status.h"
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
 #include "daemon/process_resources.h"
+#include "daemon/process_state_sampler.h"
 #include "daemon/task_queue.h"
 #include "policy/policy.h"
 #include "store/metadata_store.h"
@@ -141,14 +141,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.initial_settings = apply_setting_values({}, options.initial_settings);
     config.policy_override = bootstrap_files_.policy_text;
     config.setting_overrides = options.settings;
-    config.read_process_state = [host = config.member.address.host](const Member& member) {
-      const auto fields = member.address.host == host
-                              ? read_process_fields(static_cast<int>(member.pid))
-                              : std::vector<std::string>();
-      const std::string state = fields.empty() ? "" : fields[0];
-      if (state == "R" || state == "D") return ProcessState::kRunnable;
-      return state == "S" ? ProcessState::kSleeping : ProcessState::kUnknown;
-    };
+    config.read_process_state = ProcessStateSampler(config.member.address.host);
     return config;
   }
 
