@@ -19,9 +19,8 @@ cpu_set_t background_cpus = read_thread_cpus();
 
 void record_background_cpus() { background_cpus = read_thread_cpus(); }
 
-void move_thread_to_background() {
-  constexpr int kNiceIncrement = 3;
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+void move_thread_to_background(int nice_increment) {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
   sched_setaffinity(0, sizeof background_cpus, &background_cpus);
 }
 

@@ -21,7 +21,9 @@ void Rebalancer::add_failover_steps(EntryBuilder& builder) {
 
 void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, TimePoint now) {
   ring_manager_.update_tokens(builder, now);
-  ring_manager_.shift_load(peers_, get_summary(), moving_partition_count_ == 0, builder, now);
+  // The preparation of a policy distorts the cards' busy times.
+  const bool is_settled = moving_partition_count_ == 0 && state_.get_staged_policy().version == 0;
+  ring_manager_.shift_load(peers_, get_summary(), is_settled, builder, now);
   if (reports_.is_empty() && moving_partition_count_ == 0) {
     return;
   }

@@ -55,6 +55,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   batch.batch_id = batch_id;
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
+  backlog_detector_.record_packets(packet_count);
   const std::span requests(reinterpret_cast<Request<Address>*>(batch.storage.get()), packet_count);
   hasher_.make_requests(descriptors, requests.data());
 
@@ -166,6 +167,7 @@ void PacketRouter::send_requests(TimePoint now) {
   if (!std::exchange(has_unsent_packets_, false)) {
     return;
   }
+  context_.request_flags = backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
   const std::string_view flags(reinterpret_cast<const char*>(unsent_flags_.data()),
                                unsent_flags_.size());
   for (std::size_t index = flags.find(1); index != std::string_view::npos;

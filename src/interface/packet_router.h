@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/assignment.h"
+#include "interface/client_backlog_detector.h"
 #include "interface/client_sessions.h"
 #include "interface/coalescing_limit.h"
 #include "interface/service_link.h"
@@ -127,6 +128,7 @@ class PacketRouter {
   bool has_congestion_ = false;
   /// Advances by at least 1 ns per packet.
   TimePoint last_arrival_time_ = TimePoint::min();
+  ClientBacklogDetector backlog_detector_;
   TimePoint next_expiry_time_ = TimePoint::min();
   CoalescingLimit coalescing_limit_;
 

@@ -100,6 +100,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   // A copy of a local header would stall on its narrow stores.
   new (message.data()) RequestsHeader{
       .header = {.type = MessageType::kRequests,
+                 .flags = context.request_flags,
                  .fence_number = fence_number_,
                  .ring_version = context.ring_version},
       .batch_id = next_batch_id_,

@@ -27,6 +27,8 @@ class alignas(64) ServiceLink {
     RingVersion ring_version = 0;
     Duration max_hold{};
     SessionFences fences{};
+    /// See RequestsHeader.
+    std::uint8_t request_flags = 0;
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.

@@ -8,6 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kCompilationPollInterval = 1ms;
+/// A card that yields forfeits its time slice, so a thread of similar weight takes most of its
+/// core.
+constexpr int kCompilationNiceIncrement = 15;
 
 /// Staggers the compilations, which together would take half of a host's cores. The cards of a
 /// host usually have consecutive ids. See journal/policy-reload.md.
@@ -70,7 +73,7 @@ void ActivePolicy::start_compilation() {
   const auto compile_change = [previous = active_, text = staged_->source.text,
                                polling_thread_id = std::this_thread::get_id()] {
     if (std::this_thread::get_id() != polling_thread_id) {
-      move_thread_to_background();
+      move_thread_to_background(kCompilationNiceIncrement);
     }
     return compile_policy_change(previous, *text);
   };

@@ -59,6 +59,9 @@ bool BatchProcessor::add_batch(const InboundMessage& message) {
   if (reader.is_truncated()) {
     return false;
   }
+  if ((header->header.flags & RequestsHeader::kBacklogFlag) != 0) [[unlikely]] {
+    has_ingress_backlog_ = true;
+  }
   batches_.push_back(batch);
   request_count_ += batch.get_request_count();
   return true;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "service/connection_sampler.h"
@@ -37,6 +38,9 @@ class BatchProcessor {
   /// Returns the number of requests.
   std::size_t process_batches(RingVersion latest_term, TimePoint now);
 
+  /// Returns true if a batch since the last call had RequestsHeader::kBacklogFlag.
+  bool consume_ingress_backlog() { return std::exchange(has_ingress_backlog_, false); }
+
  private:
   struct Batch {
     NodeId interface_card;
@@ -70,6 +74,7 @@ class BatchProcessor {
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;
+  bool has_ingress_backlog_ = false;
   PerFamily<LookupBatch> lookups_;
   std::vector<Verdict> verdicts_;
 };

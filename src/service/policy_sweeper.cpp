@@ -17,26 +17,26 @@ constexpr Duration kMinPrevalidationStepCost = 500us;
 
 // A sweep takes the reciprocal of one of these factors of a core.
 constexpr int kIdleSlowdownFactor = 3;
-/// A card does not see the queue of an interface card that shares its core, so it also limits the
-/// sweep while it has kBusyRequestCount requests between two steps.
+/// While the card has kBusyRequestCount requests between two steps.
 constexpr int kBusySlowdownFactor = 20;
 constexpr std::size_t kBusyRequestCount = 256;
 /// While packets queue, or no policy load waits for the sweep.
 constexpr int kBackgroundSlowdownFactor = 64;
+constexpr Duration kBacklogTimeout = 2ms;
 
 }  // namespace
 
-TimePoint PolicySweeper::sweep_partitions(RingVersion latest_term, std::size_t request_count,
-                                          bool are_packets_delayed, TimePoint now) {
+TimePoint PolicySweeper::sweep_partitions(RingVersion latest_term, CycleLoad load, TimePoint now) {
   handle_policy_change();
   if (pass_version_ == swept_term_ && latest_term <= swept_term_) [[likely]] {
     return TimePoint::max();
   }
-  request_count_ += request_count;
-  if (now >= compute_step_time(are_packets_delayed)) {
+  request_count_ += load.request_count;
+  backlog_time_ = load.has_backlog ? now : backlog_time_;
+  if (now >= compute_step_time()) {
     run_step(now);
   }
-  return compute_step_time(are_packets_delayed);
+  return compute_step_time();
 }
 
 void PolicySweeper::handle_policy_change() {
@@ -65,12 +65,15 @@ void PolicySweeper::start_pass() {
   unvisited_count_ = pending_partitions_.size();
 }
 
-TimePoint PolicySweeper::compute_step_time(bool are_packets_delayed) const {
-  int factor = kBackgroundSlowdownFactor;
-  if (state_.get_staged_policy().version != 0 && !are_packets_delayed) {
-    factor = request_count_ >= kBusyRequestCount ? kBusySlowdownFactor : kIdleSlowdownFactor;
+TimePoint PolicySweeper::compute_step_time() const {
+  const Duration cost = std::max(step_cost_, kMinStepCost);
+  const TimePoint latest_time = step_time_ + cost * kBackgroundSlowdownFactor;
+  if (state_.get_staged_policy().version == 0) {
+    return latest_time;
   }
-  return step_time_ + std::max(step_cost_, kMinStepCost) * factor;
+  const int factor =
+      request_count_ >= kBusyRequestCount ? kBusySlowdownFactor : kIdleSlowdownFactor;
+  return std::clamp(backlog_time_ + kBacklogTimeout, step_time_ + cost * factor, latest_time);
 }
 
 void PolicySweeper::run_step(TimePoint now) {

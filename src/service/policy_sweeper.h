@@ -26,10 +26,15 @@ class PolicySweeper {
         executor_(executor),
         policy_(policy) {}
 
-  /// `latest_term` is the highest term in which this card has owned a partition, and
-  /// `request_count` counts this duty cycle. Returns the latest time for the next call.
-  TimePoint sweep_partitions(RingVersion latest_term, std::size_t request_count,
-                             bool are_packets_delayed, TimePoint now);
+  struct CycleLoad {
+    std::size_t request_count;
+    /// Packets queue for this card or for an interface card.
+    bool has_backlog;
+  };
+
+  /// Call in each duty cycle. `latest_term` is the highest term in which this card has owned a
+  /// partition. Returns the latest time for the next call.
+  TimePoint sweep_partitions(RingVersion latest_term, CycleLoad load, TimePoint now);
 
   void fill_statistics(CardStatistics& statistics) const;
   std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
@@ -44,7 +49,7 @@ class PolicySweeper {
 
   void handle_policy_change();
   void start_pass();
-  TimePoint compute_step_time(bool are_packets_delayed) const;
+  TimePoint compute_step_time() const;
   void run_step(TimePoint now);
   Progress advance_partition(PendingPartition& pending, TimePoint now);
   bool sweep_records(Partition& partition, TimePoint now);
@@ -70,6 +75,7 @@ class PolicySweeper {
   std::size_t unvisited_count_ = 0;
   bool is_prevalidating_ = false;
 
+  TimePoint backlog_time_;
   TimePoint step_time_;
   /// Since `step_time_`.
   std::size_t request_count_ = 0;

@@ -20,6 +20,9 @@ inline constexpr Verdict kRedirectAppliedReply{0xF2};
 /// kRequests. Followed by `ipv6_count` Ipv6Request, then `ipv4_count` Ipv4Request. A request's
 /// index is its position in that order.
 struct RequestsHeader {
+  /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
+  static constexpr std::uint8_t kBacklogFlag = 1;
+
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
