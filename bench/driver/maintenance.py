@@ -9,7 +9,7 @@ from .benchmark import Options, Result
 from .disturbances import EventRecorder, measure_events
 from .workloads import EXAMPLE_POLICY_PATH, make_large_policy
 
-# The longest pass of the expiry sweep, which also applies a new policy to each record.
+# The longest pass of the expiry sweep. The sweep after a policy load is shorter in the chassis.
 SWEEP_DURATION_S = 10
 # Bounds the time of one event of each kind.
 ROUND_BUDGET_S = 200

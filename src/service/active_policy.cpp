@@ -12,12 +12,18 @@ constexpr Duration kCompilationPollInterval = 1ms;
 /// core.
 constexpr int kCompilationNiceIncrement = 15;
 
-/// Staggers the compilations, which together would take half of a host's cores. The cards of a
-/// host usually have consecutive ids. See journal/policy-reload.md.
-Duration compute_compilation_delay(CardId card_id, const std::string& text) {
-  constexpr CardId kGroupCount = 16;
+/// Makes the service cards of a host compile one after another, because each compilation takes a
+/// core. See journal/policy-reload.md.
+Duration compute_compilation_delay(CardId card_id, const ClusterState& state) {
+  constexpr int kMaxSequenceLength = 48;
   constexpr Duration kCompilationTimePerByte = 100ns;
-  return card_id % kGroupCount * std::ssize(text) * kCompilationTimePerByte;
+  const Member* self = state.find_card(card_id);
+  const auto rank = std::ranges::count_if(state.get_members(), [&](const Member& member) {
+    return self != nullptr && member.role == MemberRole::kServiceCard && member.is_reachable() &&
+           member.card_id < card_id && member.address.host == self->address.host;
+  });
+  return rank % kMaxSequenceLength * std::ssize(*state.get_staged_policy().text) *
+         kCompilationTimePerByte;
 }
 
 }  // namespace
@@ -28,7 +34,7 @@ void ActivePolicy::handle_state_change(TimePoint now) {
   }
   const VersionedPolicy& staged = state_.get_staged_policy();
   if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
-    staged_ = StagedPolicy{staged, now + compute_compilation_delay(card_id_, *staged.text)};
+    staged_ = StagedPolicy{staged, now + compute_compilation_delay(card_id_, state_)};
   }
 }
 

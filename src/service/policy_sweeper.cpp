@@ -46,6 +46,7 @@ void PolicySweeper::handle_policy_change() {
   if (std::exchange(swept_policy_version_, active_version) != active_version ||
       (is_prevalidating_ && !was_prevalidating)) {
     swept_term_ = 0;
+    is_second_prevalidation_ = false;
     start_pass();
   }
   if (ready_policy_version_ != policy_.get_ready_version()) {
@@ -99,7 +100,12 @@ void PolicySweeper::run_step(TimePoint now) {
     pending_partitions_.pop_front();
     unvisited_count_ -= unvisited_count_ != 0 ? 1 : 0;
   }
-  // Packets evaluate the records that a prevalidation has missed.
+  // The second pass takes the records that were created during the first. Packets evaluate the
+  // rest.
+  if (is_prevalidating_ && unvisited_count_ == 0 &&
+      !std::exchange(is_second_prevalidation_, true)) {
+    start_pass();
+  }
   if (is_prevalidating_ && unvisited_count_ == 0) {
     policy_.finish_prevalidation();
   }

@@ -74,6 +74,7 @@ class PolicySweeper {
   /// The elements at the front of `pending_partitions_` that the pass has not reached yet.
   std::size_t unvisited_count_ = 0;
   bool is_prevalidating_ = false;
+  bool is_second_prevalidation_ = false;
 
   TimePoint backlog_time_;
   TimePoint step_time_;
