@@ -69,3 +69,19 @@ dependent loads and a 64-byte bitmap per field. Nanoseconds for 10 realistic rul
 10,000 rules are unchanged: 101-185 ns for IPv4 and 208-288 ns for IPv6 over seven runs, so they now
 cost 4 to 9 times as much as 10. That is still about 1 ns per packet of the `mobile` workload, and the
 two next steps above were not built.
+
+## Boxes with address ranks
+
+Under load the classifier is [not cached](policy-reload.md#profile-and-roofline), so the lines that a lookup reads count
+most. One search per address now gives a 16-bit rank. A box then has 32 bytes in both families and is one SSE comparison,
+and an array replaces each index's tree. An index became cheap enough to allow eight, from 32 boxes on.
+
+| The benchmark's 10,000 rules; alternating runs on a loaded machine | Before | After |
+|---|---|---|
+| Memory | 776 KB | 480 KB |
+| Cached IPv4 lookup, ns | 101, 74, 110 | 98, 64, 102 |
+| Cached IPv6 lookup, ns | 163, 147, 132 | 135, 97, 141 |
+| 10 lookups in each of 128 copies in turn, ns, median of each run | 2,692, 2,672, 3,079 | 1,832, 1,999, 1,273 |
+
+I expected cached lookups to become three times as fast; their gain is within the noise. So is that of prefetching
+all windows before comparing any: without it the last row was 1,189, 3,050 and 2,778 ns.

@@ -37,8 +37,71 @@ at 55 M packets/s on 8 + 4 cards. The runs alternated, on a guest whose host was
 Replacing all 10,000 rules gets no filter. It went from 554 to 337 ms, in one run each of the first workload.
 Each card now also parses the previous policy's text when it compiles the next.
 
-## Not solved in the chassis
+# Second round
 
-At 147 M packets/s, an edit of 10,000 rules still delays packets by 466 ms, and a replacement by 3.1 s. Neither has been
-profiled. The first suspect for the edit is the compilation: 48 threads share the cores of cards that yield. A replacement
-needs, by estimate, 150 M lookups of 250 ns, which is 38 core-seconds.
+## A reverted denial
+
+The audit found connections that survived a denial, because another load permitted them before their next packet or the
+expiry sweep. A policy change must end the connections that it denies, so this was a wrong verdict that depended on timing.
+
+| Option | Outcome |
+|---|---|
+| Keep old policies, and evaluate a record under each one since its generation | Not built. The generation would have to be replicated and the texts kept in snapshots, and discarding one still needs a finished sweep. |
+| Each card purges all its copies before the next activation | Not built. Writes, backfills and merges that are in flight bring records back. |
+| **The next activation waits for an acknowledged sweep by every owner** | Built, as `PolicySweeper` and `PolicyActivator` |
+
+The expiry sweep could not give that proof: its cursor skips blocked partitions, and misses entries that move. The leader
+remembers a finished sweep, or every load would wait for any repair. A waiting load would also have blocked the forced
+removal that its sweep needs, so it now delays only other loads. The simulator and the audit reject a revived connection.
+
+## Profile and roofline
+
+In the chassis at 147 M packets/s, adding 10,000 rules delayed packets by 150 ms, an edit by 466 ms and a replacement by 3.1 s.
+`perf` on half a chassis showed two costs:
+
+- All cards compiled at once, and each parsed the previous text again. The delay rose to 400 ms within 0.5 s.
+- After a replacement the classifier took 31% of the machine. A lookup takes 100-190 ns in a loop, but about 1 µs between
+  packets, because they evict it: nearly every line that it reads is a dependent miss.
+
+At 70% of the peak, about 7 of the 26 card cores are spare in theory. Cold records get 50 M packets a second, so evaluation
+by packets may cost 140 ns, which only a cached classifier reaches. With 150 M records the least work is 15 to 28
+core-seconds. **So a replacement must be spread over many seconds**, and the first round was wrong to reject
+checking records while the policy is staged. It needs no bit: a record gets the staged policy's generation, which
+the active rules accept too. Sharing one compiled copy per host was not built. It needs a relocatable classifier and
+coordination between processes, and the lookups would remain.
+
+## Steps
+
+Worst delay in ms, one run each, so all are indicative. The half chassis had 24 + 6 cards and 40 M connections, beside builds
+on the other cores. The last three rows also contain other changes to the scheduling of cards.
+
+| Version | Size, M packets/s | Add | Edit | Replace |
+|---|---|---|---|---|
+| Before | Half, 70 | 252 | 434 | Over 1,720 |
+| Prevalidation; compilation in 16 groups; the parsed policy is kept | Half, 70 | 70 | 152 | 2,566 |
+| The same | Half, 52 | 25 | 55 | 901 |
+| Fewer allocations in the compiler; steps of 1 ms; a lower minimum rate | Half, 52 | 28 | 38 | 266 |
+| [Boxes with ranks](policy-classifier.md#boxes-with-address-ranks); a busy card sweeps for 5% of a core | Half, 52 | 23 | 30 | 54 |
+| The same | Full, 147 | 153 | 1,050 | 7,170 |
+| Each step prefetches the classifier | Full, 125 | 28 | 86 | 1,572 |
+| Interface cards flag their backlog; compilation at nice 15; no load shift while staged | Full, 125 | 15 | 58 | 103 |
+| One compilation per host at a time; a second pass | Full, 125 | 17 | 23 | 35 |
+
+That day's peak was 176 M packets/s, so 147 M was 84% of it, and with 10,000 rules the backlog did not drain even between loads.
+The final version was not run at that rate.
+
+Wrong guesses:
+
+- **A service card's queueing delay is no sufficient signal.** An interface card needs over half of a core, and saturates first.
+  Its queue is upstream of the deadline that service cards see, so they kept sweeping. A deep queue also makes each packet
+  dearer, so the backlog sustained itself. With the flag, the worst delay during the sweep fell from 1,572 to 24 ms.
+- Long steps were meant to keep the classifier cached, but a record still cost 450 ns. A linear prefetch of its 0.5 MB made that
+  240 ns. In a loop over 128 copies, 2,300 lookups each took 288-450 ns without it and 122-253 with it, in 18 alternating pairs.
+- A low priority does not confine the compilation. Cards move away from its core, and it then takes all of that core.
+
+Fewer allocations cut a compilation from 57, 55 and 71 ms to 46, 39 and 40, alternating.
+
+## Cost
+
+In the loaded chassis, a 10,000-rule policy now takes effect after 2.7 s, and a replacement after 19 s. Before, half a
+chassis took 0.6 to 0.8 s. A small policy is as fast as before. First packets under 10,000 rules still take 5% of the machine.

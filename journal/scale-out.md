@@ -239,3 +239,28 @@ It had other guests and two thirds of the packet rate, so it does not measure th
 
 The 774 ms at the start of the growth to 1,024 cards was not reproduced. It coincided with the snapshots
 and leader changes of the mass join, which this round did not change.
+
+# Fourth round
+
+## The cost of a mass join
+
+`MassJoinTest` ran with 65,536 partitions and temporary CPU timers: 256 cards joined 256 on 32 hosts within a second, at a
+round trip of 10 ms and a window of two messages. A snapshot had 173 KB. The figures cover the first 1.8 simulated seconds.
+
+| | Before | Immediate fetch | And local snapshots |
+|---|---|---|---|
+| Longest lag of a card that has a snapshot | 268 ms | 28 ms | 32 ms |
+| Sent by the leader to other hosts | 57 MB | 57 MB | 13 MB |
+| CPU time of an existing card, median | 8.8 ms | 6.9 ms | 7.9 ms; 20 ms for a source |
+| Longest cycle of an existing card | 0.9 ms | 0.9 ms | 1.3 ms; 2.0 ms for a source |
+
+- **Entries overtook the snapshot**, because they come through the host's older cards. The new card discarded them, and
+  fetched them only after the 250 ms that it allows for a snapshot. Meanwhile it counted as joined, and held every newer
+  message. That fits the median of 226 ms measured at 1,024 cards. It now fetches as soon as it has the snapshot.
+- **The leader sent one snapshot per card.** Cards are admitted a few at a time, and up to eight bypassed the relays. That
+  grows with the square of the cluster: about 200 MB for 512 more cards, by extrapolation, ahead of the heartbeat replies. The oldest
+  service card of the new card's host now sends it. If that card is silent, the fetch after 250 ms remains.
+- I suspected the cards' scans of the member list at each join. They cost about 0.1 ms per entry, and were left.
+
+The simulator has no bandwidth limit and no host relay, and showed neither a leader change nor a suspicion. **So these
+changes are not shown to remove the 774 ms**; the growth has not been repeated on real hosts.
