@@ -323,8 +323,11 @@ class Controller::Implementation {
     const bool awaits_sweeps = policy_activator_.add_activation(builder);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
-    // The sweep of a degraded partition can wait for a card that never returns.
-    rebalancer_.add_planned_steps(builder, !awaits_sweeps || rebalancer_.is_degraded(), now);
+    // The sweep of a degraded partition can wait for a card that never returns. And
+    // `flowring down` stops a host whose drain makes no progress.
+    const bool allows_moves =
+        !awaits_sweeps || rebalancer_.is_degraded() || membership_.has_draining_member();
+    rebalancer_.add_planned_steps(builder, allows_moves, now);
   }
 
   const ControllerConfig config_;

@@ -112,6 +112,11 @@ bool Membership::is_drained(const Member& member, const AssignmentSummary& summa
          2 * (settings.heartbeat_interval + settings.suspicion_timeout);
 }
 
+bool Membership::has_draining_member() const {
+  return std::ranges::any_of(
+      transitions_, [](const auto& item) { return item.second.state == MemberState::kDraining; });
+}
+
 void Membership::remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
                                        TimePoint now) const {
   for (const auto& [node, transition] : transitions_) {

@@ -29,6 +29,7 @@ class Membership {
 
   /// Returns whether a draining member has no partitions or clients left.
   bool is_drained(const Member& member, const AssignmentSummary& summary, TimePoint now) const;
+  bool has_draining_member() const;
   void remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
                              TimePoint now) const;
 

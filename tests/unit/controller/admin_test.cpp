@@ -257,6 +257,23 @@ TEST_F(AdminTest, policy_load_waits_for_isolated_cards_that_can_still_answer) {
   EXPECT_EQ(wait_for_result(get_controller(), id).outcome, Outcome::kSuccess);
 }
 
+// `flowring down` stops a host without a drain if the drain makes no progress for 5 s.
+TEST_F(AdminTest, drain_does_not_wait_for_the_sweep_that_a_policy_load_awaits) {
+  start_cluster(5);
+  get_card(1).set_sweep_finished(false);
+  run_command(LoadPolicyCommand{"second"});
+  const AdminCommandId load_id = get_controller().submit_command(LoadPolicyCommand{"third"});
+  network_.run_for(1s);
+  const AdminCommandId drain_id =
+      get_controller().submit_command(RemoveCardsCommand{{2}, "", Mode::kRestart});
+  network_.run_for(5s);
+  ASSERT_NE(get_controller().find_result(drain_id), nullptr);
+  EXPECT_EQ(get_controller().find_result(drain_id)->outcome, Outcome::kSuccess);
+  EXPECT_EQ(*get_state().get_active_policy().text, "second");
+  get_card(1).set_sweep_finished(true);
+  EXPECT_EQ(wait_for_result(get_controller(), load_id).outcome, Outcome::kSuccess);
+}
+
 TEST_F(AdminTest, new_start_generation_keeps_policy_and_settings_without_loss) {
   start_cluster(5);
   run_command(LoadPolicyCommand{"second"});

@@ -62,7 +62,7 @@ void FakeCard::handle_state_change(const StateChange& /*change*/, TimePoint now)
 void FakeCard::fill_statistics(CardStatistics& statistics) {
   statistics.compiled_policy_version = compiled_policy_version_;
   statistics.swept_policy_version = get_state().get_active_policy().version;
-  statistics.swept_term = get_state().get_version();
+  statistics.swept_term = is_sweep_finished_ ? get_state().get_version() : 0;
   statistics.counters["held_run_count"] = held_runs_.size();
   for (const auto& [range, assignment] : held_runs_) {
     (assignment.owner.holder == get_node_id() ? statistics.owned_record_count

@@ -23,6 +23,8 @@ class FakeCard : public FakeNode, private StateMachine, private MemberAgent::Lis
   bool had_uncompiled_policy() const { return had_uncompiled_policy_; }
   /// Without reports, a repair never ends.
   void stop_partition_reports() { reports_partitions_ = false; }
+  /// Without a finished sweep, no further policy is activated.
+  void set_sweep_finished(bool is_finished) { is_sweep_finished_ = is_finished; }
 
  private:
   StateMachine& get_state_machine() override { return *this; }
@@ -44,6 +46,7 @@ class FakeCard : public FakeNode, private StateMachine, private MemberAgent::Lis
   MemberAgent agent_;
   bool has_traffic_;
   bool reports_partitions_ = true;
+  bool is_sweep_finished_ = true;
   /// The runs in which this card holds a live copy.
   std::vector<AssignmentRun> held_runs_;
   /// When each peer was last connected.
