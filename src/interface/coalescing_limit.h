@@ -8,6 +8,7 @@ namespace flowring {
 
 /// The age up to which a large batch may keep its verdicts until it is complete. It follows the
 /// usual reply time, so it is zero while replies are fast, and one slow card does not raise it.
+/// It is kMaxAge while nearly all batches are full, because the clients are then behind.
 /// See journal/verdict-groups.md.
 class CoalescingLimit {
  public:
@@ -19,14 +20,24 @@ class CoalescingLimit {
     quartile_ += std::min(reply_time, kMaxAge) > quartile_ ? 3 * step : -step;
   }
 
+  void record_batch(bool is_full) {
+    full_batch_score_ = std::clamp(full_batch_score_ + (is_full ? 1 : -3), 0, 2 * kBacklogScore);
+  }
+
   Duration get_max_age() const {
+    if (full_batch_score_ >= kBacklogScore) {
+      return kMaxAge;
+    }
     return std::clamp(3 * (quartile_ - kFastReplyTime), Duration::zero(), kMaxAge);
   }
 
  private:
   static constexpr Duration kFastReplyTime = std::chrono::microseconds(20);
+  /// About 2 ms of a busy card's batches. The burst after an interrupt stays below it.
+  static constexpr int kBacklogScore = 256;
 
   Duration quartile_{};
+  int full_batch_score_ = 0;
 };
 
 }  // namespace flowring

@@ -57,6 +57,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
   backlog_detector_.record_packets(packet_count);
   const std::span requests(reinterpret_cast<Request<Address>*>(batch.storage.get()), packet_count);
+  coalescing_limit_.record_batch(packet_count == StoredBatch::kCapacity);
   hasher_.make_requests(descriptors, requests.data());
 
   const std::span narrow_indexes = steering_table_.get_narrow_indexes();
