@@ -108,4 +108,6 @@ def measure_floods(options: Options) -> Result:
     p99_us = [result["saved_latency_us"]["p99"] for result in results]
     ratios = [flood_us / baseline_us for baseline_us, flood_us in zip(p99_us[::2], p99_us[1::2])]
     print("p99 of each flood, relative to the stage before:", *(f"{ratio:.2f}" for ratio in ratios))
+    # Only the first stage is free of an earlier flood's records and faults.
+    print("relative to the first stage:", *(f"{value / p99_us[0]:.2f}" for value in p99_us[1::2]))
     return Result(100 * max(ratios), "percent of the p99 without a flood", benchmark.measurements)
