@@ -42,7 +42,7 @@ retention filter's generation check removed, the last row had 879 accepted packe
    | 16, 38 + 10 | 160 | 0, 2. The last run had 108 timeouts and 12,735 refused connections |
 
 4. **Rebalancing exceeds 50 ms** if another process takes a part of a card's core.
-5. **One card held 18% more than its share** after two crashes in a row, with idle timeouts of 12 s. The cause was not determined.
+5. **One card held 18% more than its share** after two crashes in a row, with idle timeouts of 12 s. It was later traced to [expired records that awaited the sweep](idle-timers.md#a-card-18-above-its-share).
 
 ### The second audit's 62 lost connections
 

@@ -94,7 +94,7 @@ and 110 for an addition, whose round trip was 29.
   interface cards. In the chassis, three members and three controllers share a core, so a repair's commit
   takes 10 ms, against 1 ms with SQLite.
 - On UDP, one client abandoned its session with one card every 30 ms for a while, with round trips of 100-145 ms.
-  The cause is unknown.
+  A later trace found that pattern on [a starved interface card](udp-link.md#isolation-in-the-dedicated-layout).
 - Shared memory queues still fault in their deeper blocks at a link's first backlog.
 
 ## The watchdog during a cold fill

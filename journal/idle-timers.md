@@ -68,3 +68,32 @@ their age. The cause was [admission](fair-admission.md#the-heavy-count-follows-t
 The scan now builds a mask of 64 slots without branches, checks the lease once per table and step, and takes
 at least 512 slots a step, whose deletions share a message. In one profile of 24 cards on 8 cores that deleted
 0.5 M records a second, it took 1.2% of the service cores. It was not timed against the old scan.
+
+## A card 18% above its share
+
+The third [audit](audit.md) saw this after two crashes, and its recording had every card's status. Wrong guesses: a load
+shift, or restarted timers alone. All seven cards had equal partitions, within 1%. What differed was the records per
+partition, from 0.91 to 1.18 of the mean.
+
+Earlier in that run the same card had a weight of 0.1, and only 0.65 of the others' records per partition. Its tables
+were small, so its sweep took about 1 s, and theirs up to 10 s. With timeouts of 4 to 12 s, a third of a large card's records had
+therefore expired and awaited the sweep. The card then took ten times the partitions. One that arrives just behind the
+cursor waits for a second pass.
+
+| Option | Outcome |
+|---|---|
+| Tie the pass to a timeout setting | Not built: DNS-heavy traffic has short lifetimes under the default settings too |
+| Tie it to the mean lifetime | Not built: that estimate is a pass old, and too high on a card that grows |
+| Omit expired records from a backfill | Not built: the new owner would be that much below the others, and a repair must keep them |
+| **Run faster while over 1/8 of the swept records have expired** | `SweepPacer`. It allows 10 M slots or 200,000 deletions a second, so a mass expiry stays paced. |
+
+4 + 1 cards with the audit's timeouts and 200,000 connections a second; one card is added, then two are killed and
+restarted. The runs alternated. The new version has other changes too, none to expiry.
+
+| | Before | After |
+|---|---|---|
+| Fullest card above the mean | 7%, 8%, 8% | 5%, 4%, 7% |
+| Records | 2.6-2.7 M | 1.8 M |
+
+That reproduces the expired third, but not the 18%, which took a tenfold change of weight. **A gain in balance is therefore
+likely, not established.** The timers that a repair restarts still add their part.

@@ -136,6 +136,25 @@ the service cards are asleep at any time, so the guess was that wake-ups raise t
 of 2 gave 34.8 to 38.4 µs, as did the unchanged build, in four alternating runs. It lowered only the p99, from 162–252 µs to
 105–124, and was not kept, because a card would then spin from about 300 packets a second.
 
+## Isolation in the dedicated layout
+
+`T7 --failures isolation` had shown delays of 250 ms, wrong suspicions, and a client that abandoned one session every
+30 ms. A temporary build recorded each card's input per 500 µs, and logged abandonments, losses, window reductions and long round trips.
+Wrong guess: that coalescing or `DelayWindow` sustained a long round trip. The slow periods showed no reduced window.
+
+| Symptom | Trace | Change |
+|---|---|---|
+| Five wrong suspicions for overdue links, all while the table filled | A saturated service card took 1 to 2 ms per cycle, and a cycle reads 24 KB from only four of up to 27 links. A link's turn could thus be over 10 ms away. | A turn is 4 KB or one message. The next two fills had no suspicion. |
+| One isolation took 66 ms, of which 45 came before the repair | A probe is extended for up to 250 ms while `/proc` shows the card runnable. An isolated card wakes four times a millisecond for its links' timers, and a third of the samples found it runnable. | A card that has slept three times since the last sample counts as sleeping. |
+| Repeated abandonment | Seen only while the table filled. The interface card ran no cycle for 8 to 12 ms at a time, presumably behind the threads that fault in pages on its core. So each abandonment was right, and the card then answered the next hello. | None. A back-off would remove every card when all are starved, as they were here. |
+| Delays of up to 1.8 s | Round trips were at most 135 ms, so the rest was the generator's lag. 47 M packets/s is near the peak of three workers. | None |
+
+The second change was compared within one run, by the parity of the card's id. Without it, 7 of 11 probes were extended
+further, and the worst delay was 44 ms. With it, none of 9 was, and the worst was 34 ms. The 250 ms itself did not recur,
+but it equals the extension's limit.
+
+That run had 35 M packets/s and 10 M connections. Its median was 27 ms, and 20 returns took at most 15 ms.
+
 ## Not tried
 
 Delay, duplication and reordering were tested
