@@ -8,8 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A card that waits less than this for its turn stays. A move costs it about 150 us.
-constexpr Duration kMinWaitTime = 100us;
+/// A card that waits less than this for its turn stays. A move costs it about 150 us, so with a
+/// lower limit the delays of moves cause further moves.
+constexpr Duration kMinWaitTime = 150us;
 /// The round time of a target CPU, relative to the card's present waiting time.
 constexpr int kMaxTargetPercent = 60;
 constexpr Duration kLockDuration = 700us;
