@@ -1,5 +1,7 @@
 #include "service/active_policy.h"
 
+#include <functional>
+
 #include "base/background_thread.h"
 
 namespace flowring {
@@ -26,6 +28,11 @@ Duration compute_compilation_delay(CardId card_id, const ClusterState& state) {
          kCompilationTimePerByte;
 }
 
+bool is_running(const std::future<PolicyChange>& compilation) {
+  return compilation.valid() &&
+         compilation.wait_for(Duration::zero()) == std::future_status::timeout;
+}
+
 }  // namespace
 
 void ActivePolicy::handle_state_change(TimePoint now) {
@@ -34,14 +41,23 @@ void ActivePolicy::handle_state_change(TimePoint now) {
   }
   const VersionedPolicy& staged = state_.get_staged_policy();
   if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
-    staged_ = StagedPolicy{staged, now + compute_compilation_delay(card_id_, state_)};
+    replace_staged_policy(staged, now + compute_compilation_delay(card_id_, state_));
   }
+}
+
+void ActivePolicy::replace_staged_policy(const VersionedPolicy& policy,
+                                         TimePoint compilation_start_time) {
+  if (staged_) {
+    abandoned_compilations_.push_back(std::move(staged_->compilation));
+  }
+  std::erase_if(abandoned_compilations_, std::not_fn(is_running));
+  staged_ = StagedPolicy{policy, compilation_start_time};
 }
 
 // The controller does not wait for the compilation of a new or a suspected card.
 void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
-  if (!staged_ || staged_->source.version != policy.version) {
-    staged_ = StagedPolicy{policy, {}};
+  if (!staged_ || staged_->source.version != policy.version || is_running(staged_->compilation)) {
+    replace_staged_policy(policy, {});
   }
   if (!staged_->change.policy) {
     staged_->change = staged_->compilation.valid() ? staged_->compilation.get()
@@ -67,7 +83,7 @@ TimePoint ActivePolicy::advance_compilation(TimePoint now) {
   if (!staged_->compilation.valid()) {
     start_compilation();
   }
-  if (staged_->compilation.wait_for(Duration::zero()) == std::future_status::timeout) {
+  if (is_running(staged_->compilation)) {
     return now + kCompilationPollInterval;
   }
   finish_compilation();

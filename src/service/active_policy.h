@@ -65,6 +65,7 @@ class ActivePolicy {
     bool is_ready = false;
   };
 
+  void replace_staged_policy(const VersionedPolicy& policy, TimePoint compilation_start_time);
   void activate_policy(const VersionedPolicy& policy);
   TimePoint advance_compilation(TimePoint now);
   void start_compilation();
@@ -82,6 +83,8 @@ class ActivePolicy {
   std::vector<std::uint64_t> rule_hit_counts_;
   RingVersion active_version_ = 0;
   std::optional<StagedPolicy> staged_;
+  /// The destructor of a future waits for its thread, which a busy core can starve for seconds.
+  std::vector<std::future<PolicyChange>> abandoned_compilations_;
   std::uint64_t generation_count_ = 0;
 };
 

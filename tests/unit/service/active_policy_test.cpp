@@ -9,6 +9,12 @@
 namespace flowring::test {
 namespace {
 
+std::int64_t count_thread_sleeps() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
 TEST(ActivePolicyTest, card_that_cannot_start_a_thread_compiles_on_its_polling_thread) {
   TestLog log;
   PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
@@ -33,6 +39,35 @@ TEST(ActivePolicyTest, card_that_cannot_start_a_thread_compiles_on_its_polling_t
   policy.handle_state_change({});
   EXPECT_EQ(policy.get_rules().policy->get_rule_count(), rule_count + 1);
   EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), nice_value);
+}
+
+TEST(ActivePolicyTest, replacing_a_staged_policy_does_not_wait_for_its_compilation) {
+  TestLog log;
+  PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
+  ActivePolicy policy(log.get_state(), store, /*card_id=*/1, /*uses_background_threads=*/true);
+  const auto stage_policy = [&](int rule_count) {
+    std::string text = "table inet t {\nchain c {\ntype filter hook forward priority 0;\n";
+    for (int port = 1; port <= rule_count; ++port) {
+      text += "tcp dport " + std::to_string(port) + " drop\n";
+    }
+    log.commit_entry([&](EntryBuilder& builder) { builder.stage_policy(text + "}\n}\n"); });
+    const std::int64_t initial_sleep_count = count_thread_sleeps();
+    policy.handle_state_change({});
+    const bool has_slept = count_thread_sleeps() != initial_sleep_count;
+    policy.poll_compilation({});
+    return has_slept;
+  };
+  log.commit_entry([](EntryBuilder& builder) {
+    builder.stage_policy(std::string(get_example_policy_text()));
+    builder.activate_policy();
+  });
+  stage_policy(10'000);
+  // A page fault can also make the thread sleep.
+  EXPECT_FALSE(stage_policy(10'001) && stage_policy(10'002) && stage_policy(10'003));
+  stage_policy(2);
+  log.commit_entry([](EntryBuilder& builder) { builder.activate_policy(); });
+  policy.handle_state_change({});
+  EXPECT_EQ(policy.get_rules().policy->get_rule_count(), 2);
 }
 
 }  // namespace
