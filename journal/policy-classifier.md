@@ -84,4 +84,5 @@ and an array replaces each index's tree. An index became cheap enough to allow e
 | 10 lookups in each of 128 copies in turn, ns, median of each run | 2,692, 2,672, 3,079 | 1,832, 1,999, 1,273 |
 
 I expected cached lookups to become three times as fast; their gain is within the noise. So is that of prefetching
-all windows before comparing any: without it the last row was 1,189, 3,050 and 2,778 ns.
+all windows before comparing any: without it the last row was 1,189, 3,050 and 2,778 ns. An index on a port takes up to 128 KB, so the
+synthetic IPv4 policies grew from 0.5 MB to 0.6-0.9 MB.

@@ -101,6 +101,21 @@ Wrong guesses:
 
 Fewer allocations cut a compilation from 57, 55 and 71 ms to 46, 39 and 40, alternating.
 
+## Gain
+
+The policy loads of `bench/run.py maintenance --rate 100M --connections 75M --capacity 175M`, 3 s apart, on 48 + 12 cards of
+a slower machine. 99ce018 and 38bd803 alternated; they also differ in the scheduling of cards.
+
+| Worst delay, ms | Before | After |
+|---|---|---|
+| Add | 3,790, 179, 209 | 25, 13, 10 |
+| Edit | 5,175, 387, 216 | 33, 21, 36 |
+| Replace | 6,719, 1,178, 1,138 | **2,054**, 21, 25 |
+
+In the first pair the guest waited 44 and 18 CPU-seconds for its host, against 0.4 in the others. The old version was 1.9 s behind
+before any load. In the new one a card was wrongly suspected, and the run delivered 95% of its rate. Every run of the
+old version, and that one, is invalid for missing the rate.
+
 ## Cost
 
 In the loaded chassis, a 10,000-rule policy now takes effect after 2.7 s, and a replacement after 19 s. Before, half a
