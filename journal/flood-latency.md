@@ -96,5 +96,16 @@ One run of that version had longer stages, at 154 M packets/s. No legitimate con
 
 Its first stage, without a flood and just after a closed loop, had 12 ms, and its last ones 0.9 to 1.0.
 
+With every change, one run at 183 M packets/s, 70% of the peak that it had just measured, repeated each stage of 0.9 s six
+times. **The limit of 2 is within the noise, and only the spoofed flood was below it.**
+
+| Flood, 10 M/s | Median p99, us | Range | Ratio |
+|---|---|---|---|
+| None | 602 | 496-1,212 | |
+| Spoofed | 1,012 | 655-1,573 | 1.7 |
+| Few sources | 1,212 | 672-1,294 | 2.0 |
+| UDP | 1,286 | 770-1,491 | 2.1 |
+| IPv6 | 1,426 | 909-16,253 | 2.4 |
+
 Busy time evens out only as cards change cores, so its excess depends on the interval: 18-22% over 4 s without a flood,
 11% over 9 s of one, 6% over 23 s, and 4% over the 26 and 40 s of two switched runs.
