@@ -69,8 +69,10 @@ Two details came from asking who could own the partition next:
 - A re-sent packet that changes nothing sends no write, so its verdict could precede the replica's fence. It is now a write
   until the replica has acknowledged one.
 
-The first version also cancelled the fenced card's held requests. That was unnecessary: they run before any newer request of
-their partition. The exception was a creation over an expired record that awaited admission, so a re-sent packet now retries those first.
+Wrong guess: "the fenced card's held requests need no redirect, because they run before any newer request of their partition." The
+first version redirected them and passed 20,000 seeds. The simplified one passed 3,000, and later failed 5 of 20,000. In the seed that was
+traced, both old cards were isolated together, and still answered the re-sent packet under their old term. The first attempt was held at the
+recovering owner, and ran after the merge. The merge's stream brings the fence in time, so the redirect is back.
 
 | Removed mechanism | Failed seeds of 3,000 | Failed scenarios |
 |---|---|---|

@@ -2,14 +2,16 @@
 
 namespace flowring {
 
-void FencedCards::add_fence(const SessionFence& fence) {
+bool FencedCards::add_fence(const SessionFence& fence) {
   std::uint16_t& fence_number = fence_numbers_[fence.interface_card];
   fence_number = fence_number % UINT16_MAX + 1;
   std::vector<SessionFence>& fences = unconfirmed_fences_[fence.interface_card];
+  const bool is_first = fences.empty();
   std::erase_if(fences, [&](const SessionFence& earlier) {
     return earlier.client == fence.client && earlier.session_id <= fence.session_id;
   });
   fences.push_back(fence);
+  return is_first;
 }
 
 bool FencedCards::confirm_fences(NodeId interface_card, std::uint16_t fence_number) {

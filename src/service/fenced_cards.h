@@ -16,7 +16,8 @@ class FencedCards {
  public:
   FencedCards(MessageSink& sink, const ClusterState& state) : sink_(sink), state_(state) {}
 
-  void add_fence(const SessionFence& fence);
+  /// Returns false if the fence's card was already fenced.
+  bool add_fence(const SessionFence& fence);
 
   /// Returns whether a batch with `fence_number` may run. If not, sends kFenceNotice.
   bool admit_batch(NodeId interface_card, std::uint16_t fence_number) {

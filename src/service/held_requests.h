@@ -21,6 +21,8 @@ struct RequestOrigin {
 struct HeldRequest {
   RequestOrigin origin;
   std::variant<Ipv4Request, Ipv6Request> request;
+  /// It has been answered, and only keeps its position.
+  bool is_cancelled = false;
 };
 
 /// Requests that cannot run yet, grouped by what they wait for and in arrival order within a group.
@@ -47,6 +49,20 @@ class HeldRequests {
       request_count_ -= found->second.size();
       groups_.erase(found);
     }
+  }
+
+  /// Cancels the requests of `interface_card`, and returns their targets.
+  std::vector<ReplyTarget> cancel_requests(NodeId interface_card) {
+    std::vector<ReplyTarget> targets;
+    for (auto& [group, requests] : groups_) {
+      for (HeldRequest& held : requests) {
+        if (held.origin.target.interface_card == interface_card &&
+            !std::exchange(held.is_cancelled, true)) {
+          targets.push_back(held.origin.target);
+        }
+      }
+    }
+    return targets;
   }
 
   /// Makes the next pass over the groups start as soon as the current one ends.

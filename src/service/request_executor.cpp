@@ -69,12 +69,8 @@ template <typename Address>
   if (partition == nullptr) [[unlikely]] {
     return kRedirectReply;
   }
-  if (partition->hold_state != HoldState::kNone) [[unlikely]] {
-    // A re-sent packet must not overtake its first attempt, which may be awaiting admission.
-    if (partition->hold_state == HoldState::kAwaitingAuthority ||
-        (request.is_resent() && partition->copy.is_complete())) {
-      execute_older_requests(*partition, now);
-    }
+  if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
+    execute_older_requests(*partition, now);
   }
   // Only a write moves the entries of an owned partition while requests run.
   if (partition->last_write_number > lookup_write_number) {
@@ -264,6 +260,12 @@ template <typename Address>
   return kDeferredReply;
 }
 
+void RequestExecutor::redirect_held_requests(NodeId interface_card) {
+  for (const ReplyTarget& target : held_.cancel_requests(interface_card)) {
+    replies_.add_deferred_reply(target, kRedirectReply);
+  }
+}
+
 TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
   if (held_.get_request_count() != 0) {
     retry_partitions(now);
@@ -319,6 +321,9 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
         held.request);
   }
   for (const HeldRequest& held : requests) {
+    if (held.is_cancelled) {
+      continue;
+    }
     const auto execute = [&](const auto& request) {
       return run_request(store_.find_partition(store_.to_partition(request.hash)), request,
                          store_.find_slot(request.key, request.hash), held.origin, now);

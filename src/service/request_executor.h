@@ -49,6 +49,9 @@ class RequestExecutor {
   /// Call after a merge adds entries to `partition` or completes it.
   void handle_merge(Partition& partition);
 
+  /// Redirects the held requests of `interface_card`, except later fragments, which only read.
+  void redirect_held_requests(NodeId interface_card);
+
   /// Runs a bounded number of the held requests that can run.
   /// Returns the latest time for the next call.
   TimePoint retry_held_requests(TimePoint now);

@@ -177,8 +177,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         return batch_processor_.add_batch(message);
       case MessageType::kSessionFences:
         for (const SessionFence& fence : read_fences(message.bytes)) {
-          if (peers_.add_session_fence(fence, now)) {
-            fenced_cards_.add_fence(fence);
+          if (peers_.add_session_fence(fence, now) && fenced_cards_.add_fence(fence)) {
+            executor_.redirect_held_requests(fence.interface_card);
           }
         }
         return true;

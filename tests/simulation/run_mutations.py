@@ -73,6 +73,8 @@ MUTATIONS = {
         "service/peer_table.cpp",
         "session_fences_.forward_fences(sink_, peer.node_id, header.header.ring_version, now) &&",
         ""),
+    "fence_of_held_requests": Edit(
+        "service/service_card.cpp", "executor_.redirect_held_requests(fence.interface_card);", ""),
     "fence_commit": Edit(
         "service/peer_table.h", "return has_session_fences(now) &&", "return now != now &&"),
     "reported_copy_name": Edit(

@@ -53,6 +53,26 @@ TEST_F(SessionFenceTest, resent_packet_of_a_steady_record_waits_until_the_replic
   EXPECT_EQ(wait_for_verdict(operation), kAcceptEstablished);
 }
 
+TEST_F(SessionFenceTest, recovering_owner_drops_a_held_attempt_that_the_old_cards_have_answered) {
+  open_connection();
+  const std::set<const Process*> old_cards{&a_, &b_, &interface_};
+  const Process& client = simulation_.clients.get_process(0);
+  const auto cut = network_.add_cut([&](const Process& sender, const Process& receiver, Channel) {
+    return &sender != &client && &receiver != &client &&
+           old_cards.contains(&sender) != old_cards.contains(&receiver);
+  });
+  commit_repair(a_, c_);
+  commit_repair(b_, d_);
+  const std::uint32_t deletion = submit_packet(kDelete, kFirstIngress + 1);
+  EXPECT_EQ(c_.get_card().get_statistics().gauges.at("held_request_count"), 1U);
+  cut_link(cluster_.get_member(kFirstInterfaceCardId + 1), client);
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
+  open_connection();
+  network_.remove_cut(cut);
+  environment_.run_for(50ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
 TEST_F(SessionFenceTest, other_sessions_of_a_fenced_card_keep_their_order) {
   EXPECT_EQ(wait_for_verdict(delay_first_attempt(kData)), kDropUnknown);
   const std::uint32_t syn = submit_packet(kSyn, kOtherClientIngress);
