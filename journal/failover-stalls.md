@@ -87,6 +87,8 @@ and 110 for an addition, whose round trip was 29.
 
 ## What remains
 
+`failover-headroom.md` continues from here.
+
 - The dedicated layout's peak is the generator's, and the generator slows down when many batches are pending.
   At 195 M packets/s, 70% of a peak measured a minute earlier, all workers lagged by up to 680 ms, while round
   trips stayed within 50 ms in one run and 111 ms in another. The same happens on UDP at 51 M.

@@ -1,0 +1,110 @@
+# Headroom for failovers
+
+## Problem
+
+After `failover-stalls.md`, the worst of 20 events still missed T7 in the dedicated layout (745 ms, 28 refused
+connections) and with etcd in the chassis (crash 28 ms, return 67 ms). The handoff's pause reached 22 ms.
+
+## Method
+
+The tracing build of `failover-stalls.md`, with switches that alternate within one run. **Figures are single runs
+unless marked.** The guest's speed drifts: the chassis's peak was 176 M packets/s where it had been 211 M, so the
+first runs here, at 147 M, were at 84% or more of the peak and say nothing about T7.
+
+## Changes
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| While one card is late, every new batch of a client is memory that has left the cache | Prefetch free batches | One worker, with a card paused for 25 of each 40 ms, alternating: 42, 59, 39 M packets/s | 64, 72, 51 |
+| The same, in address translation | The generator's heap reserve has huge pages | Likewise: 44, 49, 50, 54, 47 | 55, 52, 53, 63, 70 |
+| Fast replies kept the coalescing limit near zero, although the client was behind | 250 us while nearly all batches are full | Alternating every 34 ms: 5.3-6.3 groups per batch; 191, 189 and 213 M packets/s after a crash, a pause and a return | 3.0-3.8 groups; 214, 202, 234 |
+| The dedicated layout had no idle core | Three client cores, and one for the controllers and etcd | See the results | |
+| A moved card was unprotected for 800 ms | Bursts of four moves, at half the mean rate | Chassis: longest wait for a core 45 ms | 49, 36, 33: no gain alone |
+| The watchdog's timer stayed off for 6 ms after any stall, and checked only once | It stays on, and checks four times | p99 of those waits 18 ms, longest 33; worst of 11 returns 65 ms | 7.5 and 8 ms (28 in a second run); worst of 12 returns 24 ms |
+| Repeated overdue reports took 40% of etcd's core during the repair's commit | The controller reads no input for up to 7 ms | A pause's commit: 10.0, 11.4, 13.3 ms | 4.7-5.7 ms in five pauses; 6.6, 8.4, 10.2 in a later run |
+| The placement made seven passes over all partitions | It works on runs; 30,000 random inputs give identical results | 48 cards, warm, alternating: 650, 635, 627 us | 217, 217, 215 |
+| Each entry takes 9 ms of the control core with etcd | Entries during a repair are 60 ms apart, not 25 | Not measured alone | |
+| A new owner read 260 KB of idle ages at 24 KB per cycle | A link that carries partitions gets 320 KB, and the old owner releases in one cycle | Half a chassis, alternating: 115, 979, 900 of 10,400 pauses over 5 ms; worst 10.4, 17.5, 11.7 | 83, 30, 56; worst 9.4, 7.8, 6.5. The worst packet delay is unchanged: 37, 25, 42 ms against 20, 43, 32 |
+
+**The reserved core is a change of method for T7:** its load is 70% of the peak of three workers, not four. T4,
+`workloads` and T1 above 150 M packets/s still use four.
+
+## etcd
+
+A 1 KB transaction every 20 ms, three members, TLS, with the connection reused. Cells are medians of 30 or 60 commits.
+
+| Variant | JSON gateway, ms | gRPC, ms |
+|---|---|---|
+| One core, sent to the leader | 5.4, 6.1 | 4.5, 4.1 |
+| Sent to a follower | 6.1, 5.9 | 4.3, 4.9 |
+| `GOGC=400`, and a backend batch interval of 2 s | 4.9, 6.5 | 3.9, 4.0 |
+| `GOMAXPROCS=2` | 6.4 | 4.1 |
+| Three cores | 4.3 | 3.3 |
+
+An entry costs 7 ms of CPU in all: 4.2 on the member that receives it and 1.3 on each other, with 43% in the kernel.
+Idle members take 6% of a core. No setting helps. gRPC would save 1-2 ms, and was not built.
+
+## Why the dedicated layout refused connections
+
+The interface cards refused them as `overload`. At 185 M packets/s, one service card on a slow virtual CPU was
+saturated at 11 M packets/s for seconds after another had failed, and its queue stood at 80-120 ms. Its peers
+had the same rate and no queue. That is the designed response to overload, so it was not changed. With four
+workers it recurred in both runs (4,284 and 17,916 connections); with three it never did.
+
+A return takes 3-4 s against 1 s for a repair, because one card receives what 15 did, with a slow start of 3 s. Its long
+delays are mostly the generator's backlog from the failure before it, or a saturated card that still has the extra load.
+
+## Results
+
+`bench/run.py T7 --store etcd --warm-up 6`, each run at 70% of its own peak, alternating on a slower guest whose virtual
+CPUs waited 8-73 s per run for the host. Cells are each run's worst delay in ms, for service cards.
+
+| Commit | Events per run | M packets/s | Crash | Pause | Return |
+|---|---|---|---|---|---|
+| 13fb957, four workers | 2 | 97, 126, 111 | 248, 26, 98 | 834, 134, 93 | 573, 97, 92 |
+| 45b9a68, three workers | 7 | 96, 109, 109 | 87, 24, 133 | 137, 375, 86 | 228, 340, 79 |
+| The same, medians | | | 26, 21, 45 | 32, 35, 39 | 7, 16, 20 |
+
+Single runs on the faster guest. **The dedicated layout still misses T7.**
+
+| Dedicated, store and workers | M packets/s, of a peak of | Events | Crash | Pause | Return | Two copies, s |
+|---|---|---|---|---|---|---|
+| SQLite, 3, with only the reserved core | 151, 215 | 3 | 11 | 29 | 24 | 1.0 |
+| etcd, 3, before huge pages and coalescing | 150, not measured | 5-6 | 327 | 102 | 530 | 3.3 |
+| SQLite, 3, before coalescing | 170, 243 | 5 | 53 | 120 | 88 | 1.4 |
+| SQLite, 4, before coalescing; invalid | 205, 292 | 3-4 | 1,039 | 919 | 1,507 | 4.0 |
+| SQLite, 3, all changes | 198, 282 | 5 | 236 | 176 | 233 | 1.7 |
+| etcd, 3, all changes; **below 70% of the peak** | 150, 282 a few minutes earlier | 7 | 28 | 40 | 24 | 1.2 |
+
+The round trips of the run at 198 M stayed within 36 ms; the rest is the generator's backlog. During a repair, cards and
+generator together sustain only about three quarters of the peak, so a backlog drains slowly. Each gain of the generator
+also raises the peak, and with it the load.
+
+| Chassis, etcd, 120 M packets/s | Events | Crash | Pause | Return | Addition | Removal |
+|---|---|---|---|---|---|---|
+| Crashes only | 12 | 37 | | 24 | | |
+| All kinds | 3-4 | 33 | 43 | 39 | 38 | 49 |
+
+Eleven of the 12 crashes stayed within 24 ms. In the other, the whole guest stopped for 6.6 ms, 0.26 s after the crash,
+and the backlog drained slowly.
+
+## The handoff's remaining pause
+
+In two traced chassis runs, 154 of 20,354 and 288 of 18,998 pauses exceeded 5 ms, with maxima of 7.6 and 11.4 ms.
+**The limit is still missed.** In 425 of those 442, a duty cycle of the old or the new owner took over 2 ms, including its
+wait for a shared core. In the other 17, one of them waited for a core for more than half of the pause. 401 belong to removals.
+
+## Cold fills
+
+None of eight full chassis runs suspected a card wrongly. Two of them had no change to the watchdog, so the probable cause
+is the last change of `failover-stalls.md`. One of six runs of half a chassis, beside other work, had one wrong suspicion,
+whose time and reason were not recorded.
+
+## Wrong guesses
+
+- "A window of 262,144 packets makes the chassis slower." Alternating within one run, windows from 32,000 to 262,144
+  gave 158-163 M packets/s. A coalescing limit of up to 3 ms, prefetching full storage, and later compaction
+  gave 155-167. None was kept.
+- "A longer coalescing limit is better still." 1.5 ms gave the same rate as 250 us, and 16% less beside a saturated card.
+- Stopping copies at a queueing delay of 200 us, not 1 ms, gained 0-6% in the dedicated layout. It was not kept, because
+  the chassis usually has such a delay.
