@@ -1,7 +1,6 @@
 """The measurement of each target."""
 
 from collections.abc import Callable
-from dataclasses import replace
 
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
