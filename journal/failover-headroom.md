@@ -108,3 +108,20 @@ whose time and reason were not recorded.
 - "A longer coalescing limit is better still." 1.5 ms gave the same rate as 250 us, and 16% less beside a saturated card.
 - Stopping copies at a queueing delay of 200 us, not 1 ms, gained 0-6% in the dedicated layout. It was not kept, because
   the chassis usually has such a delay.
+
+## Copies that yield to a client's backlog
+
+A service card cannot see a backlog in the generator. `experiments/copies_yield_to_clients.patch` tells it when nearly all client batches
+are full, and slows its copies as a queue of its own would. These are three alternating runs of `T7 --warm-up 5 --events 3 --roles service
+--connections 30M --capacity 90M`, each at 70% of its own peak, which ranged from 83 to 194 M packets/s on a starved guest.
+
+| | Unchanged | Patched |
+|---|---|---|
+| Median delay of a crash, ms | 40, 56, 403 | 25, 16, 13 |
+| Median delay of a pause, ms | 84, 202, 715 | 171, 48, 38 |
+| Worst delay of any event, ms | 129, 230, 1,068 | 1,033, 49, 109 |
+| Two copies again, s | 1.1, 1.1, 1.0 | 4.2, 2.9, 1.9 |
+| Longest return, s | 2.5, 3.1, 3.0 | 22, 12.5, 4.4 |
+| Refused connections | 0, 52, 0 | 203, 0, 0 |
+
+It was not kept. It still misses the limits on delay, and leaves records on one card for two to four times as long.
