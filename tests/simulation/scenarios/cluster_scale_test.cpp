@@ -116,7 +116,7 @@ TEST(ClusterScaleTest, chained_merges_of_all_partitions_finish_within_the_hold) 
   Environment environment(1);
   Simulation simulation(environment, {.partition_count = kPartitionCount,
                                       .service_card_count = 4,
-                                      .settings = {.suspicion_timeout = 400ms}});
+                                      .settings = {.suspicion_timeout = 400ms, .timeouts = {}}});
   Cluster& cluster = simulation.cluster;
   add_flows(simulation, 200);
   send_to_all_flows(simulation, kSyn);
