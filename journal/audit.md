@@ -1,5 +1,64 @@
 # Independent audit of the promises
 
+## Fourth audit
+
+The auditor had written none of the code. It read the changes since ef72088, and recorded at d6be129.
+
+**In 12 recordings with 8.7 G packets, 31 host faults and over 1,800 pauses of interface cards, no saved connection got a wrong
+verdict, no record was lost or duplicated, and no denied connection continued.** Packets timed out only on a host that was paused or
+cut off for longer than `max_hold_ms`, and in a split into halves.
+
+### Defects fixed
+
+1. **A policy load could make `down` stop a host undrained.** Moves paused while the load awaited a sweep, and `down` gives up after
+   5 to 10 s without a log entry. Two hosts that stopped together could then lose records. Moves now continue while a card drains.
+   The first fix allowed them only until the card was empty, and the test still failed: the command also awaits the other moves.
+2. **Replacing a staged policy stalled the card that was compiling it.** The destructor of a `std::async` future waits for its
+   thread, whose nice value is 15. So did an activation that had not waited for this card. The future is now kept until it is ready.
+
+   | Stall with 10,000 rules, three runs | Idle core, ms | Busy core, ms |
+   |---|---|---|
+   | Before | 36, 43, 37 | 708, 878, 789 |
+   | After | 0.001 each | 0.001 each |
+
+The lower threshold of heavy addresses was suspected of refusing a popular server at the onset of an overload. One simulated card of
+48 had 48 onsets, with 6,000 or 12,000 queries a second to one resolver. Replies after 20, 50 or 100 ms caused no refusal. With 12,000
+and 200 ms, 382 of 1,152,000 were refused, and none with the former threshold. That is documented, not changed.
+
+### Runs
+
+The machines had 6 vCPUs, of which 5 were used, with relays, etcd on three, and three recorders. One recorder used the interface
+cards of all hosts, and one was on a host that failed. `docs/deployment.md` has the figures of each fault. The last three rows
+used 16 vCPUs of one machine, beside other heavy work.
+
+| Cards | Packets/s + flood | Events | Worst delay | Findings |
+|---|---|---|---|---|
+| 18 + 6 on 6 machines | 2.1 M | 10 faults, one at a time | 7.8 s | Order; balance; timeouts and refusals |
+| The same | 2.6 M + 0.3 M, one client in a closed loop | 17 short cuts and pauses, rebalancing, 42 policy loads | 1.4 s | Balance |
+| Growing to 135 + 5 | 0.9 M | A machine destroyed, two mass joins, 3 short cuts, 18 policy loads | 3.3 s | Wrong suspicions; one connection refused |
+| 7 + 4 | 85 M, closed loop | 19, and 702 overlapping pauses of interface cards | 93 ms | |
+| 24 + 6 | 17 M + 2 M, closed loop | 26, and 1,146 such pauses | 168 ms | Delay |
+| 5 + 4, etcd and UDP | 31 M + 0.5 M, closed loop | 20 | 96 ms | Delay |
+
+### Still open
+
+1. **A large policy load on crowded hosts causes wrong suspicions and changes of leader.** `card add` had put 28 cards on five cores and
+   left the suspicion timeout near 150 ms, where `join` would choose about three times that. A further run separated the events. The joins
+   alone delayed packets by 0.5 and 0.9 s, with one suspicion. Frequent `status` queries had no effect. Two loads of 8,000 rules caused
+   12 suspicions, two changes of leader and a delay of 1.9 s. Whether longer timeouts cure it was not tested.
+2. **Order after an outage longer than `max_hold_ms`.** On the host that was cut off for 5 s, five packets overtook their connection's
+   first packet and were dropped. That fits the exception in `docs/client.md`.
+3. **Balance.** Six failovers of one host, 12 to 18 s apart with idle timeouts of 40 s, left a card 17% above the mean. Its excess expired
+   40 s after the last one, so each failover had restarted the same timers. A card of weight 0.1 was once 24% above its share in a flood.
+4. **Rebalancing exceeds 50 ms** on a machine with other work: 85 ms once, and 136 ms while interface cards were also being paused.
+5. **A load waits while a partition has no reachable complete copy,** unless the leader has seen the previous sweep finish. No partition gets
+   the new policy meanwhile. This follows from reading, and `docs/protocol.md` states it.
+
+### Where the audit was wrong
+
+- Reading found no defect in the fence. The simulator then found one, in [held requests](late-duplicates.md#the-fence).
+- The checker reported leaked state for recorders that ended while another still sent, and the killed relay as an unexpected exit.
+
 ## Third audit
 
 The auditor had written none of the code. The defects found by reading are in [code-review.md](code-review.md#third-review).
@@ -23,7 +82,9 @@ timed out, and none was accepted while the policy denied it.** One packet of a c
 The recorder now denies open connections by small edits of 8,000 rules: a set element, a removed rule and a moved rule. With the
 retention filter's generation check removed, the last row had 879 accepted packets of denied connections. The generator noticed none.
 
-### Still open
+### Left open by it
+
+The first two have since been fixed.
 
 1. **A reverted denial spares idle connections.** A record is evaluated by its next packet or by the sweep, so 76 to 2,614
    scripted connections of each run with loads continued after a later load. Nine had been denied for 11 to 14 s, longer than a sweep, while
@@ -131,7 +192,7 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
 | 0.7 M + 0.1 M | A host limited to 100 Mbit/s; a split into halves; a power loss during another host's pause | 387,843 | 6.0 s |
 | 2.1 M + 0.05 M, closed loop; five hosts, no relays, MTU 1,500 | Pause; cut; power loss | 0 | 0.8 s |
 
-### Still open
+### Left open by it
 
 1. **Rebalancing exceeds 50 ms at a fixed rate.** In the 535 ms run, no core was free, so the added card was not
    pinned. In the others it shared the last core with the controller and the recorder. That cause is not proven.
@@ -222,7 +283,7 @@ power twice: the restarted controller had rewritten the certificates without a s
 start. Later faults then had no quorum, and 127,253 packets timed out. `write_text_file` now syncs before
 it renames. The same seeds then gave no timeout.
 
-### Still open
+### Left open by it
 
 1. **The soak fails on etcd.** Both ran for 30 minutes at 3238201, with 300 k packets/s.
 
