@@ -1,5 +1,6 @@
 """join and host drains. Each host is a directory with its own loopback address."""
 
+import os
 import socket
 
 from cluster import finish_traffic, is_process_running, wait_until
@@ -85,6 +86,18 @@ def test_join_raises_the_timeouts(start_cluster, create_cluster):
     first_host.run("settings", "set", "suspicion_timeout_ms=25", "lease_duration_ms=20")
     create_cluster().run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
     assert first_host.run_json("settings", "show")["suspicion_timeout_ms"] > 25
+
+
+def test_cards_that_crowd_a_host_raise_the_timeouts(start_cluster):
+    cluster = start_cluster()
+    cluster.run("settings", "set", "suspicion_timeout_ms=200", "lease_duration_ms=160")
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cpus)})  # The command then finds one core.
+    try:
+        cluster.run("card", "add")
+    finally:
+        os.sched_setaffinity(0, cpus)
+    assert cluster.run_json("settings", "show")["suspicion_timeout_ms"] > 200
 
 
 def test_join_with_another_key_is_refused(cluster, create_cluster, tmp_path):

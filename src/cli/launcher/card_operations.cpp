@@ -7,6 +7,7 @@
 
 #include "admin/http_error.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_join.h"
 #include "cli/launcher/launch.h"
 #include "controller/admin.h"
 
@@ -166,6 +167,7 @@ json add_cards(const ClusterDirectory& directory, CardCounts counts, double weig
   const CardId first_id =
       client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
   Launch launch(directory, state);
+  raise_timeouts_for_added_cards(directory, counts, client, launch);
   {
     const FileDescriptor lock = directory.acquire_lock();
     launch.start_cards(counts, first_id, weight);

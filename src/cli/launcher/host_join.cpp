@@ -46,6 +46,11 @@ void start_local_controller(std::size_t index, const DaemonConfig& source, HostS
   start_controller(launch, state, index, source.id - source_index + index, options);
 }
 
+DaemonConfig parse_controller_config(const json& bootstrap_files) {
+  return parse_daemon_config(bootstrap_files.at("config").get<std::string>(),
+                             "the controller's configuration", MemberRole::kController);
+}
+
 /// Returns the configuration of the controller that `client` calls, with its policy stored here.
 DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminClient client,
                                      const Launch& launch) {
@@ -57,9 +62,7 @@ DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminCli
         return true;
       },
       kContactTimeoutSeconds);
-  DaemonConfig config =
-      parse_daemon_config(files.at("config").get<std::string>(), "the controller's configuration",
-                          MemberRole::kController);
+  DaemonConfig config = parse_controller_config(files);
   if (files.contains("policy"))
     config.controller.policy_file = install_policy(directory, files["policy"]);
   return config;
@@ -92,6 +95,25 @@ bool raise_timeouts(AdminClient& client, const SettingValues& timeouts,
 }
 
 }  // namespace
+
+void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCounts added_counts,
+                                    AdminClient& client, const Launch& launch) {
+  Machine machine = inspect_machine();
+  machine.is_overloaded = false;  // The host's own polling cards would count as other work.
+  CardCounts counts;
+  for (const DaemonConfig& config : directory.load_daemon_configs()) {
+    counts.service += config.role == MemberRole::kServiceCard ? 1 : 0;
+    counts.interface += config.role == MemberRole::kInterfaceCard ? 1 : 0;
+  }
+  const SettingValues timeouts = choose_timeouts(
+      machine, {counts.service + added_counts.service, counts.interface + added_counts.interface},
+      {});
+  if (timeouts != choose_timeouts(machine, counts, {})) {
+    const DaemonConfig source =
+        parse_controller_config(client.call_any_controller("/v1/bootstrap"));
+    raise_timeouts(client, timeouts, source.controller, launch);
+  }
+}
 
 void join_cluster(const ClusterDirectory& directory, const JoinOptions& options) {
   const HostOptions& host = options.host;
