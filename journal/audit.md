@@ -45,9 +45,9 @@ used 16 vCPUs of one machine, beside other heavy work.
 1. **A large policy load on crowded hosts causes wrong suspicions and changes of leader.** `card add` had put 28 cards on five cores and
    left the suspicion timeout near 150 ms, where `join` would choose about three times that. A further run separated the events. The joins
    alone delayed packets by 0.5 and 0.9 s, with one suspicion. Frequent `status` queries had no effect. Two loads of 8,000 rules caused
-   12 suspicions, two changes of leader and a delay of 1.9 s. Whether longer timeouts cure it was not tested.
+   12 suspicions, two changes of leader and a delay of 1.9 s. `card add` has since been made to raise the timeouts. Whether that cures it was not tested.
 2. **Order after an outage longer than `max_hold_ms`.** On the host that was cut off for 5 s, five packets overtook their connection's
-   first packet and were dropped. That fits the exception in `docs/client.md`.
+   first packet and were dropped. Overtaken packets [are now refused](deadlines-and-client-failover.md), which was not run across machines.
 3. **Balance.** Six failovers of one host, 12 to 18 s apart with idle timeouts of 40 s, left a card 17% above the mean. Its excess expired
    40 s after the last one, so each failover had restarted the same timers. A card of weight 0.1 was once 24% above its share in a flood.
 4. **Rebalancing exceeds 50 ms** on a machine with other work: 85 ms once, and 136 ms while interface cards were also being paused.

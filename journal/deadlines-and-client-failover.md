@@ -14,6 +14,11 @@ packet overtakes its SYN.
 | Go-back-N: after a late batch, ignore all until it comes again | Chosen from client to interface card, where the deadline is one suspicion timeout. It doubles with each rejection, or a link with a longer queue would never deliver. |
 | The deadline is the moment at which the oldest packet times out anyway | Chosen from interface card to service card: no state per sender, and no packet is delivered after its `timeout`. Younger packets in such a batch can still be overtaken. |
 
+An audit saw that: five packets overtook their connection's first one after a cut of 5 s. Go-back-N to the service card was not
+built. Under a standing backlog, the oldest packet of every repetition is about to expire, so nothing would be delivered. The interface card
+now refuses a late batch's packets if the next batch was in time. They had no effect, so the order holds, and the simulator checks it in every run.
+Only a scripted schedule reaches the case; 20,000 seeds passed without the refusal.
+
 The peer's clock is a lower bound: the highest earlier reading plus 99% of the elapsed time. Using
 only the last reading would reject every batch after the sender itself had been paused.
 

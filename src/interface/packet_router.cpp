@@ -202,7 +202,7 @@ void PacketRouter::send_requests(TimePoint now) {
     if (verdict < first_exceptional_reply) [[likely]] {
       context_.pool.finish_packet(packet, verdict);
     } else {
-      handle_exceptional_reply(packet, verdict);
+      handle_exceptional_reply(link, packet, verdict);
     }
   };
   // In each part of the message, one packet's latency represents all that it answers.
@@ -218,6 +218,9 @@ void PacketRouter::send_requests(TimePoint now) {
   }
   bool is_expected = true;
   if (header->header.type == MessageType::kReplies) {
+    if (const std::optional<TimePoint> time = link.take_overtaken_time(verdicts)) [[unlikely]] {
+      refuse_unsent_packets(link, *time);
+    }
     const std::size_t pending_count = link.get_pending_count();
     const Duration latency = now - link.get_first_arrival_time(context_.pool).value_or(now);
     is_expected =
@@ -236,7 +239,8 @@ void PacketRouter::send_requests(TimePoint now) {
   return is_expected;
 }
 
-[[gnu::noinline]] void PacketRouter::handle_exceptional_reply(PendingPacket packet,
+[[gnu::noinline]] void PacketRouter::handle_exceptional_reply(ServiceLink& link,
+                                                              PendingPacket packet,
                                                               Verdict verdict) {
   if (verdict < kDeferredReply) {
     end_outstanding_attempt(packet);
@@ -244,14 +248,29 @@ void PacketRouter::send_requests(TimePoint now) {
     return;
   }
   ++redirected_count_;
+  if (verdict == kLateReply) {
+    link.record_late_packet(context_.pool.get_arrival_time(packet));
+  }
   // By rule 1 this card has applied the version of the redirect. If the partition is still steered
-  // to the same link, the ownership has not changed: the batch missed its deadline.
+  // to the same link, the ownership has not changed: the batch was late or fenced.
   const LinkIndex link_index = steering_table_.get_link(get_packet_partition(packet));
   if (link_index != kNoLink) {
     links_[link_index].suspend_sending();
   }
-  withdraw_packet(packet, verdict != kRedirectReply);
+  withdraw_packet(packet, verdict == kRedirectAppliedReply);
   end_outstanding_attempt(packet);
+}
+
+/// Sending them now would decide them after later packets of their connections.
+[[gnu::noinline]] void PacketRouter::refuse_unsent_packets(ServiceLink& link,
+                                                           TimePoint max_arrival_time) {
+  link.take_packets([&](PendingPacket packet, bool is_sent) {
+    const bool is_refused = !is_sent && context_.pool.get_arrival_time(packet) <= max_arrival_time;
+    if (is_refused) {
+      fail_packet(packet, false);
+    }
+    return is_refused;
+  });
 }
 
 void PacketRouter::record_activity(NodeId peer) {
@@ -291,12 +310,16 @@ bool PacketRouter::expire_packet(PendingPacket packet, bool is_sent, TimePoint n
     next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
     return false;
   }
+  fail_packet(packet, is_sent);
+  return true;
+}
+
+void PacketRouter::fail_packet(PendingPacket packet, bool is_sent) {
   if (is_sent) {
     end_outstanding_attempt(packet);
   }
   const bool may_be_applied = is_sent || context_.pool.is_resent(packet);
   context_.pool.finish_packet(packet, make_failure_verdict(may_be_applied, Reason::kUnavailable));
-  return true;
 }
 
 std::vector<NodeId> PacketRouter::process_tick(TimePoint now) {

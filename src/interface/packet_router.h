@@ -99,10 +99,12 @@ class PacketRouter {
                          const LinkIndex* link_indexes);
   bool has_room(PartitionId partition, PacketKind kind) const;
   bool has_room_for_batch() const;
-  void handle_exceptional_reply(PendingPacket packet, Verdict verdict);
+  void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);
+  void refuse_unsent_packets(ServiceLink& link, TimePoint max_arrival_time);
   void steer_packet(PendingPacket packet);
   void reroute_packets();
   bool expire_packet(PendingPacket packet, bool is_sent, TimePoint now);
+  void fail_packet(PendingPacket packet, bool is_sent);
   PartitionId get_packet_partition(PendingPacket packet) const {
     return get_partition(packet.get_hash(), steering_table_.get_partition_count());
   }

@@ -70,6 +70,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (is_suspended_) [[unlikely]] {
     is_suspended_ = false;
+    late_arrival_time_ = TimePoint::min();
     fence_number_ = next_fence_number_;
     context.pool.sort_by_arrival_time(ipv6_queue_.get_values());
     context.pool.sort_by_arrival_time(ipv4_queue_.get_values());

@@ -70,6 +70,20 @@ class alignas(64) ServiceLink {
   /// The batches that follow a late one are usually late too.
   void suspend_sending() { is_suspended_ = true; }
 
+  /// Notes that a packet which arrived at `arrival_time` got kLateReply.
+  void record_late_packet(TimePoint arrival_time) {
+    late_arrival_time_ = std::max(late_arrival_time_, arrival_time);
+    suspend_sending();
+  }
+  /// If the batch with `verdicts` has overtaken late packets, returns their last arrival time.
+  std::optional<TimePoint> take_overtaken_time(std::span<const Verdict> verdicts) {
+    if (!is_suspended_ || late_arrival_time_ == TimePoint::min() || verdicts.empty() ||
+        verdicts.front() == kLateReply) [[likely]] {
+      return std::nullopt;
+    }
+    return std::exchange(late_arrival_time_, TimePoint::min());
+  }
+
   /// Makes the batches after the redirected ones confirm the kFenceNotice with `fence_number`. The
   /// packets of its sessions must be taken before the next send_requests().
   void confirm_fence_notice(std::uint16_t fence_number) {
@@ -159,6 +173,8 @@ class alignas(64) ServiceLink {
   RoundTripEstimator round_trip_;
   NodeId node_id_;
   PeerClock clock_;
+  /// Of the youngest packet that got kLateReply during the present suspension.
+  TimePoint late_arrival_time_ = TimePoint::min();
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint backlog_start_time_ = TimePoint::max();
   std::uint32_t backlog_start_batch_id_ = 0;

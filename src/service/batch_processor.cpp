@@ -77,9 +77,10 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   };
   for (const Batch& batch : batches_) {
-    if (now > TimePoint(std::chrono::nanoseconds(batch.header->deadline_ns)) ||
+    const bool is_late = now > TimePoint(std::chrono::nanoseconds(batch.header->deadline_ns));
+    if (is_late ||
         !fenced_cards_.admit_batch(batch.interface_card, batch.header->header.fence_number)) {
-      std::ranges::fill(get_verdicts(batch), kRedirectReply);
+      std::ranges::fill(get_verdicts(batch), is_late ? kLateReply : kRedirectReply);
       replies_.count_verdict(kRedirectReply, batch.get_request_count());
       continue;
     }

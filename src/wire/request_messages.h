@@ -16,6 +16,8 @@ inline constexpr Verdict kDeferredReply{0xF0};
 inline constexpr Verdict kRedirectReply{0xF1};
 /// As kRedirectReply, but the attempt may have been applied, so the next one is marked re-sent.
 inline constexpr Verdict kRedirectAppliedReply{0xF2};
+/// As kRedirectReply, for each request of a batch that has missed its deadline.
+inline constexpr Verdict kLateReply{0xF3};
 
 /// kRequests. Followed by `ipv6_count` Ipv6Request, then `ipv4_count` Ipv4Request. A request's
 /// index is its position in that order.
@@ -28,7 +30,7 @@ struct RequestsHeader {
   std::uint32_t batch_id = 0;
   std::uint16_t ipv6_count = 0;
   std::uint16_t ipv4_count = 0;
-  /// On the service card's clock. A batch that arrives later is redirected.
+  /// On the service card's clock. A batch that arrives later gets kLateReply.
   std::int64_t deadline_ns = 0;
 };
 

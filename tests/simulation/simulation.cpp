@@ -123,17 +123,10 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
 
 void Simulation::check_histories() {
   const Settings& settings = cluster.config.settings;
-  // Packets can be reordered only in a batch with one that has waited for about all of max_hold.
-  bool is_order_required = true;
-  for (const Flow& flow : clients.get_flows()) {
-    for (const Operation& operation : flow.operations) {
-      is_order_required &= operation.end_time - operation.start_time < settings.max_hold * 3 / 4;
-    }
-  }
   for (const Flow& flow : clients.get_flows()) {
     check_linearizability(
         flow, {settings.timeouts, settings.max_hold, monitor.get_partition_timeline(flow.partition),
-               monitor.get_policy_timeline(flow.port), is_order_required});
+               monitor.get_policy_timeline(flow.port)});
   }
 }
 

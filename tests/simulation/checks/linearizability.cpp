@@ -193,8 +193,7 @@ class Checker {
         if (is_pending || step->effect_end_time > step->end_time) {
           apply_step(candidate, *step, false);
         }
-      } else if (is_pending && context_.is_order_required &&
-                 step->packet.kind != PacketKind::kLaterFragment) {
+      } else if (is_pending && step->packet.kind != PacketKind::kLaterFragment) {
         blocked_ingress_mask |= ingress_bit;
       }
     }

@@ -11,8 +11,6 @@ struct FlowContext {
   Duration max_hold;
   const PartitionTimeline& partition;
   const PolicyTimeline& policy;
-  /// Whether the packets of one ingress must be decided in order, unless they are re-sent.
-  bool is_order_required = true;
 };
 
 /// Throws Violation unless one ConnectionModel explains all verdicts of `flow`, with each packet

@@ -153,6 +153,21 @@ TEST_F(RouterTest, expired_packet_is_not_sent_again_between_scans) {
   EXPECT_EQ(verdicts[expired_number], make_verdict(Action::kRefused, Reason::kUnavailable));
 }
 
+TEST_F(RouterTest, late_packet_is_sent_again_unless_a_later_batch_has_overtaken_it) {
+  const std::uint32_t late_number = submit_packet(0, PacketKind::kTcpSyn);
+  answer_all(receive_batch(kCardA), kLateReply);
+  const Batch late_batch = receive_batch(kCardA);
+  EXPECT_THAT(late_batch.packet_numbers, ElementsAre(late_number));
+  now += 1ms;
+  submit_packet(0);
+  const Batch next_batch = receive_batch(kCardA);
+  answer_all(late_batch, kLateReply);
+  const std::uint32_t new_number = submit_packet(0);
+  answer_all(next_batch, make_verdict(Action::kDrop, Reason::kUnknown));
+  EXPECT_THAT(receive_batch(kCardA).packet_numbers, ElementsAre(new_number));
+  EXPECT_EQ(verdicts[late_number], make_verdict(Action::kRefused, Reason::kUnavailable));
+}
+
 TEST_F(RouterTest, stalled_card_refuses_syn_first_and_leaves_room_for_other_cards) {
   for (std::size_t index = 0; index < kPacketCapacity / 4; ++index) {
     submit_packet(0);
