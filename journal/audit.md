@@ -54,6 +54,9 @@ used 16 vCPUs of one machine, beside other heavy work.
 5. **A load waits while a partition has no reachable complete copy,** unless the leader has seen the previous sweep finish. No partition gets
    the new policy meanwhile. This follows from reading, and `docs/protocol.md` states it.
 
+After those two fixes, their author repeated the three runs on one machine at e65c879, for 35 s each and with new seeds. The only
+findings were five delays over 50 ms during rebalancing, beside other heavy work.
+
 ### Where the audit was wrong
 
 - Reading found no defect in the fence. The simulator then found one, in [held requests](late-duplicates.md#the-fence).
