@@ -125,3 +125,15 @@ are full, and slows its copies as a queue of its own would. These are three alte
 | Refused connections | 0, 52, 0 | 203, 0, 0 |
 
 It was not kept. It still misses the limits on delay, and leaves records on one card for two to four times as long.
+
+## Three runs of 20 events in the chassis
+
+| M packets/s | Peak before, after | First 120 s, worst delay | Afterwards |
+|---|---|---|---|
+| 178 | 255, 187 | 42 ms | 150 M/s delivered, 60 s behind |
+| 138 | 198, 156 | 46 ms | 105 M/s delivered, 75 s behind; 3 wrong suspicions |
+| 126 | 180, not measured | | Valid, and in `docs/performance.md` |
+
+Both invalid runs fell behind after 120 s, when ended QUIC connections begin to expire, so a regression of the sweep was suspected. The third
+run passed that time, and new clusters showed the lower peaks, so the host is the probable cause. A contribution of the expiry is not ruled out.
+A fixed load of 70% leaves no room for a host that loses a quarter of its speed.
