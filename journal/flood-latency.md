@@ -109,3 +109,12 @@ times. **The limit of 2 is within the noise, and only the spoofed flood was belo
 
 Busy time evens out only as cards change cores, so its excess depends on the interval: 18-22% over 4 s without a flood,
 11% over 9 s of one, 6% over 23 s, and 4% over the 26 and 40 s of two switched runs.
+
+## The full length
+
+`docs/performance.md` has 120 s of each kind. With few sources, 8% of the flood was accepted on average, and 14% at the end, so the
+accumulation remains. The first run fell 2.9 s behind in that stage. Its p99 had already tripled before it, and the backlog outlasted the flood
+by far, so a slowing host is a likely part of the cause. The second run stayed within the limit at a 38% higher load.
+
+They refused 1 and 5 legitimate connections, only with few sources. That was not traced. With 32 heavy addresses, another address shares all
+four counters with a probability of (32/4096)^4, which predicts about one in 130 M connections.
