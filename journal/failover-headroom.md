@@ -137,3 +137,6 @@ It was not kept. It still misses the limits on delay, and leaves records on one 
 Both invalid runs fell behind after 120 s, when ended QUIC connections begin to expire, so a regression of the sweep was suspected. The third
 run passed that time, and new clusters showed the lower peaks, so the host is the probable cause. A contribution of the expiry is not ruled out.
 A fixed load of 70% leaves no room for a host that loses a quarter of its speed.
+
+A dedicated run at 248 M packets/s, 70% of a 4 s peak of 354 M, was stopped by an external timeout in its last round, and gave no delays. In
+280 s nothing had been refused, timed out or wrong. It was draining a backlog at the end.
