@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "cluster/entry_builder.h"
-#include "controller/repair_steps.h"
+#include "controller/placement/repair_steps.h"
 #include "ring/planner.h"
 
 namespace flowring {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "controller/admin.h"
+#include "controller/admin/admin.h"
 
 // The JSON forms of docs/http-api.md. nlohmann::json finds these functions by their names.
 

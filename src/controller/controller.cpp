@@ -5,13 +5,13 @@
 
 #include <fmt/core.h>
 
-#include "controller/admin_queue.h"
-#include "controller/cluster_start.h"
-#include "controller/election.h"
-#include "controller/event_reporter.h"
-#include "controller/failure_detector.h"
-#include "controller/policy_rollout.h"
-#include "controller/status_poller.h"
+#include "controller/admin/admin_queue.h"
+#include "controller/admin/event_reporter.h"
+#include "controller/admin/policy_rollout.h"
+#include "controller/admin/status_poller.h"
+#include "controller/failure/failure_detector.h"
+#include "controller/log/cluster_start.h"
+#include "controller/log/election.h"
 
 namespace flowring {
 namespace {

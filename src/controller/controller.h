@@ -7,9 +7,9 @@
 
 #include "cluster/cluster_state.h"
 #include "cluster/member_config.h"
-#include "controller/admin.h"
-#include "controller/process_state.h"
-#include "controller/store_request.h"
+#include "controller/admin/admin.h"
+#include "controller/failure/process_state.h"
+#include "controller/log/store_request.h"
 #include "wire/state_machine.h"
 
 namespace flowring {

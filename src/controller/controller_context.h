@@ -1,8 +1,8 @@
 #pragma once
 
-#include "controller/membership.h"
-#include "controller/peer_record_table.h"
-#include "controller/rebalancer.h"
+#include "controller/membership/membership.h"
+#include "controller/membership/peer_record_table.h"
+#include "controller/placement/rebalancer.h"
 
 namespace flowring {
 

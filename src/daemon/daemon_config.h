@@ -8,7 +8,7 @@
 
 #include "cluster/member.h"
 #include "cluster/settings.h"
-#include "controller/admin.h"
+#include "controller/admin/admin.h"
 
 namespace flowring {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "controller/process_state.h"
+#include "controller/failure/process_state.h"
 
 namespace flowring {
 

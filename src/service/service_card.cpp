@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "service/assignment_applier.h"
-#include "service/batch_processor.h"
-#include "service/expiry_sweeper.h"
+#include "service/datapath/batch_processor.h"
 #include "service/inspection/inspection_server.h"
-#include "service/loopback_sink.h"
-#include "service/policy_sweeper.h"
-#include "service/stream_receiver.h"
-#include "service/table_resizer.h"
+#include "service/maintenance/expiry_sweeper.h"
+#include "service/maintenance/table_resizer.h"
+#include "service/partition/assignment_applier.h"
+#include "service/policy/policy_sweeper.h"
+#include "service/replication/loopback_sink.h"
+#include "service/replication/stream_receiver.h"
 
 namespace flowring {
 namespace {

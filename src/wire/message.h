@@ -39,7 +39,7 @@ enum class MessageType : std::uint8_t {
   kSessionFences = 40,
   kFenceNotice,
 
-  // Between service cards (service/peer_messages.h).
+  // Between service cards (service/replication/peer_messages.h).
   kLeaseRequest = 48,
   kLeaseGrant,
   kStreamData,

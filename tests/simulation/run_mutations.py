@@ -30,47 +30,54 @@ class Edit:
 
 MUTATIONS = {
     "lease": Edit(
-        "service/peer_table.cpp",
+        "service/replication/peer_table.cpp",
         "fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;",
         "fresh_until_[peer.index] = TimePoint::max();"),
-    "rule_3_wait": Edit("service/lease_fences.cpp", "peer->granted_until <= now", "now == now"),
+    "rule_3_wait": Edit(
+        "service/replication/lease_fences.cpp", "peer->granted_until <= now", "now == now"),
     "output_commit": Edit(
-        "service/request_executor.cpp", "if (output_commit_.defer_verdict(",
+        "service/datapath/request_executor.cpp", "if (output_commit_.defer_verdict(",
         "return decision.verdict; if (output_commit_.defer_verdict("),
     "rule_4_tombstone": Edit(
-        "service/stream_receiver.cpp",
+        "service/replication/stream_receiver.cpp",
         "RecordState::kTombstone && partition->copy.is_complete()", "RecordState::kTombstone"),
     "rule_6_tombstone": Edit(
-        "service/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
+        "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
     "write_term_check": Edit(
-        "service/stream_receiver.cpp", "item.term == partition.term", "true"),
-    "request_term_check": Edit("service/partition.h", "ring_version >= term", "ring_version > 0"),
+        "service/replication/stream_receiver.cpp", "item.term == partition.term", "true"),
+    "request_term_check": Edit(
+        "service/partition/partition.h", "ring_version >= term", "ring_version > 0"),
     "previous_term_write": Edit(
-        "service/stream_receiver.cpp", "item.term == assignment.previous_term", "false"),
+        "service/replication/stream_receiver.cpp",
+        "item.term == assignment.previous_term", "false"),
     "complete_miss": Edit(
-        "service/request_executor.cpp",
+        "service/datapath/request_executor.cpp",
         "slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()", "false"),
     "complete_backfill": Edit(
-        "service/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
+        "service/migration/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
     "dirty_after_repair": Edit(
-        "service/assignment_applier.cpp", "partition.is_repairing = role",
+        "service/partition/assignment_applier.cpp", "partition.is_repairing = role",
         "partition.is_repairing = false && role"),
     "dirty_after_promotion": Edit(
-        "service/assignment_applier.cpp", "return state_.is_confirmed_dead(retired.copy.holder);",
+        "service/partition/assignment_applier.cpp",
+        "return state_.is_confirmed_dead(retired.copy.holder);",
         "return retired.copy.holder != kNoNode;"),
     "dirty_during_backfill": Edit(
-        "service/request_executor.cpp",
+        "service/datapath/request_executor.cpp",
         "is_written = false; slot.value.local_flags |= RecordValue::kDirtyFlag;",
         "is_written = false;"),
     "late_merge_data": Edit(
-        "service/stream_receiver.cpp", "is_merge ? is_recovering(*partition)", "is_merge ? true"),
+        "service/replication/stream_receiver.cpp",
+        "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
-        "service/assignment_applier.cpp", "partition.timers_restarted_at = now;", "(void)now;"),
+        "service/partition/assignment_applier.cpp",
+        "partition.timers_restarted_at = now;", "(void)now;"),
     "exact_age_write": Edit(
         "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
-    "session_fence": Edit("service/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
+    "session_fence": Edit(
+        "service/datapath/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
     "fence_in_stream": Edit(
-        "service/peer_table.cpp",
+        "service/replication/peer_table.cpp",
         "session_fences_.forward_fences(sink_, peer.node_id, header.header.ring_version, now) &&",
         ""),
     "fence_of_held_requests": Edit(
@@ -78,17 +85,21 @@ MUTATIONS = {
     "overtaken_packets": Edit(
         "interface/packet_router.cpp", "refuse_unsent_packets(link, *time);", ""),
     "fence_commit": Edit(
-        "service/peer_table.h", "return has_session_fences(now) &&", "return now != now &&"),
+        "service/replication/peer_table.h",
+        "return has_session_fences(now) &&", "return now != now &&"),
     "reported_copy_name": Edit(
-        "controller/report_queue.cpp", "replica->created_version == item.created_version()",
+        "controller/placement/report_queue.cpp",
+        "replica->created_version == item.created_version()",
         "true"),
     "reported_transfer_term": Edit(
-        "controller/report_queue.cpp", "assignment->term == item.term()", "true"),
+        "controller/placement/report_queue.cpp", "assignment->term == item.term()", "true"),
     "loss_awaits_retired_holders": Edit(
-        "controller/report_queue.cpp", "return is_dead(retired.copy.holder) ||", "return true ||"),
-    "policy_sweep": Edit("controller/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
+        "controller/placement/report_queue.cpp",
+        "return is_dead(retired.copy.holder) ||", "return true ||"),
+    "policy_sweep": Edit(
+        "controller/admin/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
     "policy_sweep_in_repair": Edit(
-        "service/policy_sweeper.cpp", "return partition->is_repairing ||", "return"),
+        "service/policy/policy_sweeper.cpp", "return partition->is_repairing ||", "return"),
 }
 
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_state.h"
-#include "controller/admin.h"
+#include "controller/admin/admin.h"
 
 namespace flowring {
 

@@ -9,7 +9,7 @@
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_join.h"
 #include "cli/launcher/launch.h"
-#include "controller/admin.h"
+#include "controller/admin/admin.h"
 
 namespace flowring {
 namespace {

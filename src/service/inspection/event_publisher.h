@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "cluster/inspection_messages.h"
-#include "service/active_policy.h"
-#include "service/replicator.h"
+#include "service/policy/active_policy.h"
+#include "service/replication/replicator.h"
 
 namespace flowring {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/inspection_messages.h"
-#include "service/request_executor.h"
+#include "service/datapath/request_executor.h"
 
 namespace flowring {
 

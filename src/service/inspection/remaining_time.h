@@ -1,7 +1,7 @@
 #pragma once
 
 #include "conntrack/tracker.h"
-#include "service/partition.h"
+#include "service/partition/partition.h"
 
 namespace flowring {
 

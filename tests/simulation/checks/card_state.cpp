@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "conntrack/tracker.h"
-#include "service/partition_store.h"
+#include "service/partition/partition_store.h"
 #include "simulation/checks/log_monitor.h"
 
 namespace flowring::simulation {

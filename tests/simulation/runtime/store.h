@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_state.h"
-#include "controller/store_request.h"
+#include "controller/log/store_request.h"
 #include "simulation/runtime/environment.h"
 
 namespace flowring::simulation {

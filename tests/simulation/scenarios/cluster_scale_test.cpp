@@ -1,6 +1,6 @@
 // Schedules with many flows or many cards.
 
-#include "controller/repair_steps.h"
+#include "controller/placement/repair_steps.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {

@@ -1,6 +1,6 @@
 // A policy ends the connections that it denies, whatever happens before the next one is activated.
 
-#include "service/partition_store.h"
+#include "service/partition/partition_store.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/scenarios/scenario.h"
 
-#include "service/partition_store.h"
+#include "service/partition/partition_store.h"
 
 namespace flowring::simulation {
 namespace {

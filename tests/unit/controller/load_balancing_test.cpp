@@ -3,8 +3,8 @@
 #include <numeric>
 #include <random>
 
-#include "controller/hot_connections.h"
-#include "controller/load_monitor.h"
+#include "controller/admin/hot_connections.h"
+#include "controller/placement/load_monitor.h"
 #include "ring/balance.h"
 #include "unit/controller/cluster_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "controller/slow_cards.h"
+#include "controller/failure/slow_cards.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "service/active_policy.h"
+#include "service/policy/active_policy.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

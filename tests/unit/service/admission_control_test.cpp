@@ -1,4 +1,4 @@
-#include "service/admission_control.h"
+#include "service/admission/admission_control.h"
 
 #include <gtest/gtest.h>
 

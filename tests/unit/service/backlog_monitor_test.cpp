@@ -1,4 +1,4 @@
-#include "service/backlog_monitor.h"
+#include "service/admission/backlog_monitor.h"
 
 #include <gtest/gtest.h>
 

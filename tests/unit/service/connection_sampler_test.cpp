@@ -1,4 +1,4 @@
-#include "service/connection_sampler.h"
+#include "service/datapath/connection_sampler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "service/copy_pacer.h"
+#include "service/migration/copy_pacer.h"
 
 #include <gtest/gtest.h>
 

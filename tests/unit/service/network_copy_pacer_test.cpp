@@ -1,4 +1,4 @@
-#include "service/network_copy_pacer.h"
+#include "service/migration/network_copy_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "service/reply_writer.h"
+#include "service/datapath/reply_writer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "service/sweep_pacer.h"
+#include "service/maintenance/sweep_pacer.h"
 
 #include <gtest/gtest.h>
 

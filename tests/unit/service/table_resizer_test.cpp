@@ -1,4 +1,4 @@
-#include "service/table_resizer.h"
+#include "service/maintenance/table_resizer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,347 @@
+#include "controller/admin/admin_operation.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "controller/admin/policy_rollout.h"
+#include "controller/membership/removal_check.h"
+
+namespace flowring {
+namespace {
+
+using Mode = RemoveCardsCommand::Mode;
+using Completion = std::optional<RebalanceSummary>;
+
+Completion complete_if(bool is_complete) {
+  return is_complete ? Completion(std::in_place) : std::nullopt;
+}
+
+/// A heartbeat, unlike other messages, also brings the card's counts at that version.
+bool has_heartbeats_from(RingVersion version, const ControllerContext& context) {
+  const std::vector<Member>& members = context.state.get_members();
+  return std::all_of(members.begin(), members.end(), [&](const Member& member) {
+    return member.role == MemberRole::kController || !member.is_reachable() ||
+           context.peers.get_record(member.node_id).heartbeat_version >= version;
+  });
+}
+
+/// Completes when the cluster is balanced, with what has moved since `first_version`.
+Completion poll_balance(RingVersion first_version, const ControllerContext& context) {
+  if (context.rebalancer.is_rebalancing() ||
+      !has_heartbeats_from(context.state.get_version(), context)) {
+    return std::nullopt;
+  }
+  return context.rebalancer.summarize_rebalance(first_version);
+}
+
+const Member& get_card(CardId card_id, const ClusterState& state) {
+  const Member* member = state.find_card(card_id);
+  if (member == nullptr) {
+    throw std::invalid_argument(fmt::format("card {} is not a member of the cluster", card_id));
+  }
+  return *member;
+}
+
+/// Returns the newest incarnations of `card_ids` and of the cards of `host`.
+std::set<NodeId> select_nodes(const std::vector<CardId>& card_ids, const std::string& host,
+                              bool includes_host_controllers, const ClusterState& state) {
+  std::set<NodeId> nodes;
+  for (const Member& member : state.get_members()) {
+    if (!host.empty() && member.address.host == host &&
+        state.find_card(member.card_id) == &member &&
+        (includes_host_controllers || member.role != MemberRole::kController)) {
+      nodes.insert(member.node_id);
+    }
+  }
+  if (!host.empty() && nodes.empty()) {
+    throw std::invalid_argument(fmt::format("host '{}' has no card in the cluster", host));
+  }
+  for (const CardId card_id : card_ids) {
+    nodes.insert(get_card(card_id, state).node_id);
+  }
+  return nodes;
+}
+
+/// Applies `update` to each of `nodes` that is a member. Returns true if that changes none.
+template <typename Updater>
+bool update_members(const std::set<NodeId>& nodes, EntryBuilder& builder, Updater update) {
+  bool is_unchanged = true;
+  for (const NodeId node : nodes) {
+    if (const Member* member = builder.get_members().find_member(node)) {
+      Member updated_member = *member;
+      update(updated_member);
+      if (updated_member != *member) {
+        builder.update_member(std::move(updated_member));
+        is_unchanged = false;
+      }
+    }
+  }
+  return is_unchanged;
+}
+
+template <typename Command>
+class OperationBase : public AdminOperation {
+ public:
+  OperationBase(Command command, const ControllerContext& context)
+      : command_(std::move(command)),
+        context_(context),
+        state_(context.state),
+        first_version_(context.state.get_version() + 1) {}
+
+ protected:
+  Command command_;
+  const ControllerContext& context_;
+  const ClusterState& state_;
+  RingVersion first_version_;
+};
+
+class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  // The controller activates a staged policy by itself, so that a new leader does too.
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    const bool has_staged_policy = state_.get_staged_policy().version != 0;
+    const VersionedPolicy& policy =
+        has_staged_policy ? state_.get_staged_policy() : state_.get_active_policy();
+    if (*policy.text != command_.text) {
+      builder.stage_policy(command_.text);
+      return false;
+    }
+    policy_version_ = policy.version;
+    activation_version_ = state_.get_version();
+    return !has_staged_policy;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return complete_if(is_policy_compiled(policy_version_, context_) &&
+                       is_version_enforced(activation_version_, context_));
+  }
+
+ private:
+  RingVersion policy_version_ = 0;
+  RingVersion activation_version_ = 0;
+};
+
+class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    const Settings settings = apply_setting_values(
+        state_.get_settings(), command_.only_raises
+                                   ? select_higher_values(state_.get_settings(), command_.values)
+                                   : command_.values);
+    if (settings != state_.get_settings()) {
+      builder.set_settings(settings);
+      return false;
+    }
+    committed_version_ = state_.get_version();
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return complete_if(command_.only_raises || has_heartbeats_from(committed_version_, context_));
+  }
+
+ private:
+  RingVersion committed_version_ = 0;
+};
+
+class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  bool add_changes(EntryBuilder& builder, TimePoint now) override {
+    if (!start_time_) {
+      nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), state_);
+      for (const NodeId node : nodes_) {
+        card_ids_[node] = state_.find_member(node)->card_id;
+      }
+      if (!is_forced()) {
+        check_controllers();
+        check_removal(nodes_, command_.mode, state_, context_.peers);
+      }
+      start_time_ = now;
+    }
+    if (is_forced() && !has_verified_silence(now)) {
+      return false;
+    }
+    return update_members(nodes_, builder, [&](Member& member) {
+      member.is_leaving = member.is_leaving || removes_members();
+      if (member.state != MemberState::kDead && is_forced()) {
+        member.state = MemberState::kDead;
+        member.failure_reason = "an operator removed it by force";
+      } else if (member.state != MemberState::kDead && member.role != MemberRole::kController) {
+        member.state = MemberState::kDraining;
+      }
+    });
+  }
+
+  Completion poll_completion(TimePoint now) override {
+    for (const NodeId node : nodes_) {
+      // The caller will stop the card, so an incarnation that has joined meanwhile counts too.
+      const Member* member =
+          removes_members() ? state_.find_member(node) : state_.find_card(card_ids_.at(node));
+      if (member == nullptr || (member->role == MemberRole::kController && !removes_members())) {
+        continue;
+      }
+      if (member->state == MemberState::kActive) {
+        throw std::invalid_argument(
+            fmt::format("another command resumed or restarted {}", format_member_name(*member)));
+      }
+      if (removes_members() ||
+          (member->state == MemberState::kDraining &&
+           !context_.membership.is_drained(*member, context_.rebalancer.get_summary(), now))) {
+        return std::nullopt;
+      }
+    }
+    return poll_balance(first_version_, context_);
+  }
+
+  std::set<NodeId> list_stopped_nodes() const override {
+    return is_forced() && !start_time_
+               ? select_nodes(command_.card_ids, command_.host, true, state_)
+               : std::set<NodeId>{};
+  }
+
+ private:
+  bool is_forced() const { return command_.mode == Mode::kForce; }
+  bool removes_members() const { return is_forced() || command_.mode == Mode::kRemove; }
+
+  void check_controllers() const {
+    for (const NodeId node : nodes_) {
+      const Member& member = *state_.find_member(node);
+      if (member.role == MemberRole::kController && member.state != MemberState::kDead &&
+          command_.mode != Mode::kRestart) {
+        throw std::invalid_argument(fmt::format(
+            "{} cannot be drained: stop it, then remove it by force", format_member_name(member)));
+      }
+    }
+  }
+
+  /// A card that is confirmed dead while it runs could give wrong verdicts, so listen for it first.
+  bool has_verified_silence(TimePoint now) const {
+    const Duration interval = state_.get_settings().heartbeat_interval;
+    bool has_live_member = false;
+    for (const NodeId node : nodes_) {
+      if (state_.is_confirmed_dead(node)) {
+        continue;
+      }
+      if (node == context_.config.member.node_id ||
+          context_.peers.get_record(node).last_message_time > *start_time_ + interval) {
+        throw std::invalid_argument(
+            fmt::format("{} is still running: stop it before a forced removal",
+                        format_member_name(*state_.find_member(node))));
+      }
+      has_live_member = true;
+    }
+    return !has_live_member || now >= *start_time_ + 3 * interval;
+  }
+
+  std::optional<TimePoint> start_time_;
+  std::set<NodeId> nodes_;
+  std::map<NodeId, CardId> card_ids_;
+};
+
+class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    const std::set<NodeId> nodes = select_nodes(command_.card_ids, command_.host, false, state_);
+    return update_members(nodes, builder, [](Member& member) {
+      if (member.state == MemberState::kDraining) {
+        member.state = MemberState::kActive;
+        member.is_leaving = false;
+      }
+    });
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return poll_balance(first_version_, context_);
+  }
+};
+
+class SetWeightOperation : public OperationBase<SetWeightCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    const Member& card = get_card(command_.card_id, state_);
+    if (card.role != MemberRole::kServiceCard) {
+      throw std::invalid_argument(
+          fmt::format("{} has no weight: it is not a service card", format_member_name(card)));
+    }
+    if (card.weight != command_.weight) {
+      check_weight_change(card.node_id, command_.weight, state_, context_.peers);
+    }
+    return update_members({card.node_id}, builder,
+                          [&](Member& member) { member.weight = command_.weight; });
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return poll_balance(first_version_, context_);
+  }
+};
+
+class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  bool add_changes(EntryBuilder& /*builder*/, TimePoint /*now*/) override { return true; }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    std::optional<RingVersion> first_join_version;
+    for (const CardId card_id : command_.card_ids) {
+      const Member* member = state_.find_card(card_id);
+      if (member == nullptr || !member->is_available()) {
+        return std::nullopt;
+      }
+      first_join_version =
+          std::min(first_join_version.value_or(member->joined_version), member->joined_version);
+    }
+    if (!is_policy_compiled(state_.get_active_policy().version, context_)) {
+      return std::nullopt;
+    }
+    return poll_balance(first_join_version.value_or(0), context_);
+  }
+};
+
+struct OperationFactory {
+  using Result = std::unique_ptr<AdminOperation>;
+
+  const ControllerContext& context;
+
+  Result operator()(GetStatusCommand /*command*/) const { return nullptr; }
+  Result operator()(LoadPolicyCommand command) const {
+    return std::make_unique<LoadPolicyOperation>(std::move(command), context);
+  }
+  Result operator()(SetSettingsCommand command) const {
+    return std::make_unique<SetSettingsOperation>(std::move(command), context);
+  }
+  Result operator()(RemoveCardsCommand command) const {
+    return std::make_unique<RemoveCardsOperation>(std::move(command), context);
+  }
+  Result operator()(ResumeCardsCommand command) const {
+    return std::make_unique<ResumeCardsOperation>(std::move(command), context);
+  }
+  Result operator()(SetWeightCommand command) const {
+    return std::make_unique<SetWeightOperation>(command, context);
+  }
+  Result operator()(WaitUntilBalancedCommand command) const {
+    return std::make_unique<WaitUntilBalancedOperation>(std::move(command), context);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<AdminOperation> make_admin_operation(AdminCommand command,
+                                                     const ControllerContext& context) {
+  return std::visit(OperationFactory{context}, std::move(command));
+}
+
+}  // namespace flowring

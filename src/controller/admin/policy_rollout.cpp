@@ -1,0 +1,58 @@
+#include "controller/admin/policy_rollout.h"
+
+#include <algorithm>
+
+namespace flowring {
+
+bool is_policy_compiled(RingVersion policy_version, const ControllerContext& context) {
+  const std::vector<Member>& members = context.state.get_members();
+  return std::all_of(members.begin(), members.end(), [&](const Member& member) {
+    return member.role != MemberRole::kServiceCard || !member.is_reachable() ||
+           context.peers.get_record(member.node_id).statistics.compiled_policy_version >=
+               policy_version;
+  });
+}
+
+bool is_version_enforced(RingVersion version, const ControllerContext& context) {
+  // A suspected owner can hold a lease until its retired copies are dropped (rule 3).
+  const auto& usage_by_node = context.rebalancer.get_summary().usage_by_node;
+  return std::all_of(usage_by_node.begin(), usage_by_node.end(), [&](const auto& item) {
+    const auto& [node, usage] = item;
+    return usage.owned_count + usage.open_transfer_count + usage.retired_owner_count == 0 ||
+           context.state.is_confirmed_dead(node) ||
+           context.peers.get_record(node).ring_version >= version;
+  });
+}
+
+bool PolicyActivator::add_activation(EntryBuilder& builder) {
+  const bool is_swept = poll_sweeps();
+  const RingVersion staged_version = context_.state.get_staged_policy().version;
+  if (staged_version == 0 || !is_policy_compiled(staged_version, context_)) {
+    return false;
+  }
+  if (is_swept && builder.is_empty()) {
+    builder.activate_policy();
+  }
+  return !is_swept;
+}
+
+bool PolicyActivator::poll_sweeps() {
+  const ClusterState& state = context_.state;
+  const RingVersion policy_version = state.get_active_policy().version;
+  const auto is_run_swept = [&](const AssignmentRun& run) {
+    const PeerRecord& owner = context_.peers.get_record(run.assignment.owner.holder);
+    // A card that is ahead of this controller may have skipped the run as no longer its own.
+    return owner.heartbeat_version <= state.get_version() &&
+           owner.statistics.swept_policy_version == policy_version &&
+           owner.statistics.swept_term >= run.assignment.term;
+  };
+  const bool is_swept = swept_policy_version_ == policy_version ||
+                        std::ranges::all_of(state.get_assignments().get_runs(), is_run_swept);
+  // An owner without a replica reports a sweep, but has yet to delete the records.
+  if (is_swept && !context_.rebalancer.is_degraded()) {
+    swept_policy_version_ = policy_version;
+  }
+  return is_swept;
+}
+
+}  // namespace flowring

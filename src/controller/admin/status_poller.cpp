@@ -1,0 +1,154 @@
+#include "controller/admin/status_poller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/report_codec.h"
+#include "controller/admin/hot_connections.h"
+#include "controller/failure/slow_cards.h"
+
+namespace flowring {
+namespace {
+
+/// Bounds the bytes per second of rule hits, whatever the number of cards and of polls.
+constexpr Duration kRuleHitIntervalPerMember = std::chrono::milliseconds(10);
+
+std::vector<MemberStatus>& get_role_list(ClusterStatus& status, MemberRole role) {
+  if (role == MemberRole::kServiceCard) {
+    return status.service_cards;
+  }
+  return role == MemberRole::kInterfaceCard ? status.interface_cards : status.controllers;
+}
+
+}  // namespace
+
+void StatusPoller::cancel_command(AdminCommandId id) {
+  std::erase(waiting_ids_, id);
+  std::erase(polling_ids_, id);
+}
+
+void StatusPoller::handle_probe_reply(NodeId sender, const proto::ProbeReply& reply) {
+  rule_hits_.add_increments(reply.rule_hits());  // Also those of a late reply.
+  if (reply.id() == poll_id_ && awaited_nodes_.erase(sender) != 0) {
+    statistics_by_node_[sender] = decode_statistics(reply.statistics());
+  }
+}
+
+TimePoint StatusPoller::process_timeouts(TimePoint now) {
+  if (polling_ids_.empty()) {
+    if (waiting_ids_.empty()) {
+      return TimePoint::max();
+    }
+    start_poll(now);
+  }
+  if (now < deadline_ &&
+      std::any_of(awaited_nodes_.begin(), awaited_nodes_.end(),
+                  [&](NodeId node) { return context_.state.is_reachable(node); })) {
+    return deadline_;
+  }
+  AdminResult result;
+  result.status = make_status(now);
+  for (const AdminCommandId id : std::exchange(polling_ids_, {})) {
+    result.id = id;
+    listener_.handle_admin_result(result);
+  }
+  return waiting_ids_.empty() ? TimePoint::max() : now;
+}
+
+void StatusPoller::start_poll(TimePoint now) {
+  const NodeId self = context_.config.member.node_id;
+  polling_ids_ = std::exchange(waiting_ids_, {});
+  deadline_ = now + context_.config.status_timeout;
+  statistics_by_node_ = {{self, session_.collect_statistics(true)}};
+  std::vector<NodeId> nodes;
+  for (const Member& member : context_.state.get_members()) {
+    if (context_.is_started() && member.state != MemberState::kDead && member.node_id != self &&
+        (!member.is_suspected || context_.peers.is_heard(member.node_id, now))) {
+      nodes.push_back(member.node_id);
+    }
+  }
+  awaited_nodes_ = {nodes.begin(), nodes.end()};
+  proto::ControlMessage message;
+  message.mutable_probe()->set_id(++poll_id_);
+  message.mutable_probe()->set_requests_statistics(true);
+  if (now >= next_rule_hit_time_) {
+    message.mutable_probe()->set_requests_rule_hits(true);
+    next_rule_hit_time_ = now + kRuleHitIntervalPerMember * std::ssize(nodes);
+  }
+  channel_.send_message(nodes, message);
+}
+
+ClusterStatus StatusPoller::make_status(TimePoint now) const {
+  const ClusterState& state = context_.state;
+  ClusterStatus status;
+  status.poll_time = deadline_ - context_.config.status_timeout;
+  status.is_store_available = store_.is_available(now);
+  status.is_rebalancing = !context_.is_started() || context_.rebalancer.is_rebalancing();
+  std::map<CardId, Member> members;
+  if (context_.is_started()) {
+    status.ring_version = state.get_version();
+    status.policy_version = state.get_active_policy().version;
+    status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
+    // The rebalancer's summary can lag one entry behind the members listed below.
+    status.degraded_partition_count = count_degraded_partitions(state);
+    status.is_rebalancing |= status.degraded_partition_count >
+                             context_.rebalancer.get_summary().degraded_partition_count;
+    status.lost_partition_count = state.get_lost_partition_count();
+    status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
+    status.same_host_partition_count = count_same_host_partitions(state);
+    for (const Member& member : state.get_members()) {
+      members[member.card_id] = member;
+    }
+  }
+  members.try_emplace(context_.config.member.card_id, make_member(context_.config.member));
+  for (const PeerRecord* joiner : context_.peers.list_joiners(now)) {
+    members.try_emplace(joiner->join_request->card_id, *joiner->join_request);
+  }
+  for (const auto& [card_id, member] : members) {
+    MemberStatus member_status = make_member_status(member, now);
+    status.connection_count += member_status.statistics.owned_record_count;
+    get_role_list(status, member.role).push_back(std::move(member_status));
+  }
+  mark_slow_cards(status);
+  status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
+  return status;
+}
+
+MemberStatus StatusPoller::make_member_status(const Member& member, TimePoint now) const {
+  const PeerRecord& record = context_.peers.get_record(member.node_id);
+  const auto polled = statistics_by_node_.find(member.node_id);
+  MemberStatus status;
+  status.member = member;
+  status.state = get_state_name(member, now);
+  status.failure_reason = member.failure_reason;
+  status.ring_version = member.node_id == context_.config.member.node_id
+                            ? context_.state.get_version()
+                            : record.ring_version;
+  status.is_leader = member.node_id == context_.state.get_leader();
+  status.is_fresh = polled != statistics_by_node_.end();
+  status.statistics = status.is_fresh ? polled->second : record.statistics;
+  if (!member.is_reachable() &&
+      (!status.is_fresh ||
+       !context_.rebalancer.get_summary().usage_by_node.contains(member.node_id))) {
+    status.statistics.owned_record_count = 0;
+    status.statistics.replica_record_count = 0;
+  }
+  return status;
+}
+
+std::string StatusPoller::get_state_name(const Member& member, TimePoint now) const {
+  if (member.state == MemberState::kDead) {
+    return "dead";
+  }
+  if (member.is_suspected) {
+    return "suspected";
+  }
+  if (member.state == MemberState::kDraining) {
+    return context_.membership.is_drained(member, context_.rebalancer.get_summary(), now)
+               ? "drained"
+               : "draining";
+  }
+  return member.joined_version == 0 ? "joining" : "active";
+}
+
+}  // namespace flowring

@@ -1,0 +1,167 @@
+#include "controller/failure/failure_detector.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+/// The share of the cards that the controller must hear to act on other cards' reports, and to act
+/// on silence alone. Below these, the controller is probably the one that is cut off.
+constexpr double kMinHeardFractionForReports = 1.0 / 3;
+constexpr double kMinHeardFractionForSilence = 0.5;
+
+std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
+
+}  // namespace
+
+void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
+  if (state_.is_confirmed_dead(reporter) || !state_.is_reachable(peer) || peer == self_ ||
+      peer == reporter) {
+    return;
+  }
+  rejoin_policy_.record_overdue_report(reporter, now);
+  verifier_.handle_overdue_report(reporter, peer, now);
+}
+
+void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {
+  if (stall_duration > state_.get_settings().heartbeat_timeout / 4) {
+    observation_time_ = now;
+  }
+  verifier_.handle_own_stall(stall_duration, now);
+}
+
+void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebalancing) {
+  if (!is_degraded) {
+    rejoin_policy_.limit_stall_allowance(is_rebalancing);
+    verifier_.reset_link_backoff();
+  }
+}
+
+void FailureDetector::update_histories(TimePoint now) {
+  std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+  for (const Member& member : state_.get_members()) {
+    histories_.try_emplace(member.node_id, History{now});
+  }
+}
+
+void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
+  update_histories(now);
+  verifier_.update_evidence(now);
+  add_deaths(builder);
+  for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
+    Member member = *builder.get_members().find_member(node);
+    member.is_suspected = true;
+    member.failure_reason = std::move(reason);
+    builder.update_member(std::move(member));
+  }
+  rejoin_policy_.add_rejoins(builder, now);
+}
+
+void FailureDetector::add_deaths(EntryBuilder& builder) const {
+  for (const Member& member : state_.get_members()) {
+    if (member.state != MemberState::kDead && member.node_id != self_ &&
+        peers_.get_record(member.node_id).has_exited) {
+      Member dead_member = member;
+      dead_member.state = MemberState::kDead;
+      dead_member.failure_reason = "its process exited";
+      builder.update_member(std::move(dead_member));
+    }
+  }
+}
+
+Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoint now) {
+  // When a cut heals, the cards are not all heard at once, and the old probes are still unanswered.
+  const double heard_fraction = compute_heard_fraction(members, now);
+  if (heard_fraction < kMinHeardFractionForSilence) {
+    observation_time_ = now;
+  }
+  if (heard_fraction < kMinHeardFractionForReports ||
+      (verifier_.has_reports() && host_monitor_.detect_isolation(members, now))) {
+    isolation_time_ = isolation_time_.value_or(now);
+    report_acceptance_time_ =
+        now + std::min(now - *isolation_time_, state_.get_settings().heartbeat_timeout / 2);
+    return {};
+  }
+  isolation_time_.reset();
+
+  Suspicions suspicions;
+  find_missing_heartbeats(members, now, suspicions);
+  const bool has_reports = now >= report_acceptance_time_ && verifier_.has_reports();
+  if (has_reports) {
+    verifier_.find_unanswered_probes(members, now, suspicions);
+  }
+  const Suspicions silent_members = suspicions;
+  find_one_way_members(members, now, suspicions);
+  if (has_reports) {
+    verifier_.find_failed_links(members, now, suspicions);
+    if (suspicions.size() > silent_members.size()) {
+      verifier_.raise_link_backoff();
+    }
+  }
+  for (const auto& [node, reason] : suspicions) {
+    rejoin_policy_.record_suspicion(node, silent_members.contains(node));
+  }
+  return suspicions;
+}
+
+double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {
+  const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
+  int card_count = 0;
+  int heard_count = 0;
+  for (const Member& member : members.get_members()) {
+    if (member.role != MemberRole::kController && member.is_reachable()) {
+      const bool is_silent = verifier_.has_unanswered_probe(member.node_id) &&
+                             peers_.get_record(member.node_id).last_message_time < recent_time;
+      ++card_count;
+      heard_count += peers_.is_heard(member.node_id, now) && !is_silent ? 1 : 0;
+    }
+  }
+  return card_count == 0 ? 0 : static_cast<double>(heard_count) / card_count;
+}
+
+void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePoint now,
+                                              Suspicions& suspicions) {
+  for (const Member& member : members.get_members()) {
+    if (!member.is_reachable() || member.node_id == self_) {
+      continue;
+    }
+    const Duration silence =
+        now - std::max({peers_.get_record(member.node_id).last_message_time,
+                        histories_.at(member.node_id).first_seen_time, observation_time_});
+    if (silence >= state_.get_settings().heartbeat_timeout + rejoin_policy_.get_stall_allowance()) {
+      suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
+    }
+  }
+}
+
+// Such a member sends heartbeats but need not get new entries, for which commands would wait.
+void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint now,
+                                           Suspicions& suspicions) {
+  int follower_majority = 0;
+  for (const Member& member : members.get_members()) {
+    if (member.role != MemberRole::kController && member.is_reachable()) {
+      follower_majority += peers_.is_following(member.node_id, now) ? 1 : -1;
+    }
+  }
+  for (const Member& member : members.get_members()) {
+    if (member.state == MemberState::kDead) {
+      continue;
+    }
+    std::optional<TimePoint>& loss_time = histories_.at(member.node_id).leader_loss_time;
+    if (follower_majority <= 0 || member.is_suspected ||
+        !peers_.get_record(member.node_id).is_seeking_leader) {
+      loss_time.reset();
+      continue;
+    }
+    loss_time = std::max(loss_time.value_or(now), observation_time_);
+    if (now - *loss_time >=
+        state_.get_settings().heartbeat_timeout + rejoin_policy_.get_stall_allowance()) {
+      suspicions.emplace(member.node_id, fmt::format("it has not heard the leader for {} ms",
+                                                     to_milliseconds(now - *loss_time)));
+    }
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "controller/failure/host_isolation_monitor.h"
+#include "controller/failure/rejoin_policy.h"
+#include "controller/failure/report_verifier.h"
+
+namespace flowring {
+
+/// Turns exits, overdue reports, probes and heartbeats into deaths, suspicions and rejoins. Only
+/// the leader has one. docs/protocol.md describes the rules.
+class FailureDetector {
+ public:
+  /// The references must outlive the detector. Silence before `now` does not count.
+  FailureDetector(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
+                  ControlChannel& channel, ProcessStateReader read_process_state, TimePoint now)
+      : self_(self),
+        state_(state),
+        peers_(peers),
+        rejoin_policy_(state, peers),
+        verifier_(self, state, peers, rejoin_policy_, channel, std::move(read_process_state)),
+        host_monitor_(self, state, peers, channel),
+        observation_time_(now) {}
+
+  /// Probes both cards.
+  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
+  void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
+    verifier_.handle_probe_reply(sender, probe_id, now);
+  }
+  /// Discounts the silence during `stall_duration`, in which the controller did not run.
+  void handle_own_stall(Duration stall_duration, TimePoint now);
+  /// Lowers the stall allowance as the cluster recovers. Call before update_members().
+  void handle_rebalance_progress(bool is_degraded, bool is_rebalancing);
+
+  /// Adds the member updates that are due. Until the log has them, each call adds them again.
+  void update_members(EntryBuilder& builder, TimePoint now);
+  /// Returns the first probe deadline after `now`.
+  TimePoint get_next_deadline(TimePoint now) const { return verifier_.get_next_deadline(now); }
+
+ private:
+  struct History {
+    TimePoint first_seen_time;
+    /// Since this time it has not heard the leader, although most cards have.
+    std::optional<TimePoint> leader_loss_time = std::nullopt;
+  };
+
+  void update_histories(TimePoint now);
+  void add_deaths(EntryBuilder& builder) const;
+  Suspicions find_suspicions(const MemberTable& members, TimePoint now);
+  double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
+  void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+
+  NodeId self_;
+  const ClusterState& state_;
+  const PeerRecordTable& peers_;
+  RejoinPolicy rejoin_policy_;
+  ReportVerifier verifier_;
+  HostIsolationMonitor host_monitor_;
+  /// Since this time the controller has led without a long stall.
+  TimePoint observation_time_;
+  /// Since this time the controller has heard too few cards to act on reports.
+  std::optional<TimePoint> isolation_time_;
+  /// After an isolation, reports cause no suspicion before this time.
+  TimePoint report_acceptance_time_ = TimePoint::min();
+  std::map<NodeId, History> histories_;
+};
+
+}  // namespace flowring

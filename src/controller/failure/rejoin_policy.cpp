@@ -1,0 +1,90 @@
+#include "controller/failure/rejoin_policy.h"
+
+#include <algorithm>
+
+namespace flowring {
+namespace {
+
+constexpr int kMaxBackoffExponent = 5;
+/// This many entries may be in transit to a card that rejoins.
+constexpr int kMaxMissingEntryCount = 4;
+/// The back-off ends when a card stays unsuspected for this multiple of `rejoin_delay`.
+constexpr int kBackoffResetFactor = 20;
+
+}  // namespace
+
+void RejoinPolicy::limit_stall_allowance(bool is_rebalancing) {
+  // The next failure is a single one, whose failover must end before packets time out.
+  const Duration limit =
+      is_rebalancing || has_returned_card_ ? state_.get_settings().max_hold / 4 : Duration{};
+  stall_allowance_ = std::min(stall_allowance_, limit);
+}
+
+void RejoinPolicy::raise_stall_allowance(const History& history) {
+  has_returned_card_ = true;
+  if (history.transition_version > allowance_version_) {
+    allowance_version_ = state_.get_version();
+    const Settings& settings = state_.get_settings();
+    stall_allowance_ = std::min(2 * (stall_allowance_ + settings.suspicion_timeout),
+                                kMaxStallAllowanceFactor * settings.heartbeat_timeout);
+  }
+}
+
+void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
+  std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+  const std::vector<Member>& members = builder.get_members().get_members();
+  const bool lacks_replica =
+      std::count_if(members.begin(), members.end(), [](const Member& member) {
+        return member.role == MemberRole::kServiceCard && member.is_reachable();
+      }) < 2;
+  has_returned_card_ = false;
+  for (const Member& member : state_.get_members()) {
+    if (member.state == MemberState::kDead) {
+      continue;
+    }
+    const History& history = track_suspicion(member, now);
+    if (!member.is_suspected || !peers_.is_following(member.node_id, now) ||
+        peers_.get_record(member.node_id).heartbeat_version < history.transition_version) {
+      continue;
+    }
+    if (member.role == MemberRole::kServiceCard && history.was_silent) {
+      raise_stall_allowance(history);
+    }
+    // A back-off is not worth refusing every new connection.
+    const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;
+    // A card that is still applying the entries that it missed would grant its leases late.
+    const bool is_current =
+        peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
+    if (is_needed || (is_current && has_backoff_elapsed(history, now))) {
+      Member rejoined_member = member;
+      rejoined_member.is_suspected = false;
+      rejoined_member.failure_reason.clear();
+      builder.update_member(std::move(rejoined_member));
+    }
+  }
+}
+
+const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member, TimePoint now) {
+  History& history = histories_[member.node_id];
+  if (history.is_suspected == member.is_suspected) {
+    return history;
+  }
+  if (member.is_suspected) {
+    const bool is_repeated =
+        history.transition_time > now - kBackoffResetFactor * state_.get_settings().rejoin_delay;
+    history.backoff_exponent =
+        is_repeated ? std::min(history.backoff_exponent + 1, kMaxBackoffExponent) : 0;
+  }
+  history.is_suspected = member.is_suspected;
+  history.transition_time = now;
+  history.transition_version = state_.get_version();
+  return history;
+}
+
+bool RejoinPolicy::has_backoff_elapsed(const History& history, TimePoint now) const {
+  const Duration delay = state_.get_settings().rejoin_delay;
+  return history.overdue_report_time < now - delay &&
+         now - history.transition_time >= delay * (1 << history.backoff_exponent);
+}
+
+}  // namespace flowring

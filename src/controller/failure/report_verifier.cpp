@@ -1,0 +1,265 @@
+#include "controller/failure/report_verifier.h"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/core.h>
+
+#include "controller/failure/link_cover.h"
+
+namespace flowring {
+namespace {
+
+/// A controller that always runs late must still finish a failover.
+constexpr int kMaxProbeExtensionCount = 2;
+
+}  // namespace
+
+void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
+  OverdueLink& link = links_.try_emplace({reporter, peer}, OverdueLink{now}).first->second;
+  if (is_stale(link, now)) {
+    link = {now};
+  }
+  link.last_report_time = now;
+
+  // The reporter has already waited one timeout, so a short probe suffices, unless the report comes
+  // from a suspected card or is contradicted by a recent reply.
+  const Duration timeout = state_.get_settings().suspicion_timeout;
+  const bool is_credible =
+      state_.is_reachable(reporter) && replies_[peer].last_time < now - timeout;
+  start_probe(peer, is_credible ? timeout / 4 : timeout, now);
+  if (Probe& probe = probes_.at(peer); !std::exchange(probe.is_reported, true)) {
+    // The probe wakes a sleeping card.
+    probe.was_runnable = read_process_state_(*state_.find_member(peer)) != ProcessState::kUnknown;
+  }
+  if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&
+      !std::exchange(probes_.at(peer).includes_siblings, true)) {
+    proto::ControlMessage message;
+    message.mutable_probe();  // Any reply shows that the host is up.
+    channel_.send_message(list_remote_siblings(peer), message);
+  }
+  start_probe(reporter, timeout, now);
+}
+
+std::vector<NodeId> ReportVerifier::list_remote_siblings(NodeId node) const {
+  const std::string& host = state_.find_member(node)->address.host;
+  std::vector<NodeId> siblings;
+  if (host != state_.find_member(self_)->address.host) {
+    for (const Member& member : state_.get_members()) {
+      if (member.address.host == host && member.node_id != node &&
+          member.role != MemberRole::kController && member.is_reachable()) {
+        siblings.push_back(member.node_id);
+      }
+    }
+  }
+  return siblings;
+}
+
+bool ReportVerifier::reports_many_hosts(NodeId reporter) const {
+  constexpr std::size_t kMaxCredibleHostCount = 2;
+  std::set<std::string_view> hosts;
+  for (auto link = links_.lower_bound({reporter, kNoNode});
+       link != links_.end() && link->first.first == reporter &&
+       hosts.size() <= kMaxCredibleHostCount;
+       ++link) {
+    if (const Member* peer = state_.find_member(link->first.second)) {
+      hosts.insert(peer->address.host);
+    }
+  }
+  return hosts.size() > kMaxCredibleHostCount;
+}
+
+void ReportVerifier::start_probe(NodeId node, Duration timeout, TimePoint now) {
+  const TimePoint deadline = now + rejoin_policy_.get_stall_allowance() + timeout;
+  const auto [position, is_new] =
+      probes_.try_emplace(node, Probe{last_probe_id_ + 1, now, deadline});
+  position->second.deadline = std::min(position->second.deadline, deadline);
+  if (is_new) {
+    proto::ControlMessage message;
+    message.mutable_probe()->set_id(++last_probe_id_);
+    channel_.send_message(node, message);
+  }
+}
+
+void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
+  const auto probe = probes_.find(sender);
+  if (probe == probes_.end() || probe->second.id != probe_id) {
+    return;
+  }
+  if (now - probe->second.send_time > state_.get_settings().suspicion_timeout / 4) {
+    replies_[sender].last_late_time = now;
+  }
+  probes_.erase(probe);
+  replies_[sender].last_time = now;
+}
+
+void ReportVerifier::handle_own_stall(Duration stall_duration, TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  if (stall_duration > settings.suspicion_timeout / 8) {
+    for (auto& [node, probe] : probes_) {
+      if (probe.extension_count++ < kMaxProbeExtensionCount) {
+        probe.deadline = std::max(probe.deadline, now + settings.suspicion_timeout / 4);
+      }
+    }
+  }
+}
+
+TimePoint ReportVerifier::get_next_deadline(TimePoint now) const {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& [node, probe] : probes_) {
+    if (probe.deadline > now) {
+      deadline = std::min(deadline, probe.deadline);
+    }
+  }
+  return deadline;
+}
+
+void ReportVerifier::update_evidence(TimePoint now) {
+  remove_stale_evidence(now);
+  update_answer_times();
+  extend_expired_probes(now);
+}
+
+bool ReportVerifier::is_stale(const OverdueLink& link, TimePoint now) const {
+  // A card repeats a report four times per timeout, and after any progress waits a whole timeout.
+  // Two stalls of a peer with one answer between them must not look like one failed link.
+  return now - link.last_report_time > state_.get_settings().suspicion_timeout * 3 / 4;
+}
+
+void ReportVerifier::remove_stale_evidence(TimePoint now) {
+  std::erase_if(links_, [&](const auto& item) {
+    return is_stale(item.second, now) || state_.is_confirmed_dead(item.first.first) ||
+           !state_.is_reachable(item.first.second);
+  });
+  std::set<NodeId> linked_nodes;
+  for (const auto& [nodes, link] : links_) {
+    linked_nodes.insert({nodes.first, nodes.second});
+  }
+  std::erase_if(probes_, [&](const auto& item) { return !linked_nodes.contains(item.first); });
+  std::erase_if(replies_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+}
+
+void ReportVerifier::update_answer_times() {
+  for (auto& [nodes, link] : links_) {
+    const auto [first_reply_time, last_reply_time] =
+        std::minmax(replies_[nodes.first].last_time, replies_[nodes.second].last_time);
+    if (!link.answer_time && first_reply_time >= link.first_report_time) {
+      link.answer_time = last_reply_time;
+    }
+  }
+}
+
+void ReportVerifier::extend_expired_probes(TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  for (auto& [node, probe] : probes_) {
+    if (now >= probe.deadline) {
+      const Duration delay =
+          std::min(channel_.get_queueing_delay(node), settings.suspicion_timeout);
+      probe.deadline =
+          std::max(probe.deadline, probe.send_time + settings.suspicion_timeout / 4 + delay);
+    }
+    if (now < probe.deadline || probe.runnable_extension >= settings.max_hold / 4 ||
+        !state_.is_reachable(node)) {
+      continue;
+    }
+    // A card that has only just begun to sleep may have sent a reply that is still unread.
+    const bool is_runnable =
+        read_process_state_(*state_.find_member(node)) == ProcessState::kRunnable;
+    if (std::exchange(probe.was_runnable, is_runnable) || is_runnable) {
+      probe.deadline = now + settings.suspicion_timeout / 4;
+      probe.runnable_extension += settings.suspicion_timeout / 4;
+    }
+  }
+}
+
+void ReportVerifier::find_unanswered_probes(const MemberTable& members, TimePoint now,
+                                            Suspicions& suspicions) const {
+  const auto is_unanswered = [&](NodeId node) {
+    const auto probe = probes_.find(node);
+    return probe != probes_.end() && now >= probe->second.deadline && members.is_reachable(node) &&
+           !suspicions.contains(node);
+  };
+  for (const auto& [nodes, link] : links_) {
+    const auto [reporter, peer] = nodes;
+    // Among hundreds of healthy cards, some always miss the short probe deadline.
+    if (is_unanswered(peer) &&
+        (now - probes_.at(peer).send_time >= state_.get_settings().suspicion_timeout ||
+         !reports_many_hosts(reporter))) {
+      suspicions[peer] =
+          fmt::format("{} reported it overdue by {} ms, and it did not answer a probe",
+                      format_member_name(*members.find_member(reporter)),
+                      state_.get_settings().suspicion_timeout / std::chrono::milliseconds(1));
+      find_silent_siblings(peer, members, suspicions);
+    }
+    if (is_unanswered(reporter)) {
+      suspicions[reporter] =
+          fmt::format("it reported {} overdue, but did not answer a probe itself",
+                      format_member_name(*members.find_member(peer)));
+    }
+  }
+}
+
+// One entry for a whole host keeps the repair from placing new replicas on its other cards.
+void ReportVerifier::find_silent_siblings(NodeId node, const MemberTable& members,
+                                          Suspicions& suspicions) const {
+  const TimePoint failure_time =
+      probes_.at(node).send_time - state_.get_settings().suspicion_timeout / 2;
+  const std::vector<NodeId> siblings = list_remote_siblings(node);
+  const auto is_silent = [&](NodeId sibling) {
+    return peers_.get_record(sibling).last_message_time < failure_time;
+  };
+  if (!probes_.at(node).includes_siblings ||
+      !std::all_of(siblings.begin(), siblings.end(), is_silent)) {
+    return;
+  }
+  for (const NodeId sibling : siblings) {
+    if (members.is_reachable(sibling)) {
+      suspicions.emplace(sibling, "no card of its host answered a probe");
+    }
+  }
+}
+
+bool ReportVerifier::has_stalled(NodeId node, TimePoint now) {
+  const Duration timeout = state_.get_settings().suspicion_timeout;
+  const auto probe = probes_.find(node);
+  return replies_[node].last_late_time > now - 2 * timeout ||
+         (probe != probes_.end() && now - probe->second.send_time > timeout / 4);
+}
+
+// The copies of a repair congest links, which then look failed and cause further repairs.
+Duration ReportVerifier::compute_congestion_allowance() const {
+  constexpr int kMaxExponent = 8;
+  const Settings& settings = state_.get_settings();
+  const int factor = (1 << 2 * std::clamp(link_suspicion_round_count_ - 1, 0, kMaxExponent)) - 1;
+  return std::min(factor * settings.suspicion_timeout,
+                  kMaxStallAllowanceFactor * settings.heartbeat_timeout);
+}
+
+void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now,
+                                       Suspicions& suspicions) {
+  const auto is_unsuspected = [&](NodeId node) {
+    return members.is_reachable(node) && !suspicions.contains(node);
+  };
+  const Duration confirmation_delay =
+      state_.get_settings().suspicion_timeout / 2 +
+      std::max(rejoin_policy_.get_stall_allowance(), compute_congestion_allowance());
+  std::vector<FailedLink> failed_links;
+  for (const auto& [nodes, link] : links_) {
+    if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
+      // A card that is short of CPU time explains its overdue links, but only for a while.
+      const bool is_explained = now - link.first_report_time < state_.get_settings().max_hold / 4 &&
+                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
+      failed_links.push_back({nodes.first, nodes.second,
+                              !is_explained && link.answer_time &&
+                                  link.last_report_time >= *link.answer_time + confirmation_delay});
+    }
+  }
+  for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {
+    suspicions[suspect.node] =
+        fmt::format("it answers probes, but its links to {} card(s), such as {}, are overdue",
+                    suspect.unreachable_peers.size(),
+                    format_member_name(*members.find_member(suspect.unreachable_peers.front())));
+  }
+}
+
+}  // namespace flowring

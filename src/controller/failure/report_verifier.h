@@ -1,0 +1,108 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/control_channel.h"
+#include "controller/failure/process_state.h"
+#include "controller/failure/rejoin_policy.h"
+
+namespace flowring {
+
+/// The reason for each member.
+using Suspicions = std::map<NodeId, std::string>;
+
+/// Probes both ends of each link that a card reports as overdue, and finds the end that has failed.
+/// Not thread-safe.
+class ReportVerifier {
+ public:
+  /// The references must outlive the verifier.
+  ReportVerifier(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
+                 const RejoinPolicy& rejoin_policy, ControlChannel& channel,
+                 ProcessStateReader read_process_state)
+      : self_(self),
+        state_(state),
+        peers_(peers),
+        rejoin_policy_(rejoin_policy),
+        channel_(channel),
+        read_process_state_(std::move(read_process_state)) {}
+
+  /// `reporter` must be a live member, and `peer` another, unsuspected one.
+  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
+  void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
+  /// Extends the probes after `stall_duration`, in which the controller did not run.
+  void handle_own_stall(Duration stall_duration, TimePoint now);
+  /// Makes further suspicions for failed links take longer, until reset_link_backoff().
+  void raise_link_backoff() { ++link_suspicion_round_count_; }
+  void reset_link_backoff() { link_suspicion_round_count_ = 0; }
+
+  /// Call before the methods below.
+  void update_evidence(TimePoint now);
+  bool has_reports() const { return !links_.empty(); }
+  bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
+  void find_unanswered_probes(const MemberTable& members, TimePoint now,
+                              Suspicions& suspicions) const;
+  /// Covers the links that `suspicions` does not explain yet.
+  void find_failed_links(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  /// Returns the first probe deadline after `now`.
+  TimePoint get_next_deadline(TimePoint now) const;
+
+ private:
+  struct Probe {
+    std::uint64_t id = 0;
+    TimePoint send_time;
+    TimePoint deadline;
+    int extension_count = 0;
+    Duration runnable_extension{};
+    /// Another card has reported it. The probe may be older, if the card was itself a reporter.
+    bool is_reported = false;
+    bool was_runnable = false;
+    /// The other cards of its host were probed at the same time.
+    bool includes_siblings = false;
+  };
+  struct OverdueLink {
+    TimePoint first_report_time;
+    TimePoint last_report_time = first_report_time;
+    /// When both cards had answered a probe.
+    std::optional<TimePoint> answer_time = std::nullopt;
+  };
+  struct Replies {
+    TimePoint last_time = TimePoint::min();
+    /// The last one that took so long that the member itself had stalled.
+    TimePoint last_late_time = TimePoint::min();
+  };
+
+  void start_probe(NodeId node, Duration timeout, TimePoint now);
+  /// Returns the other unsuspected cards of the host of `node`, unless this controller is there.
+  std::vector<NodeId> list_remote_siblings(NodeId node) const;
+  /// Returns whether `reporter` has overdue links to so many hosts that its own is the likely
+  /// cause.
+  bool reports_many_hosts(NodeId reporter) const;
+  bool is_stale(const OverdueLink& link, TimePoint now) const;
+  void remove_stale_evidence(TimePoint now);
+  void update_answer_times();
+  void extend_expired_probes(TimePoint now);
+  void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
+  bool has_stalled(NodeId node, TimePoint now);
+  Duration compute_congestion_allowance() const;
+
+  NodeId self_;
+  const ClusterState& state_;
+  const PeerRecordTable& peers_;
+  const RejoinPolicy& rejoin_policy_;
+  ControlChannel& channel_;
+  ProcessStateReader read_process_state_;
+  /// How often failed links caused suspicions since no partition was degraded.
+  int link_suspicion_round_count_ = 0;
+  std::map<NodeId, Replies> replies_;
+  /// The unanswered probes.
+  std::map<NodeId, Probe> probes_;
+  std::uint64_t last_probe_id_ = 0;
+  /// By (reporter, peer).
+  std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,55 @@
+#include "controller/log/store_request.h"
+
+#include <utility>
+
+#include "store/metadata_store.h"
+
+namespace flowring {
+namespace {
+
+void append_entry(MetadataStore& store, const StoreRequest& request, StoreResult& result) {
+  AppendResult append_result = store.append_entry(request.version, request.bytes);
+  result.error_message = std::move(append_result.error_message);
+  if (append_result.outcome == AppendOutcome::kConflict) {
+    result.outcome = StoreResult::Outcome::kConflict;
+  } else if (append_result.outcome == AppendOutcome::kUnknown) {
+    result.outcome = StoreResult::Outcome::kUnknown;
+  }
+}
+
+void read_log(MetadataStore& store, const StoreRequest& request, StoreResult& result) {
+  LogSuffix suffix = store.read_log(request.version);
+  result.last_version = static_cast<RingVersion>(suffix.last_index);
+  if (suffix.snapshot) {
+    result.snapshot = std::move(suffix.snapshot->bytes);
+  }
+  for (StoredValue& entry : suffix.entries) {
+    result.entries.push_back(std::move(entry.bytes));
+  }
+}
+
+}  // namespace
+
+StoreResult execute_store_request(MetadataStore& store, const StoreRequest& request) {
+  StoreResult result;
+  result.kind = request.kind;
+  try {
+    switch (request.kind) {
+      case StoreRequest::Kind::kAppend:
+        append_entry(store, request, result);
+        break;
+      case StoreRequest::Kind::kRead:
+        read_log(store, request, result);
+        break;
+      case StoreRequest::Kind::kSaveSnapshot:
+        store.save_snapshot(request.version, request.bytes);
+        break;
+    }
+  } catch (const StoreError& error) {
+    result.outcome = StoreResult::Outcome::kUnknown;
+    result.error_message = error.what();
+  }
+  return result;
+}
+
+}  // namespace flowring

@@ -1,0 +1,126 @@
+#include "controller/log/store_session.h"
+
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+
+namespace flowring {
+
+using Severity = ControllerEvent::Severity;
+
+bool StoreSession::is_available(TimePoint now) const {
+  return !unanswered_time_ ||
+         now - *unanswered_time_ < 3 * state_.get_settings().heartbeat_interval;
+}
+
+void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimePoint now) {
+  FLOWRING_CHECK(is_ready());
+  appended_entry_ = entry_bytes;
+  start_request({StoreRequest::Kind::kAppend, 0, std::move(entry_bytes), is_failover}, now);
+}
+
+void StoreSession::start_request(StoreRequest request, TimePoint now) {
+  request_version_ = request.version = state_.get_version() + 1;
+  unanswered_time_ = unanswered_time_.value_or(now);
+  listener_.start_store_request(std::move(request));
+}
+
+void StoreSession::save_snapshot(TimePoint now) {
+  if (is_saving_snapshot_ || now < earliest_snapshot_time_) {
+    return;
+  }
+  if (is_store_behind_) {
+    listener_.handle_event(
+        {Severity::kWarning,
+         fmt::format("the metadata store is behind ring_version={}; restoring it",
+                     state_.get_version())});
+  }
+  is_saving_snapshot_ = true;
+  snapshot_version_ = state_.get_version();
+  earliest_snapshot_time_ = now + state_.get_settings().heartbeat_interval;
+  listener_.start_store_request(
+      {StoreRequest::Kind::kSaveSnapshot, snapshot_version_, state_.serialize_snapshot()});
+}
+
+void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
+  if (result.kind == StoreRequest::Kind::kSaveSnapshot) {
+    is_saving_snapshot_ = false;
+    if (result.outcome == StoreResult::Outcome::kSuccess) {
+      is_store_behind_ = false;
+    } else {
+      listener_.handle_event(
+          {Severity::kWarning, "cannot save a snapshot: " + result.error_message});
+    }
+    return;
+  }
+  const RingVersion request_version = std::exchange(request_version_, std::nullopt).value();
+  if (result.outcome == StoreResult::Outcome::kUnknown) {
+    handle_failure(result.error_message, now);
+    return;
+  }
+
+  const RingVersion old_version = state_.get_version();
+  needs_read_ = result.outcome == StoreResult::Outcome::kConflict;
+  if (result.kind == StoreRequest::Kind::kRead) {
+    try {
+      apply_read_result(result, request_version, now);
+    } catch (const LogError& error) {
+      handle_failure(error.what(), now);
+      return;
+    }
+  } else if (!needs_read_ && request_version == old_version + 1) {
+    is_store_behind_ = false;
+    replicator_.apply_entry(std::exchange(appended_entry_, {}), now);
+  }
+  if (state_.get_version() != old_version && is_leader()) {
+    replicator_.publish_last_entry(now);
+  }
+  read_time_ = needs_read_ ? now : now + state_.get_settings().heartbeat_timeout;
+  unanswered_time_.reset();
+  if (std::exchange(has_reported_failure_, false)) {
+    listener_.handle_event({Severity::kInfo, "the metadata store is available again"});
+  }
+}
+
+void StoreSession::apply_read_result(const StoreResult& result, RingVersion request_version,
+                                     TimePoint now) {
+  // Other processes may have supplied some of these entries since the request.
+  auto version = static_cast<RingVersion>(result.last_version - result.entries.size());
+  if (!result.snapshot.empty() && version > state_.get_version()) {
+    replicator_.apply_snapshot(result.snapshot, now);
+    snapshot_version_ = version;
+  }
+  for (const std::string& entry : result.entries) {
+    if (++version > state_.get_version()) {
+      replicator_.apply_entry(entry, now);
+    }
+  }
+  has_read_store_ = true;
+  is_store_behind_ = result.last_version + 1 < request_version;
+}
+
+void StoreSession::handle_failure(const std::string& error_message, TimePoint now) {
+  needs_read_ = true;
+  read_time_ = now;
+  if (std::exchange(has_reported_failure_, true)) {
+    read_time_ += state_.get_settings().suspicion_timeout;
+  } else {
+    listener_.handle_event({Severity::kError, "metadata store request failed: " + error_message});
+  }
+}
+
+TimePoint StoreSession::process_timeouts(TimePoint now) {
+  if (is_leader() && !is_store_behind_ &&
+      state_.get_version() - snapshot_version_ >= config_.snapshot_interval) {
+    save_snapshot(now);
+  }
+  // The periodic read finds entries whose author died before it published them.
+  if (!request_version_ && now >= read_time_) {
+    start_request({StoreRequest::Kind::kRead, 0, {}}, now);
+  }
+  return request_version_ ? TimePoint::max() : read_time_;
+}
+
+}  // namespace flowring

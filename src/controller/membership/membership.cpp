@@ -1,0 +1,137 @@
+#include "controller/membership/membership.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace flowring {
+
+void Membership::handle_member_change(TimePoint now) {
+  std::erase_if(transitions_, [&](const auto& item) {
+    const Member* member = state_.find_member(item.first);
+    return member == nullptr || member->state != item.second.state;
+  });
+  std::erase_if(restarting_cards_, [&](NodeId node) {
+    const Member* member = state_.find_member(node);
+    return member == nullptr || member->state == MemberState::kActive || member->is_leaving;
+  });
+  for (const Member& member : state_.get_members()) {
+    if (member.state != MemberState::kActive) {
+      transitions_.try_emplace(member.node_id, Transition{member.state, now});
+    }
+    if (member.role == MemberRole::kServiceCard && member.state == MemberState::kDraining &&
+        !member.is_leaving) {
+      restarting_cards_.insert(member.node_id);
+    }
+  }
+}
+
+bool Membership::is_awaiting_restart(const MemberTable& members, TimePoint now) const {
+  // The other half of `max_hold` covers the detection of the fault, and the repair.
+  const auto has_just_stopped = [&](NodeId node) {
+    const PeerRecord& record = peers_.get_record(node);
+    // A card that is heard but does not hear the leader would extend the wait without limit.
+    return !members.is_reachable(node) && !record.is_seeking_leader &&
+           record.last_message_time > now - state_.get_settings().max_hold / 2;
+  };
+  const auto can_hold_copy = [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.is_reachable();
+  };
+  return std::any_of(restarting_cards_.begin(), restarting_cards_.end(), has_just_stopped) &&
+         std::count_if(members.get_members().begin(), members.get_members().end(), can_hold_copy) <
+             2;
+}
+
+void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
+  // Each new member gets a snapshot of up to a megabyte, and heartbeat replies queue behind them.
+  constexpr std::ptrdiff_t kMaxSnapshotsInFlight = 32;
+  const std::vector<Member>& members = state_.get_members();
+  auto snapshot_count = std::count_if(members.begin(), members.end(), [&](const Member& member) {
+    return member.is_reachable() && peers_.get_record(member.node_id).ring_version == 0 &&
+           peers_.is_heard(member.node_id, now);
+  });
+  for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+    if (snapshot_count >= kMaxSnapshotsInFlight) {
+      return;
+    }
+    Member member = *joiner->join_request;
+    if (const Member* predecessor = state_.find_card(member.card_id)) {
+      if (!can_replace(*predecessor, *joiner, now)) {
+        continue;
+      }
+      if (!predecessor->is_leaving) {
+        member.weight = predecessor->weight;  // An operator may have changed it.
+      }
+    }
+    builder.update_member(std::move(member));
+    ++snapshot_count;
+  }
+}
+
+// Admission confirms the predecessor's death, which ends the wait for its leases. So it must not
+// follow from the delayed request of an earlier incarnation, or from a card id that is used twice.
+bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner,
+                             TimePoint now) const {
+  if (predecessor.state == MemberState::kDead) {
+    return true;
+  }
+  return joiner.observed_version >= predecessor.joined_version &&
+         predecessor.node_id != state_.get_leader() &&
+         (joiner.join_request->address == predecessor.address ||
+          (predecessor.is_suspected && !peers_.is_heard(predecessor.node_id, now)));
+}
+
+std::string Membership::find_join_refusal(const PeerRecord& joiner) const {
+  const Member* predecessor = state_.find_card(joiner.join_request->card_id);
+  if (predecessor == nullptr || predecessor->state == MemberState::kDead) {
+    return {};
+  }
+  const TimePoint alive_time = predecessor->node_id == state_.get_leader()
+                                   ? joiner.last_message_time
+                                   : peers_.get_record(predecessor->node_id).last_message_time;
+  if (joiner.join_request->address == predecessor->address ||
+      alive_time < joiner.first_message_time + state_.get_settings().heartbeat_timeout) {
+    return {};
+  }
+  return fmt::format("card_id={} is in use by the running {} with pid={} on host {}",
+                     predecessor->card_id, to_string(predecessor->role), predecessor->pid,
+                     predecessor->address.host);
+}
+
+bool Membership::is_drained(const Member& member, const AssignmentSummary& summary,
+                            TimePoint now) const {
+  if (member.state != MemberState::kDraining) {
+    return false;
+  }
+  if (member.role == MemberRole::kServiceCard) {
+    return !summary.usage_by_node.contains(member.node_id);
+  }
+  // Its clients learn of the drain from the interface cards, and collect their last verdicts.
+  const Settings& settings = state_.get_settings();
+  return now - transitions_.at(member.node_id).time >=
+         2 * (settings.heartbeat_interval + settings.suspicion_timeout);
+}
+
+bool Membership::has_draining_member() const {
+  return std::ranges::any_of(
+      transitions_, [](const auto& item) { return item.second.state == MemberState::kDraining; });
+}
+
+void Membership::remove_unused_members(const AssignmentSummary& summary, EntryBuilder& builder,
+                                       TimePoint now) const {
+  for (const auto& [node, transition] : transitions_) {
+    const Member& member = *state_.find_member(node);
+    const bool is_unused =
+        member.state == MemberState::kDead
+            ? !summary.usage_by_node.contains(node) &&
+                  (member.is_leaving || state_.find_card(member.card_id) != &member ||
+                   now - transition.time >= state_.get_settings().dead_member_retention)
+            : member.is_leaving && is_drained(member, summary, now);
+    // This entry may have resumed the member.
+    if (is_unused && builder.get_members().find_member(node)->state == member.state) {
+      builder.remove_member(node);
+    }
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,93 @@
+#include "controller/membership/removal_check.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+std::vector<Member> list_available_members(const ClusterState& state, MemberRole role) {
+  std::vector<Member> members = state.get_members();
+  std::erase_if(
+      members, [&](const Member& member) { return member.role != role || !member.is_available(); });
+  return members;
+}
+
+std::ptrdiff_t count_reachable_interface_cards(const ClusterState& state) {
+  const std::vector<Member>& members = state.get_members();
+  return std::count_if(members.begin(), members.end(), [](const Member& member) {
+    return member.role == MemberRole::kInterfaceCard && member.is_reachable();
+  });
+}
+
+/// Checks that `cards` hold two copies of every record, shared by weight.
+void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
+                    const PeerRecordTable& peers) {
+  const std::uint64_t connection_count = peers.count_connections();
+  double total_weight = 0;
+  double max_weight = 0;
+  for (const Member& card : cards) {
+    total_weight += card.weight;
+    max_weight = std::max(max_weight, card.weight);
+  }
+  total_weight -= needs_spare_card ? max_weight : 0;
+  for (const Member& card : cards) {
+    const double share = std::min(1.0, 2 * card.weight / total_weight);
+    const auto record_count =
+        static_cast<std::uint64_t>(share * static_cast<double>(connection_count));
+    if (record_count > card.record_limit) {
+      throw std::invalid_argument(
+          fmt::format("too little capacity for {} connections: {} would hold {} records{}, above "
+                      "its record_limit={}",
+                      connection_count, format_member_name(card), record_count,
+                      needs_spare_card ? " with one card down" : "", card.record_limit));
+    }
+  }
+}
+
+}  // namespace
+
+void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
+                   const ClusterState& state, const PeerRecordTable& peers) {
+  const bool is_restart = mode == RemoveCardsCommand::Mode::kRestart;
+  const auto is_selected = [&](const Member& member) { return nodes.contains(member.node_id); };
+  // A suspected or draining card counts, since it would otherwise return to service.
+  const auto removes_role = [&](MemberRole role) {
+    return std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
+      return !state.is_confirmed_dead(node) && state.find_member(node)->role == role;
+    });
+  };
+  std::vector<Member> interface_cards = list_available_members(state, MemberRole::kInterfaceCard);
+  std::erase_if(interface_cards, is_selected);
+  // Only a sole interface card restarts with no other in service. If several stop together, none
+  // tells the clients, which then wait for one suspicion timeout per card.
+  const bool restarts_sole_card = is_restart && count_reachable_interface_cards(state) <= 1;
+  if (removes_role(MemberRole::kInterfaceCard) && interface_cards.empty() && !restarts_sole_card) {
+    throw std::invalid_argument("no active interface card would remain");
+  }
+  if (!removes_role(MemberRole::kServiceCard)) {
+    return;
+  }
+  std::vector<Member> service_cards = list_available_members(state, MemberRole::kServiceCard);
+  std::erase_if(service_cards, is_selected);
+  const std::size_t min_count = kMinServiceCardCount - (is_restart ? 1 : 0);
+  if (service_cards.size() < min_count) {
+    throw std::invalid_argument(
+        fmt::format("{} active service card(s) would remain, but at least {} are required",
+                    service_cards.size(), min_count));
+  }
+  check_capacity(service_cards, !is_restart, peers);
+}
+
+void check_weight_change(NodeId node, double weight, const ClusterState& state,
+                         const PeerRecordTable& peers) {
+  check_weight(weight);
+  std::vector<Member> cards = list_available_members(state, MemberRole::kServiceCard);
+  for (Member& card : cards) {
+    card.weight = card.node_id == node ? weight : card.weight;
+  }
+  check_capacity(cards, false, peers);
+}
+
+}  // namespace flowring

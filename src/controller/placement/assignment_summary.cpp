@@ -1,0 +1,65 @@
+#include "controller/placement/assignment_summary.h"
+
+#include <algorithm>
+
+namespace flowring {
+
+void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t count) {
+  if (assignment.term == 0) {
+    return;
+  }
+  const auto add_copy = [&](NodeId holder) {
+    if ((usage_by_node[holder].copy_count += count) == 0) {
+      usage_by_node.erase(holder);
+    }
+  };
+  const NodeId owner = assignment.owner.holder;
+  usage_by_node[owner].owned_count += count;
+  if (assignment.transfer_source != kNoNode) {
+    usage_by_node[assignment.transfer_source].open_transfer_count += count;
+    usage_by_node[owner].incoming_transfer_count += count;
+  }
+  for (const Copy& replica : assignment.replicas) {
+    if (assignment.owner.is_complete && !replica.is_complete) {
+      usage_by_node[owner].backfill_count += count;
+      usage_by_node[replica.holder].incoming_backfill_count += count;
+    }
+    add_copy(replica.holder);
+  }
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    usage_by_node[retired.copy.holder].retired_owner_count += retired.was_owner ? count : 0;
+    add_copy(retired.copy.holder);
+  }
+  add_copy(owner);
+}
+
+bool is_degraded(const Assignment& assignment, const ClusterState& state) {
+  const auto is_usable = [&](const Copy& copy) {
+    return copy.is_complete && state.is_reachable(copy.holder);
+  };
+  return std::count_if(assignment.replicas.begin(), assignment.replicas.end(), is_usable) <
+         (is_usable(assignment.owner) ? 1 : 2);
+}
+
+std::uint32_t count_degraded_partitions(const ClusterState& state) {
+  std::uint32_t count = 0;
+  for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
+    count += is_degraded(assignment, state) ? range.end - range.begin : 0;
+  }
+  return count;
+}
+
+std::uint32_t count_same_host_partitions(const ClusterState& state) {
+  std::uint32_t count = 0;
+  for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
+    const std::string& host = state.find_member(assignment.owner.holder)->address.host;
+    if (std::all_of(assignment.replicas.begin(), assignment.replicas.end(), [&](const Copy& copy) {
+          return state.find_member(copy.holder)->address.host == host;
+        })) {
+      count += range.end - range.begin;
+    }
+  }
+  return count;
+}
+
+}  // namespace flowring

@@ -1,0 +1,188 @@
+#include "controller/placement/move_steps.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace flowring {
+namespace {
+
+/// The pacing settings apply per this many partitions of a card, because the cards of a small
+/// cluster own many small partitions.
+constexpr std::uint32_t kPacingPartitionCount = 2048;
+/// The records in one card's open transfers, as the old owner or as the new one. Their packets wait
+/// while all their idle ages pass between the two cards.
+constexpr std::uint64_t kMaxTransferRecordCount = 24576;
+/// The same for a new owner that has long been the replica. It lacks the age of every record,
+/// whereas one with a recent backfill lacks few.
+constexpr std::uint64_t kMaxPromotionRecordCount = 4096;
+/// The records in one card's planned backfills. Until its turn, an incomplete replica only adds to
+/// the cost of each write.
+constexpr std::uint64_t kMaxBackfillRecordCount = 262144;
+
+/// Returns how many more planned backfills may be open in the whole cluster. This bounds the size
+/// of an entry and the copy traffic when hundreds of cards join together.
+std::int64_t compute_backfill_budget(const ClusterState& state, const AssignmentSummary& summary) {
+  constexpr std::int64_t kCardShareCount = 4;
+  std::int64_t open_count = 0;
+  for (const auto& [node, usage] : summary.usage_by_node) {
+    open_count += usage.backfill_count;
+  }
+  const std::int64_t limit = std::max<std::int64_t>(
+      state.get_settings().max_open_backfills,
+      kCardShareCount * state.get_partition_count() / std::ssize(summary.usage_by_node));
+  return limit - std::max<std::int64_t>(open_count - summary.degraded_partition_count, 0);
+}
+
+class MovePlanner {
+ public:
+  MovePlanner(const ClusterState& state, const PeerRecordTable& peers,
+              PromotionPacer& promotion_pacer, AssignmentSummary& summary, EntryBuilder& builder)
+      : state_(state),
+        peers_(peers),
+        promotion_pacer_(promotion_pacer),
+        summary_(summary),
+        builder_(builder) {}
+
+  /// Returns false if a limit on backfills has been reached.
+  bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
+    if (assignment.transfer_source != kNoNode || !state_.is_reachable(assignment.owner.holder)) {
+      return true;
+    }
+    PartitionStep step = select_step(assignment, target);
+    if (!can_apply_step(step, assignment, state_.get_member_table()) ||
+        (step.kind == StepKind::kAddReplica && peers_.get_record(step.node).ring_version == 0)) {
+      return true;
+    }
+    for (PartitionId partition = range.begin; partition < range.end; ++partition) {
+      if (builder_.has_step(partition)) {
+        continue;
+      }
+      if (!reserve_capacity(step, assignment)) {
+        return step.kind != StepKind::kAddReplica;
+      }
+      step.range = {partition, partition + 1};
+      builder_.add_step(step);
+    }
+    return true;
+  }
+
+ private:
+  /// The result's preconditions are false while the partition waits for a backfill.
+  PartitionStep select_step(const Assignment& assignment, const TargetRun& target) const {
+    const bool has_target = target.replica != kNoNode;
+    if (has_target && find_replica(assignment, target.owner) != nullptr) {
+      return {StepKind::kTransfer, {}, target.owner};
+    }
+    if (assignment.replicas.size() == 2) {
+      return {StepKind::kRemoveReplica, {}, select_surplus_replica(assignment, target)};
+    }
+    const bool needs_owner = has_target && assignment.owner.holder != target.owner;
+    return {StepKind::kAddReplica, {}, needs_owner ? target.owner : target.replica};
+  }
+
+  NodeId select_surplus_replica(const Assignment& assignment, const TargetRun& target) const {
+    const std::string& owner_host = state_.find_member(assignment.owner.holder)->address.host;
+    const auto get_rank = [&](const Copy& copy) {
+      const Member& member = *state_.find_member(copy.holder);
+      return std::tuple(copy.holder == target.replica, copy.is_complete,
+                        member.address.host != owner_host, member.is_available());
+    };
+    const Copy& first = assignment.replicas.front();
+    const Copy& second = assignment.replicas.back();
+    return get_rank(first) < get_rank(second) ? first.holder : second.holder;
+  }
+
+  /// Returns false if a pacing limit forbids `step` for one more partition.
+  bool reserve_capacity(const PartitionStep& step, const Assignment& assignment) {
+    if (step.kind == StepKind::kRemoveReplica) {
+      return true;
+    }
+    CardUsage& receiver = summary_.usage_by_node[step.node];
+    CardUsage& sender = summary_.usage_by_node.at(assignment.owner.holder);
+    return step.kind == StepKind::kTransfer ? reserve_transfer(sender, receiver, assignment)
+                                            : reserve_backfill(sender, receiver);
+  }
+
+  bool reserve_transfer(CardUsage& sender, CardUsage& receiver, const Assignment& assignment) {
+    const bool is_promotion = assignment.replicas.size() == 1;
+    if (sender.open_transfer_count >=
+            scale_limit(state_.get_settings().max_open_transfers, sender) ||
+        estimate_record_count(sender.open_transfer_count) >= kMaxTransferRecordCount ||
+        estimate_record_count(receiver.incoming_transfer_count) >=
+            (is_promotion ? kMaxPromotionRecordCount : kMaxTransferRecordCount) ||
+        (is_promotion && !reserve_network_time(assignment))) {
+      return false;
+    }
+    ++sender.open_transfer_count;
+    ++receiver.incoming_transfer_count;
+    return true;
+  }
+
+  bool reserve_network_time(const Assignment& assignment) {
+    const NodeId owner = assignment.owner.holder;
+    const auto record_count = static_cast<std::int64_t>(estimate_record_count(1));
+    return state_.find_member(owner)->address.host ==
+               state_.find_member(assignment.replicas.front().holder)->address.host ||
+           promotion_pacer_.try_reserve_time(
+               owner, record_count * peers_.get_record(owner).statistics.network_entry_interval);
+  }
+
+  bool reserve_backfill(CardUsage& sender, CardUsage& receiver) {
+    if (sender.backfill_count >= scale_limit(state_.get_settings().max_open_backfills, sender) ||
+        estimate_record_count(receiver.incoming_backfill_count) >= kMaxBackfillRecordCount ||
+        backfill_budget_-- <= 0) {
+      return false;
+    }
+    ++sender.backfill_count;
+    ++receiver.incoming_backfill_count;
+    return true;
+  }
+
+  std::uint64_t estimate_record_count(std::uint32_t partition_count) const {
+    return connection_count_ * partition_count / state_.get_partition_count();
+  }
+
+  std::uint32_t scale_limit(std::uint32_t setting, const CardUsage& owner) const {
+    const auto mean_count =
+        static_cast<std::uint32_t>(state_.get_partition_count() / summary_.usage_by_node.size());
+    return setting * ((std::max(owner.owned_count, mean_count) - 1) / kPacingPartitionCount + 1);
+  }
+
+  const ClusterState& state_;
+  const PeerRecordTable& peers_;
+  PromotionPacer& promotion_pacer_;
+  AssignmentSummary& summary_;
+  EntryBuilder& builder_;
+  std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
+  std::uint64_t connection_count_ = peers_.count_connections();
+};
+
+}  // namespace
+
+bool is_at_target(const Assignment& assignment, const TargetRun& target) {
+  const bool is_settled = assignment.transfer_source == kNoNode &&
+                          assignment.replicas.size() <= 1 &&
+                          (assignment.replicas.empty() || assignment.replicas.front().is_complete);
+  // With fewer than two available cards, no move can improve the placement.
+  return is_settled &&
+         (target.replica == kNoNode || (assignment.owner.holder == target.owner &&
+                                        find_replica(assignment, target.replica) != nullptr));
+}
+
+void add_move_steps(const ClusterState& state, const TargetMap& targets,
+                    const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
+                    PromotionPacer& promotion_pacer, AssignmentSummary& summary,
+                    EntryBuilder& builder) {
+  MovePlanner planner(state, peers, promotion_pacer, summary, builder);
+  for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
+    const auto partition = static_cast<PartitionId>(index);
+    const AssignmentRun& run = state.get_assignments().get_run(partition);
+    const TargetRun& target = targets.get_runs({partition, partition + 1}).front();
+    const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
+    // The partitions of a target run start their moves in order, so the rest would be refused too.
+    const bool has_capacity = planner.add_next_step(range, run.assignment, target);
+    index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/placement/assignment_tracker.h"
+#include "controller/placement/promotion_pacer.h"
+#include "controller/placement/report_queue.h"
+#include "controller/placement/ring_manager.h"
+#include "controller/placement/target_map.h"
+
+namespace flowring {
+
+/// Decides all partition steps of a started cluster, and measures each rebalance.
+class Rebalancer {
+ public:
+  /// The references must outlive the rebalancer.
+  Rebalancer(const ClusterState& state, const PeerRecordTable& peers, RingManager& ring_manager)
+      : state_(state), peers_(peers), ring_manager_(ring_manager), reports_(state, peers) {}
+
+  ReportQueue& get_report_queue() { return reports_; }
+
+  /// Adds the steps that take failed cards out of the assignments.
+  void add_failover_steps(EntryBuilder& builder);
+  /// Adds new tokens, the answers to reports, and if `allows_moves` the next steps of moves.
+  void add_planned_steps(EntryBuilder& builder, bool allows_moves, TimePoint now);
+  /// Returns whether a planned step waits only for time to pass.
+  bool has_deferred_step(TimePoint now) const {
+    return promotion_pacer_.has_deferred_transfer(now);
+  }
+  /// Call it with the outcome of each append.
+  void handle_append_result(bool is_committed);
+
+  void handle_state_change(const StateChange& change) { tracker_.record_change(change); }
+  /// Brings the getters below up to date with the state. Call it before adding steps.
+  void update_progress(TimePoint now);
+  const AssignmentSummary& get_summary() const { return tracker_.get_summary(); }
+  std::uint32_t get_moving_partition_count() const { return moving_partition_count_; }
+  bool is_degraded() const { return get_summary().degraded_partition_count != 0; }
+  bool is_rebalancing() const { return is_rebalancing_; }
+  /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
+  RebalanceSummary summarize_rebalance(RingVersion first_version) const;
+
+ private:
+  const ClusterState& state_;
+  const PeerRecordTable& peers_;
+  RingManager& ring_manager_;
+  ReportQueue reports_;
+  TargetMap targets_;
+  /// At this version no failover step was possible.
+  RingVersion repaired_version_ = 0;
+  PromotionPacer promotion_pacer_;
+
+  RingVersion progress_version_ = 0;
+  AssignmentTracker tracker_{state_};
+  std::uint32_t moving_partition_count_ = 0;
+  bool is_rebalancing_ = false;
+
+  // The current or latest rebalance.
+  TimePoint start_time_;
+  TimePoint end_time_;
+  RingVersion end_version_ = 0;
+  std::uint64_t initial_copied_record_count_ = 0;
+  std::vector<NodeId> initial_owners_;
+  std::uint64_t moved_record_count_ = 0;
+  std::uint64_t uncommitted_moved_record_count_ = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,56 @@
+#include "controller/placement/target_map.h"
+
+#include <algorithm>
+
+#include "ring/placement.h"
+
+namespace flowring {
+
+std::vector<Member> list_service_cards(const MemberTable& members) {
+  std::vector<Member> cards;
+  for (const Member& member : members.get_members()) {
+    if (member.role == MemberRole::kServiceCard && members.find_card(member.card_id) == &member) {
+      cards.push_back(member);
+    }
+  }
+  return cards;
+}
+
+void TargetMap::update_targets(const MemberTable& members, const std::vector<Token>& tokens,
+                               std::uint32_t partition_count) {
+  std::vector<Member> service_cards = list_service_cards(members);
+  if (!runs_.empty() && service_cards == service_cards_ && tokens == tokens_) {
+    return;
+  }
+  service_cards_ = std::move(service_cards);
+  tokens_ = tokens;
+  ++generation_;
+
+  std::vector<RingCard> ring_cards;
+  std::vector<CardId> down_card_ids;
+  for (const Member& card : service_cards_) {
+    ring_cards.push_back(make_ring_card(card));
+    if (!card.is_available()) {
+      down_card_ids.push_back(card.card_id);
+    }
+  }
+  const auto get_node = [&](CardId card_id) {
+    return card_id == kNoCard ? kNoNode : members.find_card(card_id)->node_id;
+  };
+  runs_.clear();
+  for (const auto& [begin, end, cards] :
+       compute_placement_runs(ring_cards, tokens, partition_count, down_card_ids)) {
+    runs_.push_back({{begin, end}, get_node(cards.owner), get_node(cards.replica)});
+  }
+}
+
+std::span<const TargetRun> TargetMap::get_runs(PartitionRange range) const {
+  const auto first = std::partition_point(runs_.begin(), runs_.end(), [&](const TargetRun& run) {
+    return run.range.end <= range.begin;
+  });
+  const auto last = std::partition_point(
+      first, runs_.end(), [&](const TargetRun& run) { return run.range.begin < range.end; });
+  return {first, last};
+}
+
+}  // namespace flowring

@@ -1,0 +1,69 @@
+#include "service/admission/address_sketch.h"
+
+#include <bit>
+#include <numeric>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kRowSize = 4096;
+constexpr std::int32_t kMaxCounter = 1 << 30;
+
+/// Each interval removes 1/32 of every counter, or 1/128 in a slow decay.
+constexpr Duration kDecayInterval = std::chrono::milliseconds(125);
+constexpr int kDecayShift = 5;
+constexpr int kSlowDecayShift = 7;
+/// After a longer time without use, the sketch restarts from zero.
+constexpr Duration kMaxIdleDuration = std::chrono::seconds(4);
+
+/// Separates the sketch's key from those that FlowHasher derives.
+constexpr std::uint64_t kKeyLabel = 0x736B65746368;
+
+__m128i derive_key(const HashKey& hash_key) {
+  return Aes128(std::bit_cast<__m128i>(hash_key))
+      .encrypt_block(FlowHasher::make_block(kKeyLabel, kKeyLabel));
+}
+
+}  // namespace
+
+AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_key)) {}
+
+AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) const {
+  const auto words = std::bit_cast<std::array<std::uint32_t, kRowCount>>(
+      cipher_.encrypt_block(FlowHasher::make_block(key.prefix, key.domain)));
+  CounterIndexes indexes{};
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    indexes[row] = static_cast<std::uint16_t>(row * kRowSize + words[row] % kRowSize);
+  }
+  return indexes;
+}
+
+void AddressSketch::run_decay_steps(DecayPolicy policy, TimePoint now) {
+  if (next_decay_time_ < now - kMaxIdleDuration) {
+    counters_.assign(kRowCount * kRowSize, 0);
+    next_decay_time_ = now + kDecayInterval;
+  }
+  // Each connection is in every row twice: for its source and for its destination.
+  const std::int64_t row_sum = std::transform_reduce(
+      counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0}, std::plus(),
+      [](std::int64_t counter) { return std::max<std::int64_t>(counter, 0); });
+  const bool is_decaying = row_sum >= 2 * policy.retained_count * kCountUnit;
+  const int shift = policy.is_slow ? kSlowDecayShift : kDecayShift;
+  mean_counter_ = static_cast<std::int32_t>(row_sum / kRowSize);
+  for (; next_decay_time_ <= now; next_decay_time_ += kDecayInterval) {
+    if (is_decaying) {
+      for (std::int32_t& counter : counters_) {
+        counter -= (counter + (1 << shift) - 1) >> shift;
+      }
+    }
+  }
+}
+
+void AddressSketch::add_to_counters(const CounterIndexes& indexes, int count, bool is_signed) {
+  const std::int32_t min_counter = is_signed ? -kMaxCounter : 0;
+  for (const std::uint16_t index : indexes) {
+    counters_[index] = std::clamp(counters_[index] + count * kCountUnit, min_counter, kMaxCounter);
+  }
+}
+
+}  // namespace flowring

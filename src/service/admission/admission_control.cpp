@@ -1,0 +1,158 @@
+#include "service/admission/admission_control.h"
+
+#include <cmath>
+#include <map>
+#include <utility>
+
+#include "service/maintenance/sweep_pacer.h"
+
+namespace flowring {
+namespace {
+
+constexpr double kRecordsPerConnection = 2 * kRecordLimitHeadroom;
+constexpr double kCapacityReductionPerSecond = 0.005;
+constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
+
+/// An address is heavy once its count reaches the room over this divisor. The threshold falls with
+/// the room, so any number of heavy addresses leave some of it to the others.
+constexpr std::int64_t kHeavyRoomDivisor = 16;
+
+/// While the card is falling behind, an address is heavy from this count in the whole cluster. A
+/// flood is admitted up to it at once, so it must not grow with the number of cards.
+constexpr double kClusterOverloadHeavyCount = 16384;
+/// The range of the share of that count for a card with the mean number of partitions.
+constexpr double kMinMeanOverloadHeavyCount = 256;
+constexpr double kMaxMeanOverloadHeavyCount = 2048;
+/// The sampling noise of other addresses stays below the sketch's mean count over this divisor.
+constexpr std::int64_t kSamplingNoiseDivisor = 4;
+/// A card with very few partitions still needs several samples to find a heavy address.
+constexpr double kMinOverloadHeavyCount = 128;
+/// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
+constexpr std::uint32_t kOverloadSamplePeriod = 16;
+
+/// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
+constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
+
+/// Returns the connections that the cluster holds without its largest card. A dead card counts
+/// while it is listed, so a failure does not change the quota.
+double compute_cluster_capacity(std::span<const Member> members) {
+  std::map<CardId, std::uint64_t> record_limits;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard) {
+      record_limits[member.card_id] = member.record_limit;
+    }
+  }
+  double total_limit = 0;
+  double max_limit = 0;
+  for (const auto& [card_id, record_limit] : record_limits) {
+    total_limit += static_cast<double>(record_limit);
+    max_limit = std::max(max_limit, static_cast<double>(record_limit));
+  }
+  return (total_limit - max_limit) / kRecordsPerConnection;
+}
+
+}  // namespace
+
+void AdmissionControl::update_capacity(std::span<const Member> members,
+                                       std::uint32_t partition_count, TimePoint now) {
+  reduce_capacity(now);
+  min_partition_count_ = static_cast<std::uint32_t>(partition_count / (4 * members.size() + 1));
+  const auto card_count = std::ranges::count_if(members, [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
+  });
+  const double card_share = 1 / std::max(static_cast<double>(card_count), 1.0);
+  partition_heavy_count_ = std::clamp(kClusterOverloadHeavyCount * card_share,
+                                      kMinMeanOverloadHeavyCount, kMaxMeanOverloadHeavyCount) /
+                           (partition_count * card_share);
+  target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
+  partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
+  next_quota_update_time_ = TimePoint::min();
+}
+
+void AdmissionControl::reduce_capacity(TimePoint now) {
+  const double elapsed_s = to_seconds(now - std::exchange(capacity_update_time_, now));
+  partition_capacity_ =
+      std::max(target_partition_capacity_,
+               partition_capacity_ * (1 - kCapacityReductionPerSecond * elapsed_s));
+}
+
+std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
+  return static_cast<std::int64_t>(
+      std::ceil(partition_capacity_ * std::max(partition_count, min_partition_count_) *
+                settings_.unconfirmed_quota_percent * 0.01));
+}
+
+// A repair restarts the idle timers of a flood that repeats its tuples (rule 9), so the repaired
+// partitions come to hold more than their share of it. The card that they return to would refuse
+// every connection until they expire. So a change of ownership restores the reserved room, by at
+// most one quota, until the sweep has deleted the records of that time.
+void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
+  next_quota_update_time_ = now + kQuotaUpdateInterval;
+  reduce_capacity(now);
+  quota_ = get_quota(occupancy.owned_partition_count);
+  if (occupancy.owned_partition_count != owned_partition_count_) {
+    owned_partition_count_ = occupancy.owned_partition_count;
+    inherited_count_ = quota_;
+    const Timeouts& timeouts = settings_.timeouts;
+    inheritance_end_time_ =
+        now + SweepPacer::kMaxPassDuration +
+        std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
+  }
+  const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
+  inherited_count_ =
+      now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
+  update_overload_heavy_count(now);
+}
+
+// Every partition must admit equally much of a flood, or the cards' records become uneven. A
+// partition that moves during a flood has had its initial part. So the threshold then follows the
+// partitions as slowly as the counts decay, and only the rate of admission changes.
+void AdmissionControl::update_overload_heavy_count(TimePoint now) {
+  const double target_count = partition_heavy_count_ * owned_partition_count_;
+  const Duration elapsed = now - std::min(std::exchange(heavy_count_update_time_, now), now);
+  const double fraction =
+      backlog_.is_flood_refused(now)
+          ? std::min(to_seconds(elapsed) / to_seconds(AddressSketch::kSlowTimeConstant), 1.0)
+          : 1.0;
+  overload_heavy_count_ =
+      std::max(std::lerp(overload_heavy_count_, target_count, fraction), kMinOverloadHeavyCount);
+}
+
+AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
+  if (now >= next_quota_update_time_ || occupancy.owned_partition_count != owned_partition_count_)
+      [[unlikely]] {
+    update_quota(occupancy, now);
+  }
+  backlog_.record_replica_backlog(occupancy.replica_backlog);
+  Limit limit;
+  sample_period_ = 0;
+  retained_count_ = 0;
+  if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
+    const bool refuses_all =
+        level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
+    limit.address_count = refuses_all ? 0
+                                      : static_cast<std::int64_t>(overload_heavy_count_) +
+                                            sketch_.get_mean_count() / kSamplingNoiseDivisor;
+    sample_period_ = kOverloadSamplePeriod;
+  }
+
+  const std::int64_t quota_room = get_quota_room(occupancy);
+  // Half of the free records are for the replicas of other cards' connections.
+  const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
+  const std::int64_t room = std::min(quota_room, table_room);
+  if (room * kCountingRoomDivisor > quota_) [[likely]] {
+    return limit;
+  }
+  sample_period_ = 1;
+  if (room * kReservedRoomDivisor <= quota_) {
+    // Counts that decayed faster than their records expire would let a flood use up the room.
+    retained_count_ = occupancy.unconfirmed_count / 2;
+    const std::int64_t room_share = (room + kHeavyRoomDivisor - 1) / kHeavyRoomDivisor;
+    if (room_share < limit.address_count) {
+      limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};
+    }
+  }
+  return limit;
+}
+
+}  // namespace flowring

@@ -1,0 +1,169 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "cluster/member.h"
+#include "conntrack/tracker.h"
+#include "service/admission/address_sketch.h"
+#include "service/admission/backlog_monitor.h"
+#include "service/admission/heavy_address_cache.h"
+
+namespace flowring {
+
+/// What a card holds when it decides on a new connection.
+struct Occupancy {
+  std::uint32_t owned_partition_count = 0;
+  /// In the owned partitions.
+  std::int64_t unconfirmed_count = 0;
+  /// Owned and replica records together.
+  std::uint64_t free_record_count = 0;
+  /// The creations that the connection's replica, if it is answering, has yet to acknowledge.
+  std::uint32_t replica_backlog = 0;
+};
+
+/// Decides which new connections an owner refuses when it is short of room or time: first those
+/// whose source or destination has many recent connections that were never confirmed. It evicts
+/// nothing, and does not use the sketch while room and time are ample. Not thread-safe.
+/// See docs/overload.md.
+class AdmissionControl {
+ public:
+  /// `settings` and `backlog` must outlive the object.
+  AdmissionControl(const HashKey& hash_key, const Settings& settings, BacklogMonitor& backlog)
+      : settings_(settings), backlog_(backlog), sketch_(hash_key) {}
+
+  /// Derives the cluster's capacity, of which the quota is a share. Call it when members change.
+  void update_capacity(std::span<const Member> members, std::uint32_t partition_count,
+                       TimePoint now);
+
+  /// Returns why `request` must not create an unconfirmed record, or counts it as admitted.
+  template <typename Address>
+  std::optional<Reason> admit_connection(const Request<Address>& request,
+                                         const Occupancy& occupancy, TimePoint now) {
+    const Limit limit = compute_limit(occupancy, now);
+    const int weight = get_sample_weight(request.hash);
+    if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
+      return std::nullopt;
+    }
+    decay_counts(now);
+    // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
+    if (check_heavy_addresses(request, limit, now) &&
+        !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
+      full_check_end_time_ = now + kFullCheckDuration;
+      if (limit.reason == Reason::kOverload) {
+        backlog_.record_refusal(now);
+      }
+      return limit.reason;
+    }
+    // Only admitted connections are counted. A refused one can never be confirmed, so counting it
+    // would keep a popular address heavy forever after one refusal.
+    if (weight != 0) {
+      sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room());
+    }
+    return std::nullopt;
+  }
+
+  /// Call it when `request` changes a live record from `before` to `after`.
+  template <typename Address>
+  void record_transition(const Request<Address>& request, const RecordValue& before,
+                         const RecordValue& after, TimePoint now) {
+    const int weight = get_sample_weight(request.hash);
+    if (weight != 0 && is_unconfirmed(before.state) &&
+        (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
+      decay_counts(now);
+      sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
+                        has_ample_room());
+    }
+  }
+
+  const HeavyAddressCache& get_heavy_addresses() const { return heavy_addresses_; }
+
+  /// Returns how many unconfirmed records the owner of `partition_count` partitions may hold.
+  std::int64_t get_quota(std::uint32_t partition_count) const;
+
+ private:
+  // Fractions of the quota. The room is the number of connections that can still be admitted.
+  /// Below this room, the sketch counts every connection.
+  static constexpr std::int64_t kCountingRoomDivisor = 2;
+  /// Below this room, heavy addresses are refused.
+  static constexpr std::int64_t kReservedRoomDivisor = 8;
+  /// Below this room, that includes their re-sent packets.
+  static constexpr std::int64_t kResentRoomDivisor = 32;
+  static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
+  /// With ample room, this many confirmations offset one more connection. A popular server then
+  /// stays light through the burst that follows a stall of up to 0.5 s.
+  static constexpr int kCreditDivisor = 8;
+
+  /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
+  struct Limit {
+    std::int64_t address_count = INT64_MAX;
+    Reason reason = Reason::kOverload;
+  };
+
+  bool has_ample_room() const { return sample_period_ != 1; }
+  /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
+  void decay_counts(TimePoint now) {
+    sketch_.decay_counts({retained_count_, has_ample_room() && now < full_check_end_time_}, now);
+  }
+  /// Returns how many connections the one with `hash` represents in the sketch.
+  int get_sample_weight(FlowHash hash) const {
+    return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
+  }
+  /// Returns true if an address has reached `limit`, and caches it. The destination comes first: in
+  /// a flood with spoofed sources, only its counters are in the CPU's cache.
+  template <typename Address>
+  bool check_heavy_addresses(const Request<Address>& request, Limit limit, TimePoint now) {
+    const auto check_address = [&](bool is_source) {
+      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), is_source);
+      const bool is_heavy =
+          sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
+      if (is_heavy) {
+        heavy_addresses_.add_address(address, limit.reason, now);
+      }
+      return is_heavy;
+    };
+    return limit.address_count <= 0 || check_address(false) || check_address(true);
+  }
+  std::int64_t get_quota_room(const Occupancy& occupancy) const {
+    return quota_ + inherited_count_ - occupancy.unconfirmed_count;
+  }
+  /// Also sets `sample_period_` and `retained_count_`.
+  Limit compute_limit(const Occupancy& occupancy, TimePoint now);
+  void reduce_capacity(TimePoint now);
+  void update_quota(const Occupancy& occupancy, TimePoint now);
+  void update_overload_heavy_count(TimePoint now);
+
+  const Settings& settings_;
+  BacklogMonitor& backlog_;
+  /// The sketch counts one connection in this many: a power of two, or 0 for none.
+  std::uint32_t sample_period_ = 0;
+  /// See AddressSketch::DecayPolicy.
+  std::int64_t retained_count_ = 0;
+  /// Shortly after a refusal, the connections outside the sample are checked too.
+  TimePoint full_check_end_time_ = TimePoint::min();
+  /// Connections per partition. After a card is removed it falls slowly to the target, so that the
+  /// records admitted under the old quota expire before they can exceed the new one.
+  double partition_capacity_ = 0;
+  double target_partition_capacity_ = 0;
+  TimePoint capacity_update_time_;
+  /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
+  /// handshakes cannot exhaust it.
+  std::uint32_t min_partition_count_ = 0;
+  /// What each owned partition adds to the target of `overload_heavy_count_`.
+  double partition_heavy_count_ = 0;
+  /// Of `owned_partition_count_` partitions.
+  std::int64_t quota_ = 0;
+  TimePoint next_quota_update_time_ = TimePoint::min();
+  double overload_heavy_count_ = 0;
+  TimePoint heavy_count_update_time_ = TimePoint::max();
+  /// Unconfirmed records that arrived with partitions, and do not count against the quota.
+  std::int64_t inherited_count_ = 0;
+  std::uint32_t owned_partition_count_ = 0;
+  TimePoint inheritance_end_time_ = TimePoint::min();
+  AddressSketch sketch_;
+  HeavyAddressCache heavy_addresses_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,88 @@
+#include "service/admission/backlog_monitor.h"
+
+#include <utility>
+
+namespace flowring {
+namespace {
+
+constexpr Duration kWindowDuration = std::chrono::milliseconds(20);
+constexpr std::uint32_t kStandingWindowCount = 10;
+
+constexpr Duration kHeavyRefusalDuration = std::chrono::seconds(5);
+/// Refusing a flood removes the queue that revealed it, and admitting it again would cause a
+/// latency spike. So while a flood is being refused, the limit of the queue is divided by this.
+constexpr std::uint64_t kHysteresisDivisor = 8;
+/// The limit of a replica's unacknowledged creations, relative to that of the queue.
+constexpr std::uint64_t kReplicaBacklogFactor = 16;
+
+/// Every new connection is refused behind a standing delay of `max_hold` over this divisor, if the
+/// queue is this factor above its limit.
+constexpr int kMaxHoldDivisor = 10;
+constexpr std::uint64_t kRefuseAllFactor = 4;
+
+constexpr std::uint32_t kMinStarvedWindowCount = 4;
+/// A failover waits for the lease, so it is extended only to `max_hold` over this divisor.
+constexpr int kExtendedLeaseDivisor = 8;
+
+}  // namespace
+
+bool BacklogMonitor::Window::has_long_queue(std::uint64_t limit) const {
+  return request_count > limit * cycle_count || max_replica_backlog > kReplicaBacklogFactor * limit;
+}
+
+void BacklogMonitor::record_peer_refusal(std::uint8_t state, TimePoint now) {
+  const int tick_count = state % kFloodFlag;
+  refusal_end_time_ = std::max(refusal_end_time_, now + (tick_count - 1) * kRefusalTick);
+  if (now < refusal_end_time_) {
+    level_ = std::max(level_, OverloadLevel::kRefuseHeavy);
+  }
+  if ((state & kFloodFlag) != 0) {
+    flood_end_time_ = now + kFloodTimeout;
+  }
+}
+
+void BacklogMonitor::finish_window(TimePoint now) {
+  const Window window = std::exchange(window_, {});
+  window_end_time_ = now + kWindowDuration;
+  finished_cycle_count_ += window.cycle_count;
+  transit_delay_ += kWindowDuration / 2000;  // The next request with less delay lowers it again.
+
+  const std::uint64_t limit = settings_.overload_queue_length;
+  const bool is_backlogged =
+      window.has_long_queue(window.has_refusal ? limit / kHysteresisDivisor : limit);
+  backlog_window_count_ = is_backlogged ? backlog_window_count_ + 1 : 0;
+  if (backlog_window_count_ >= kStandingWindowCount) {
+    refusal_end_time_ = now + kHeavyRefusalDuration;
+  }
+  static_assert(kHeavyRefusalDuration / kRefusalTick < kFloodFlag);
+  refusal_state_ = (std::max(refusal_end_time_, now) - now) / kRefusalTick |
+                   (now < own_flood_end_time_ ? kFloodFlag : 0);
+
+  const Duration delay = settings_.max_hold - window.max_remaining_hold;
+  const bool is_starved = window.cycle_count != 0 && delay > settings_.lease_duration;
+  starved_window_count_ = is_starved ? starved_window_count_ + 1 : 0;
+  min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
+                            ? settings_.max_hold / kExtendedLeaseDivisor
+                            : Duration{};
+  const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
+                          delay > settings_.max_hold / kMaxHoldDivisor;
+  delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;
+  if (delayed_window_count_ == 1) {
+    first_delay_ = delay;
+  }
+  // After a stall or a failover, the delay starts at its maximum and falls.
+  if (delayed_window_count_ >= kStandingWindowCount && delay >= first_delay_) {
+    level_ = OverloadLevel::kRefuseAll;
+  } else {
+    level_ = now < refusal_end_time_ ? OverloadLevel::kRefuseHeavy : OverloadLevel::kNone;
+  }
+}
+
+void BacklogMonitor::fill_statistics(CardStatistics& statistics) const {
+  statistics.request_cycle_count = finished_cycle_count_ + window_.cycle_count;
+  if (statistics.is_detailed) {
+    statistics.gauges["overload_level"] = static_cast<std::uint64_t>(level_);
+  }
+}
+
+}  // namespace flowring

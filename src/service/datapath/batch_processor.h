@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "service/datapath/connection_sampler.h"
+#include "service/datapath/fenced_cards.h"
+#include "service/datapath/request_executor.h"
+#include "table/lookup_batch.h"
+
+namespace flowring {
+
+/// The packet path of a service card: looks up all requests of a duty cycle in one pipeline,
+/// answers those of steady records itself, and passes the others to the RequestExecutor.
+class BatchProcessor {
+ public:
+  BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
+                 ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
+                 ConnectionSampler& sampler, const HeavyAddressCache& heavy_addresses,
+                 FencedCards& fenced_cards)
+      : store_(store),
+        peers_(peers),
+        executor_(executor),
+        replies_(replies),
+        policy_(policy),
+        backlog_(backlog),
+        sampler_(sampler),
+        heavy_addresses_(heavy_addresses),
+        fenced_cards_(fenced_cards) {}
+
+  /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
+  /// is malformed.
+  bool add_batch(const InboundMessage& message);
+
+  /// Answers the added batches. `latest_term` is at least the term of every owned partition.
+  /// Returns the number of requests.
+  std::size_t process_batches(RingVersion latest_term, TimePoint now);
+
+  /// Returns true if a batch since the last call had RequestsHeader::kBacklogFlag.
+  bool consume_ingress_backlog() { return std::exchange(has_ingress_backlog_, false); }
+
+ private:
+  struct Batch {
+    NodeId interface_card;
+    const RequestsHeader* header;
+    std::span<const Ipv6Request> ipv6_requests;
+    std::span<const Ipv4Request> ipv4_requests;
+    /// The index of its first request in `verdicts_`.
+    std::uint32_t first_index;
+
+    std::uint32_t get_request_count() const { return header->ipv6_count + header->ipv4_count; }
+  };
+
+  template <typename Address>
+  void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
+                   std::optional<RingVersion> old_version, TimePoint now);
+  void answer_steady_lookups(TimePoint now);
+  void refuse_flood_lookups(Reason reason, TimePoint now);
+  template <typename Address>
+  void execute_lookups(std::span<const Lookup<Address>> lookups, WriteNumber lookup_write_number,
+                       TimePoint now);
+
+  PartitionStore& store_;
+  PeerTable& peers_;
+  RequestExecutor& executor_;
+  ReplyWriter& replies_;
+  ActivePolicy& policy_;
+  BacklogMonitor& backlog_;
+  ConnectionSampler& sampler_;
+  const HeavyAddressCache& heavy_addresses_;
+  FencedCards& fenced_cards_;
+
+  std::vector<Batch> batches_;
+  std::uint32_t request_count_ = 0;
+  bool has_ingress_backlog_ = false;
+  PerFamily<LookupBatch> lookups_;
+  std::vector<Verdict> verdicts_;
+};
+
+}  // namespace flowring

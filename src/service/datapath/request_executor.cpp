@@ -1,0 +1,345 @@
+#include "service/datapath/request_executor.h"
+
+#include "base/check.h"
+#include "base/prefetch.h"
+
+namespace flowring {
+namespace {
+
+constexpr std::size_t kMaxHeldFragmentCount = 16384;
+
+/// Rule 14: an earlier attempt of a re-sent packet may have had an effect that others have seen.
+template <typename Address>
+Verdict make_refusal(const Request<Address>& request, Reason reason) {
+  return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
+}
+
+/// Answers for a partition without a replica: from existing records, and with no change of state.
+template <typename Address>
+Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
+                               const Decision& decision) {
+  // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
+  const bool needs_write =
+      decision.change == RecordChange::kCreate ||
+      (decision.change == RecordChange::kWrite &&
+       (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
+      request.get_kind() == PacketKind::kFragmentVerdict ||
+      request.get_kind() == PacketKind::kDeleteRecord;
+  // The last replica may have failed before it saved the record of an earlier attempt.
+  const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
+                              (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
+  if (needs_write || may_be_unsaved) {
+    return make_refusal(request, Reason::kUnavailable);
+  }
+  if (decision.change == RecordChange::kLocal) {
+    slot.value = decision.value;
+    if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
+      slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
+    }
+  }
+  return decision.verdict;
+}
+
+}  // namespace
+
+bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
+  // Leases are requested while awaiting a release too, which detects an old owner that has failed.
+  bool has_authority = partition.role == PartitionRole::kOwner && !partition.is_fenced;
+  for (const RemoteCopy& remote : partition.remote_copies) {
+    has_authority &= peers_.acquire_lease(remote.peer, now);
+  }
+  return has_authority;
+}
+
+bool RequestExecutor::can_write_records(const Partition& partition, TimePoint now) {
+  return acquire_authority(partition, now) &&
+         std::none_of(partition.remote_copies.begin(), partition.remote_copies.end(),
+                      [&](const RemoteCopy& remote) {
+                        return peers_.get_peer(remote.peer).stream.is_congested();
+                      });
+}
+
+template <typename Address>
+[[gnu::flatten]] Verdict RequestExecutor::execute_request(const Request<Address>& request,
+                                                          Slot<Address>* slot,
+                                                          WriteNumber lookup_write_number,
+                                                          const RequestOrigin& origin,
+                                                          TimePoint now) {
+  Partition* partition = store_.find_partition(store_.to_partition(request.hash));
+  if (partition == nullptr) [[unlikely]] {
+    return kRedirectReply;
+  }
+  if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
+    execute_older_requests(*partition, now);
+  }
+  // Only a write moves the entries of an owned partition while requests run.
+  if (partition->last_write_number > lookup_write_number) {
+    slot = &store_.find_slot(request.key, request.hash);
+  }
+  return run_request(partition, request, *slot, origin, now);
+}
+
+/// Held requests precede a new one, even if the retry has not reached their partition yet.
+[[gnu::noinline]] void RequestExecutor::execute_older_requests(Partition& partition,
+                                                               TimePoint now) {
+  if (acquire_authority(partition, now)) {
+    std::vector<HeldRequest> older_requests;
+    held_.extract_group(partition.id, older_requests);
+    set_hold_state(partition, HoldState::kNone);
+    execute_held_requests(older_requests, now);
+  }
+}
+
+template <typename Address>
+Verdict RequestExecutor::run_request(Partition* partition, const Request<Address>& request,
+                                     Slot<Address>& slot, const RequestOrigin& origin,
+                                     TimePoint now) {
+  if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
+    return kRedirectReply;
+  }
+  const bool needs_record = !is_stateless(request.get_kind());
+  const bool is_live = needs_record && slot.value.is_live();
+  if (!acquire_authority(*partition, now)) {
+    return hold_request(*partition, HoldState::kAwaitingAuthority, {origin, request});
+  }
+  // A miss waits for recovery (rule 10), and for any held request, which may create its record.
+  if (needs_record && !is_live &&
+      ((slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()) ||
+       partition->hold_state != HoldState::kNone)) {
+    return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
+  }
+
+  const std::uint32_t now_ms = to_tick_ms(now);
+  const bool has_replica = !partition->remote_copies.empty();
+  if (is_live && has_replica) {
+    // An unconditional store would stall the wider load of the value that follows.
+    const std::uint32_t last_seen_ms = now_ms - partition->get_idle_ms(slot.value, now);
+    if (slot.value.last_seen_ms != last_seen_ms) [[unlikely]] {
+      slot.value.last_seen_ms = last_seen_ms;
+    }
+  } else if (is_live) {
+    restart_idle_timer(slot.value, now_ms);
+  }
+  Decision decision =
+      decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);
+  if (decision.change == RecordChange::kAwaitFragment) {
+    if (now - origin.arrival_time < state_.get_settings().fragment_timeout) {
+      return hold_fragment(request, origin);
+    }
+    // An expired record is deleted, or it would return when a repair restarts its idle timer.
+    ++orphan_fragment_count_;
+    decision = {
+        {}, kNoRule, kOrphanFragmentVerdict, is_live ? RecordChange::kDelete : RecordChange::kNone};
+  }
+  if (decision.change == RecordChange::kCreate && has_replica) {
+    if (const std::optional<Verdict> refusal =
+            check_admission(*partition, request, decision.value.state, origin.arrival_time, now)) {
+      if (*refusal == kDeferredReply) {
+        return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
+      }
+      decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
+    }
+  } else if (decision.change == RecordChange::kWrite && has_replica) {
+    admission_.record_transition(request, slot.value, decision.value, now);
+  }
+  policy_.count_rule_hits(decision.rule_index);
+  if (!needs_record) {
+    return decision.verdict;
+  }
+  return has_replica ? commit_decision(*partition, request, slot, decision, origin, now)
+                     : answer_without_replica(request, slot, decision);
+}
+
+/// Applies `decision` to the table, and defers its verdict if it depends on a dirty entry.
+template <typename Address>
+Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
+                                         Slot<Address>& slot, const Decision& decision,
+                                         const RequestOrigin& origin, TimePoint now) {
+  const auto write_value = [&](const RecordValue& value) {
+    replicator_.write_entry(partition, slot, request.key, request.hash, value, now);
+  };
+  const bool has_entry = slot.value.state != RecordState::kEmpty;
+  if (decision.change == RecordChange::kLocal) {
+    slot.value = decision.value;
+  }
+
+  const bool is_unsent = partition.is_unsent(slot);
+  const auto may_lack_fence = [&](const RemoteCopy& remote) {
+    return peers_.may_lack_session_fence(remote.peer, now);
+  };
+  bool is_written = true;
+  if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
+    write_value(decision.value);
+    if (decision.value.state == RecordState::kFragment && fragments_.has_group(request.hash)) {
+      written_fragment_hashes_.push_back(request.hash);
+    }
+  } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
+    write_value(PartitionStore::make_tombstone());  // Rules 4 and 6.
+  } else if (has_entry && ((is_unsent && !partition.is_backfill_sent) ||
+                           (request.is_resent() &&
+                            std::ranges::any_of(partition.remote_copies, may_lack_fence)))) {
+    write_value(slot.value);  // Rules 9 and 15.
+  } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
+    is_written = false;
+    slot.value.local_flags |= RecordValue::kDirtyFlag;
+  } else {
+    return decision.verdict;
+  }
+
+  if (output_commit_.defer_verdict(partition,
+                                   {origin.target, partition.last_write_number, origin.ring_version,
+                                    static_cast<std::uint16_t>(partition.id), decision.verdict})) {
+    return kDeferredReply;
+  }
+  FLOWRING_CHECK(!is_written);  // No verdict precedes the replica's copy of its record.
+  slot.value.local_flags &= ~RecordValue::kDirtyFlag;
+  return decision.verdict;
+}
+
+/// Returns the refusal of a new record, kDeferredReply if credit or memory is on its way, or
+/// nothing.
+template <typename Address>
+std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition,
+                                                        const Request<Address>& request,
+                                                        RecordState state, TimePoint arrival_time,
+                                                        TimePoint now) {
+  if (store_.get_free_record_count() == 0) {
+    return make_verdict(Action::kRefused, Reason::kTableFull);
+  }
+  if (store_.get_resident_headroom() < kMinHeadroomForCreation &&
+      now - arrival_time < state_.get_settings().max_hold / 8) {
+    return kDeferredReply;
+  }
+  Occupancy occupancy{store_.get_owned_partition_count(),
+                      store_.get_owned_counts().unconfirmed_count, store_.get_free_record_count()};
+  for (const RemoteCopy& remote : partition.remote_copies) {
+    const ServicePeer& peer = peers_.get_peer(remote.peer);
+    if (!peer.has_create_credit()) {
+      return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
+                                          : kDeferredReply;
+    }
+    // The backlog of a silent replica waits for the failover, which must refuse nothing.
+    if (4 * peer.silence < state_.get_settings().suspicion_timeout) {
+      occupancy.replica_backlog =
+          std::max(occupancy.replica_backlog, peer.sent_create_count - peer.credit.received_count);
+    }
+  }
+  const std::optional<Reason> reason =
+      is_unconfirmed(state) ? admission_.admit_connection(request, occupancy, now) : std::nullopt;
+  return reason ? std::optional(make_verdict(Action::kRefused, *reason)) : std::nullopt;
+}
+
+[[gnu::noinline]] Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
+                                                        const HeldRequest& request) {
+  held_.add_request(partition.id, request);
+  if (partition.hold_state != HoldState::kAwaitingAuthority) {
+    set_hold_state(partition, hold_state);
+  }
+  return kDeferredReply;
+}
+
+void RequestExecutor::set_hold_state(Partition& partition, HoldState hold_state) {
+  partition.hold_state = hold_state;
+  store_.refresh_views(partition);
+}
+
+void RequestExecutor::handle_merge(Partition& partition) {
+  if (partition.hold_state == HoldState::kAwaitingEntry) {
+    partition.hold_state = HoldState::kAwaitingAuthority;
+    schedule_retry();
+  }
+}
+
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
+                                                         const RequestOrigin& origin) {
+  if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
+    return make_verdict(Action::kRefused, Reason::kOverload);
+  }
+  fragments_.add_request(request.hash, {origin, request});
+  return kDeferredReply;
+}
+
+void RequestExecutor::redirect_held_requests(NodeId interface_card) {
+  for (const ReplyTarget& target : held_.cancel_requests(interface_card)) {
+    replies_.add_deferred_reply(target, kRedirectReply);
+  }
+}
+
+TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
+  if (held_.get_request_count() != 0) {
+    retry_partitions(now);
+  }
+  if (fragments_.get_request_count() != 0) {
+    retry_fragments(now);
+  }
+  return std::min(held_.get_next_step_time(now), fragments_.get_next_step_time(now));
+}
+
+void RequestExecutor::retry_partitions(TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  const auto end_hold = [&](PartitionId id, const RequestOrigin& oldest) {
+    Partition* partition = store_.find_partition(id);
+    if (partition == nullptr) {
+      return true;
+    }
+    const bool awaits_merge =
+        partition->hold_state == HoldState::kAwaitingEntry && !partition->copy.is_complete();
+    if (partition->accepts_requests(oldest.ring_version) &&
+        now - oldest.arrival_time < settings.max_hold &&
+        (!acquire_authority(*partition, now) || awaits_merge)) {
+      return false;
+    }
+    set_hold_state(*partition, HoldState::kNone);
+    return true;
+  };
+  execute_held_requests(held_.extract_ready_groups(settings.lease_duration / 4, now, end_hold),
+                        now);
+}
+
+void RequestExecutor::retry_fragments(TimePoint now) {
+  const Duration timeout = state_.get_settings().fragment_timeout;
+  const auto can_progress = [&](FlowHash hash, const RequestOrigin& oldest) {
+    return now - oldest.arrival_time >= timeout ||
+           oldest.ring_version < state_.get_assignment(store_.to_partition(hash)).term;
+  };
+  std::vector<HeldRequest> requests =
+      fragments_.extract_ready_groups(timeout / 32, now, can_progress);
+  for (const FlowHash hash : std::exchange(written_fragment_hashes_, {})) {
+    fragments_.extract_group(hash, requests);
+  }
+  execute_held_requests(requests, now);
+}
+
+void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requests,
+                                            TimePoint now) {
+  for (const HeldRequest& held : requests) {
+    std::visit(
+        [&]<typename Address>(const Request<Address>& request) {
+          store_.prefetch_slot<Address>(request.hash);
+        },
+        held.request);
+  }
+  for (const HeldRequest& held : requests) {
+    if (held.is_cancelled) {
+      continue;
+    }
+    const auto execute = [&](const auto& request) {
+      return run_request(store_.find_partition(store_.to_partition(request.hash)), request,
+                         store_.find_slot(request.key, request.hash), held.origin, now);
+    };
+    // After `max_hold` the interface card has reported a timeout, so the request must not act.
+    const bool is_late = now - held.origin.arrival_time >= state_.get_settings().max_hold;
+    const Verdict verdict = is_late ? kRedirectReply : std::visit(execute, held.request);
+    if (verdict != kDeferredReply) {
+      replies_.add_deferred_reply(held.origin.target, verdict);
+    }
+  }
+}
+
+template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot<Ipv4Address>*,
+                                                  WriteNumber, const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot<Ipv6Address>*,
+                                                  WriteNumber, const RequestOrigin&, TimePoint);
+
+}  // namespace flowring

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "service/admission/admission_control.h"
+#include "service/datapath/held_requests.h"
+#include "service/policy/active_policy.h"
+#include "service/replication/output_commit.h"
+
+namespace flowring {
+
+/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10, 12 and 15), and
+/// holds those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+class RequestExecutor {
+ public:
+  RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,
+                  Replicator& replicator, OutputCommit& output_commit, ReplyWriter& replies,
+                  ActivePolicy& policy, AdmissionControl& admission)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        replicator_(replicator),
+        output_commit_(output_commit),
+        replies_(replies),
+        policy_(policy),
+        admission_(admission) {}
+
+  /// `slot` was the result of find_slot() for the request when the card's last write was
+  /// `lookup_write_number`; since then, only requests have run. Returns a verdict or a redirect,
+  /// which the caller sends, or kDeferredReply.
+  template <typename Address>
+  Verdict execute_request(const Request<Address>& request, Slot<Address>* slot,
+                          WriteNumber lookup_write_number, const RequestOrigin& origin,
+                          TimePoint now);
+
+  /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
+  bool acquire_authority(const Partition& partition, TimePoint now);
+  /// As acquire_authority(), for background writes, which also wait for congested streams.
+  bool can_write_records(const Partition& partition, TimePoint now);
+
+  /// Call after any event that may let a held request run.
+  void schedule_retry() { held_.schedule_pass(); }
+  /// Call after assignments change, which also affects waiting fragments.
+  void schedule_full_retry() {
+    held_.schedule_pass();
+    fragments_.schedule_pass();
+  }
+  /// Call after a merge adds entries to `partition` or completes it.
+  void handle_merge(Partition& partition);
+
+  /// Redirects the held requests of `interface_card`, except later fragments, which only read.
+  void redirect_held_requests(NodeId interface_card);
+
+  /// Runs a bounded number of the held requests that can run.
+  /// Returns the latest time for the next call.
+  TimePoint retry_held_requests(TimePoint now);
+
+  std::size_t get_held_request_count() const { return held_.get_request_count(); }
+  std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
+
+ private:
+  void execute_older_requests(Partition& partition, TimePoint now);
+  template <typename Address>
+  Verdict run_request(Partition* partition, const Request<Address>& request, Slot<Address>& slot,
+                      const RequestOrigin& origin, TimePoint now);
+  Verdict hold_request(Partition& partition, HoldState hold_state, const HeldRequest& request);
+  void set_hold_state(Partition& partition, HoldState hold_state);
+  template <typename Address>
+  Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin);
+  template <typename Address>
+  Verdict commit_decision(Partition& partition, const Request<Address>& request,
+                          Slot<Address>& slot, const Decision& decision,
+                          const RequestOrigin& origin, TimePoint now);
+  template <typename Address>
+  std::optional<Verdict> check_admission(const Partition& partition,
+                                         const Request<Address>& request, RecordState state,
+                                         TimePoint arrival_time, TimePoint now);
+  void retry_partitions(TimePoint now);
+  void retry_fragments(TimePoint now);
+  void execute_held_requests(const std::vector<HeldRequest>& requests, TimePoint now);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  PeerTable& peers_;
+  Replicator& replicator_;
+  OutputCommit& output_commit_;
+  ReplyWriter& replies_;
+  ActivePolicy& policy_;
+  AdmissionControl& admission_;
+
+  /// Grouped by partition.
+  HeldRequests held_;
+  /// Later fragments without a fragment record, grouped by hash.
+  HeldRequests fragments_;
+  /// Hashes of fragment records written since the last retry.
+  std::vector<FlowHash> written_fragment_hashes_;
+  std::uint64_t orphan_fragment_count_ = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,90 @@
+#include "service/maintenance/table_resizer.h"
+
+#include <algorithm>
+#include <map>
+
+namespace flowring {
+namespace {
+
+constexpr std::uint32_t kPartitionsPerStep = 2048;
+constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
+/// Resizing then takes about 5% of the card's time.
+constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
+constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
+
+/// Returns the fraction by which a card's tables grow when another card fails or leaves. That is 0
+/// while one is unavailable, so that the reserve is used and not replaced under load.
+double compute_reserve_fraction(std::span<const Member> members) {
+  constexpr int kMinDivisor = 12;
+  std::map<CardId, bool> availability;  // A dead incarnation may precede a live one.
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard) {
+      availability[member.card_id] |= member.is_available();
+    }
+  }
+  return std::ranges::all_of(availability, [](const auto& card) { return card.second; })
+             ? 1.0 / std::max(static_cast<int>(availability.size()) - 1, kMinDivisor)
+             : 0;
+}
+
+}  // namespace
+
+void TableResizer::handle_member_change(std::span<const Member> members) {
+  reserve_fraction_ = compute_reserve_fraction(members);
+  store_.set_memory_reserve(0);  // Until the next step.
+  double total_weight = 0;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead) {
+      total_weight += member.weight;
+    }
+  }
+  expected_copy_count_ = static_cast<std::uint32_t>(store_.get_partition_count() * weight_ /
+                                                    std::max(total_weight / 2, weight_));
+}
+
+/// Returns the time until the next step.
+Duration TableResizer::run_step() {
+  const std::uint32_t copy_count = store_.get_live_copy_count();
+  store_.update_table_plan(std::max(copy_count, expected_copy_count_));
+  // The copies that this card has yet to give back to a returning one occupy the reserve.
+  const double copy_ratio = std::min(1.0, expected_copy_count_ / std::max<double>(copy_count, 1));
+  store_.set_memory_reserve(std::max(0.0, (1 + reserve_fraction_) * copy_ratio - 1));
+  const TableContext& context = store_.get_table_context();
+  const bool has_moved = std::exchange(previous_copy_count_, copy_count) != copy_count;
+  if (has_moved || context.get_entry_count() < base_entry_count_) {
+    base_entry_count_ = context.get_entry_count();
+  }
+  // Backfilled tables have room for this much growth. Until then, the page faults of resizing them
+  // would only take time from a loaded machine.
+  const bool has_grown = context.get_entry_count() > base_entry_count_ + base_entry_count_ / 8;
+  if (!context.has_plan() || !has_grown ||
+      store_.get_resident_headroom() < kMinHeadroomForResizing) {
+    return kIdleInterval;
+  }
+  std::size_t byte_count = 0;
+  for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());
+       count != 0 && byte_count < kBytesPerStep; --count) {
+    if (Partition* partition = store_.find_partition(next_partition_)) {
+      byte_count += resize_table<Ipv4Address>(*partition, next_partition_);
+      byte_count += resize_table<Ipv6Address>(*partition, next_partition_);
+    }
+    next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
+  }
+  return byte_count == 0 ? kIdleInterval : static_cast<int>(byte_count) * kIntervalPerByte;
+}
+
+/// Returns the new size of the table in bytes, or 0 if it is unchanged.
+template <typename Address>
+std::size_t TableResizer::resize_table(Partition& partition, PartitionId id) {
+  std::size_t byte_count = 0;
+  // The views are read in sequence, whereas each partition is a cache miss.
+  if (store_.get_table_context().deviates_from_plan(store_.get_views<Address>()[id]) &&
+      partition.copy.is_complete()) {
+    store_.update_table<Address>(partition, [&](RecordTable<Address>& table) {
+      byte_count = table.resize_to_plan() ? table.get_slots().size_bytes() : 0;
+    });
+  }
+  return byte_count;
+}
+
+}  // namespace flowring

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "cluster/member.h"
+#include "service/partition/partition_store.h"
+
+namespace flowring {
+
+/// Keeps the plan of the TableContext current, and brings the tables to their planned size from a
+/// cursor, before inserts force them to grow. It uses only memory that is already resident.
+class TableResizer {
+ public:
+  TableResizer(PartitionStore& store, double weight) : store_(store), weight_(weight) {}
+
+  void handle_member_change(std::span<const Member> members);
+
+  /// Resizes one large table or a few small ones. Returns the latest time for the next call.
+  TimePoint resize_tables(TimePoint now) {
+    if (now >= next_step_time_) {
+      next_step_time_ = now + run_step();
+    }
+    return store_.get_table_context().has_plan() ? next_step_time_ : TimePoint::max();
+  }
+
+ private:
+  Duration run_step();
+  template <typename Address>
+  std::size_t resize_table(Partition& partition, PartitionId id);
+
+  PartitionStore& store_;
+  double weight_;
+  /// This card's share of the live copies, which it does not hold yet while it joins.
+  std::uint32_t expected_copy_count_ = 0;
+  double reserve_fraction_ = 0;
+  /// The number of live copies at the previous step.
+  std::uint32_t previous_copy_count_ = 0;
+  /// The lowest entry count since the number of live copies changed.
+  std::uint64_t base_entry_count_ = 0;
+  PartitionId next_partition_ = 0;
+  TimePoint next_step_time_ = TimePoint::min();
+};
+
+}  // namespace flowring

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/clock.h"
+#include "cluster/assignment.h"
+#include "service/replication/peer_table.h"
+#include "table/record_table.h"
+
+namespace flowring {
+
+/// One `Value<Address>` for each address family.
+template <template <typename> class Value>
+struct PerFamily {
+  Value<Ipv4Address> ipv4;
+  Value<Ipv6Address> ipv6;
+
+  template <typename Address>
+  Value<Address>& get() {
+    return std::get<Value<Address>&>(std::tie(ipv4, ipv6));
+  }
+};
+
+struct RecordCounts {
+  std::int64_t live_count = 0;
+  std::int64_t unconfirmed_count = 0;
+
+  void add_counts(const RecordCounts& other, std::int64_t factor = 1) {
+    live_count += factor * other.live_count;
+    unconfirmed_count += factor * other.unconfirmed_count;
+  }
+};
+
+/// This card's entries of one partition.
+struct PartitionCopy {
+  PartitionCopy(TableContext& context, RingVersion created_version)
+      : tables{RecordTable<Ipv4Address>(context), RecordTable<Ipv6Address>(context)},
+        created_version(created_version),
+        covers_from(created_version) {}
+
+  bool is_complete() const { return covers_from == 0; }
+  std::uint32_t get_entry_count() const {
+    return tables.ipv4.get_entry_count() + tables.ipv6.get_entry_count();
+  }
+
+  /// Calls `visit(const RecordTable<Address>&, Slot<Address>&)` for each record and tombstone.
+  template <typename Visitor>
+  void visit_entries(Visitor&& visit) const {
+    const auto visit_table = [&](const auto& table) {
+      table.visit_entries([&](auto& slot) { visit(table, slot); });
+    };
+    visit_table(tables.ipv4);
+    visit_table(tables.ipv6);
+  }
+
+  PerFamily<RecordTable> tables;
+  RingVersion created_version;
+  /// The copy has every write committed since this ring version.
+  RingVersion covers_from;
+  RecordCounts counts;
+};
+
+enum class PartitionRole : std::uint8_t {
+  kReplica,
+  kAwaitingRelease,  ///< The new owner of an open transfer, before the release (rule 8).
+  kOwner,
+  kReleasing,  ///< The old owner of an open transfer, before it sends the release.
+};
+
+/// Returns true if the log names this card as the owner.
+constexpr bool is_assigned_owner(PartitionRole role) {
+  return role == PartitionRole::kOwner || role == PartitionRole::kAwaitingRelease;
+}
+
+/// Why requests of a partition are held.
+enum class HoldState : std::uint8_t {
+  kNone,
+  kAwaitingAuthority,  ///< They can run as soon as the card may answer.
+  kAwaitingEntry,      ///< They found no record, and wait for a merge or for room.
+};
+
+/// Another card's live copy of a partition.
+struct RemoteCopy {
+  PeerIndex peer = kNoPeer;
+  RingVersion created_version = 0;
+  /// When this card, as the owner, last sent it the idle age of every record.
+  TimePoint synchronized_at = TimePoint::min();
+};
+
+/// A partition of which this card holds a live copy.
+struct alignas(kCacheLineSize) Partition {
+  Partition(PartitionId id, TableContext& context, RingVersion created_version)
+      : copy(context, created_version), id(id) {}
+
+  static constexpr std::uint8_t kMaxRepairStamp = FlowKey<Ipv4Address>::kFragmentFlag - 1;
+
+  /// Rule 9: returns true if a verdict from `entry` waits for the new replica, to which no write
+  /// has sent it.
+  template <typename Address>
+  bool is_unsent(const Entry<Address>& entry) const {
+    constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+    return is_repairing && (entry.key.flags & kMaxRepairStamp) != repair_stamp &&
+           (may_lack_writes ||
+            (entry.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
+  }
+  template <typename Address>
+  static void set_repair_stamp(Entry<Address>& entry, std::uint8_t stamp) {
+    entry.key.flags = (entry.key.flags & FlowKey<Address>::kFragmentFlag) | stamp;
+  }
+  /// Afterwards no entry has the stamp.
+  void advance_repair_stamp() {
+    if (repair_stamp++ == kMaxRepairStamp) {
+      repair_stamp = 1;
+      copy.visit_entries([](const auto& /*table*/, auto& slot) { set_repair_stamp(slot, 0); });
+    }
+  }
+
+  /// Rule 12: returns false if a request built under `ring_version` must be redirected.
+  bool accepts_requests(RingVersion ring_version) const {
+    return is_assigned_owner(role) && ring_version >= term;
+  }
+
+  RemoteCopy* find_remote_copy(PeerIndex peer) {
+    const auto found = std::find_if(remote_copies.begin(), remote_copies.end(),
+                                    [&](const RemoteCopy& remote) { return remote.peer == peer; });
+    return found == remote_copies.end() ? nullptr : &*found;
+  }
+
+  /// Returns the idle time of a record, which a restart of the idle timers limits (rule 9).
+  std::uint32_t get_idle_ms(const RecordValue& value, TimePoint now) const {
+    const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
+    return !value.has_exact_age() && timers_restarted_at > now - std::chrono::milliseconds(idle_ms)
+               ? to_tick_ms(now) - to_tick_ms(timers_restarted_at)
+               : idle_ms;
+  }
+
+  PartitionCopy copy;
+  PartitionId id;
+  RingVersion term = 0;
+  PartitionRole role = PartitionRole::kReplica;
+  HoldState hold_state = HoldState::kNone;
+  /// Mirrors PartitionStore::is_fenced(), which saves a write one cache miss.
+  bool is_fenced = false;
+  /// Rule 9: from a repair until the new replica acknowledges its backfill.
+  bool is_repairing = false;
+  /// While `is_repairing`: a running card's retired copy may have writes that this copy lacks, so a
+  /// record that becomes steady must reach the new replica too.
+  bool may_lack_writes = false;
+  /// Entries with this stamp have been sent to that replica ahead of the backfill. From 1 to
+  /// kMaxRepairStamp; it is stored in the bits of the key's `flags` that only a packet uses.
+  std::uint8_t repair_stamp = 1;
+  /// The backfill of that replica is in its stream.
+  bool is_backfill_sent = false;
+  /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
+  WriteNumber last_write_number = 0;
+  TimePoint timers_restarted_at = TimePoint::min();
+  boost::container::static_vector<RemoteCopy, 2> remote_copies;
+  /// Rule 10: the retired copies merged so far.
+  std::vector<Copy> merged_sources;
+  TimePoint term_start_time;
+};
+
+}  // namespace flowring

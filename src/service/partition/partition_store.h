@@ -1,0 +1,176 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "base/sparse_array.h"
+#include "conntrack/tracker.h"
+#include "service/partition/partition.h"
+#include "table/arena.h"
+
+namespace flowring {
+
+/// Owns this card's live and retired copies, and keeps the record counts and the lookup views
+/// consistent with them. All mutations of a table go through it.
+class PartitionStore {
+ public:
+  /// Without `uses_arena`, tables come from the heap and no thread is started.
+  PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena);
+
+  /// Call before any method that takes a partition.
+  void set_partition_count(std::uint32_t partition_count);
+  std::uint32_t get_partition_count() const { return partition_count_; }
+
+  PartitionId to_partition(FlowHash hash) const {
+    return get_partition(hash, get_partition_count());
+  }
+  Partition* find_partition(PartitionId id) const { return partitions_.find_value(id); }
+  Partition& create_partition(PartitionId id, RingVersion created_version);
+  /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
+  void remove_partition(Partition& partition, bool is_retired);
+
+  /// Returns the retired copy, which is empty if this card never held it as a live one.
+  PartitionCopy& find_or_add_retired_copy(PartitionId id, RingVersion created_version) {
+    return retired_copies_.try_emplace({id, created_version}, context_, created_version)
+        .first->second;
+  }
+
+  const PartitionCopy* find_retired_copy(PartitionId id, RingVersion created_version) const;
+  /// Drops the retired copies of `id` for which `is_dropped(created_version)` is true.
+  template <typename Predicate>
+  void drop_retired_copies(PartitionId id, Predicate&& is_dropped) {
+    auto retired = retired_copies_.lower_bound({id, 0});
+    while (retired != retired_copies_.end() && retired->first.first == id) {
+      retired = is_dropped(retired->first.second) ? retired_copies_.erase(retired) : ++retired;
+    }
+  }
+
+  /// Returns Partition::term as of the last set_role(), without loading the partition.
+  RingVersion get_term(PartitionId id) const { return terms_[id]; }
+  void set_role(Partition& partition, PartitionRole role);
+
+  /// Rule 3: while a partition has a fence, this card neither answers for it nor copies it out.
+  bool is_fenced(PartitionId id) const { return fence_counts_[id] != 0; }
+  void add_fence_count(PartitionId id, int count);
+
+  /// Returns the view of each partition. Its `tags` are the PeerIndex of two leases under which a
+  /// clean record may be answered without any other check, or kNoPeer.
+  template <typename Address>
+  const TableView<Address>* get_views() {
+    return views_.get<Address>().data();
+  }
+  /// Call after changing `hold_state` or `remote_copies`.
+  void refresh_views(Partition& partition);
+
+  /// See TableView::find_slot().
+  template <typename Address>
+  Slot<Address>& find_slot(const FlowKey<Address>& key, FlowHash hash) {
+    return get_views<Address>()[to_partition(hash)].find_slot(key, hash);
+  }
+
+  /// Starts loading the slots that a write touches.
+  template <typename Address>
+  void prefetch_slot(FlowHash hash) {
+    const Slot<Address>* home = get_views<Address>()[to_partition(hash)].get_home_slot(hash);
+    prefetch_line(home);
+    prefetch_line(home + kSlotsPerBucket<Address>);
+  }
+  void prefetch_partition(PartitionId id) const { prefetch_object(partitions_.get_address(id)); }
+
+  /// Stores `value` in `slot`, the result of find_slot() for `key`. Returns the entry's slot.
+  template <typename Address>
+  Slot<Address>& store_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
+                             FlowHash hash, const RecordValue& value) {
+    const RecordCounts change{
+        int{value.is_live()} - int{slot.value.is_live()},
+        int{is_unconfirmed(value.state)} - int{is_unconfirmed(slot.value.state)}};
+    partition.copy.counts.add_counts(change);
+    get_role_counts(partition.role).add_counts(change);
+    if (slot.value.state != RecordState::kEmpty) {
+      slot.value = value;
+      return slot;
+    }
+    Slot<Address>* inserted = nullptr;
+    update_table<Address>(partition, [&](RecordTable<Address>& table) {
+      inserted = &table.insert_entry(slot, {key, value}, hash);
+    });
+    return *inserted;
+  }
+
+  template <typename Address>
+  void erase_entry(Partition& partition, Slot<Address>& slot) {
+    store_entry(partition, slot, slot.key, 0, make_tombstone());
+    partition.copy.tables.get<Address>().erase_entry(slot);
+  }
+
+  /// Calls `update(RecordTable<Address>&)`, which may resize the table.
+  template <typename Address, typename Updater>
+  void update_table(Partition& partition, Updater&& update) {
+    RecordTable<Address>& table = partition.copy.tables.get<Address>();
+    const Slot<Address>* const previous_slots = table.get_view().slots;
+    const std::uint32_t previous_bucket_count = table.get_view().bucket_count;
+    update(table);
+    if (table.get_view().slots == previous_slots &&
+        table.get_view().bucket_count == previous_bucket_count) [[likely]] {
+      return;  // Saves a cache miss.
+    }
+    TableView<Address>& view = views_.get<Address>()[partition.id];
+    view.slots = table.get_view().slots;
+    view.bucket_count = table.get_view().bucket_count;
+  }
+
+  void erase_tombstones(Partition& partition);
+
+  static constexpr RecordValue make_tombstone() {
+    return {{}, 0, RecordState::kTombstone, 0, 0, 0};
+  }
+
+  std::uint32_t get_owned_partition_count() const { return owned_partition_count_; }
+  const RecordCounts& get_owned_counts() const { return owned_counts_; }
+  const RecordCounts& get_replica_counts() const { return replica_counts_; }
+  std::uint64_t get_free_record_count() const {
+    const auto count =
+        static_cast<std::uint64_t>(owned_counts_.live_count + replica_counts_.live_count);
+    return context_.get_entry_limit() - std::min(context_.get_entry_limit(), count);
+  }
+  std::uint32_t get_live_copy_count() const { return live_copy_count_; }
+  std::size_t get_retired_copy_count() const { return retired_copies_.size(); }
+  const TableContext& get_table_context() const { return context_; }
+  /// See TableContext::update_plan().
+  void update_table_plan(std::uint32_t table_count) { context_.update_plan(table_count); }
+  /// See Arena::set_reserve_fraction().
+  void set_memory_reserve(double fraction) {
+    if (arena_ != nullptr) {
+      arena_->set_reserve_fraction(fraction);
+    }
+  }
+  /// See Arena::get_resident_headroom().
+  double get_resident_headroom() const { return context_.get_resident_headroom(); }
+
+ private:
+  template <typename Address>
+  using Views = std::vector<TableView<Address>>;
+
+  RecordCounts& get_role_counts(PartitionRole role) {
+    return is_assigned_owner(role) ? owned_counts_ : replica_counts_;
+  }
+
+  std::unique_ptr<Arena> arena_;
+  TableContext context_;
+  std::uint32_t partition_count_ = 0;
+  SparseArray<Partition> partitions_;
+  PerFamily<Views> views_;
+  std::vector<RingVersion> terms_;
+  std::vector<std::uint16_t> fence_counts_;
+  std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
+  std::uint32_t live_copy_count_ = 0;
+  std::uint32_t owned_partition_count_ = 0;
+  RecordCounts owned_counts_;
+  RecordCounts replica_counts_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,147 @@
+#include "service/policy/active_policy.h"
+
+#include <functional>
+
+#include "base/background_thread.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCompilationPollInterval = 1ms;
+/// A card that yields forfeits its time slice, so a thread of similar weight takes most of its
+/// core.
+constexpr int kCompilationNiceIncrement = 15;
+
+/// Makes the service cards of a host compile one after another, because each compilation takes a
+/// core. See journal/policy-reload.md.
+Duration compute_compilation_delay(CardId card_id, const ClusterState& state) {
+  constexpr int kMaxSequenceLength = 48;
+  constexpr Duration kCompilationTimePerByte = 100ns;
+  const Member* self = state.find_card(card_id);
+  const auto rank = std::ranges::count_if(state.get_members(), [&](const Member& member) {
+    return self != nullptr && member.role == MemberRole::kServiceCard && member.is_reachable() &&
+           member.card_id < card_id && member.address.host == self->address.host;
+  });
+  return rank % kMaxSequenceLength * std::ssize(*state.get_staged_policy().text) *
+         kCompilationTimePerByte;
+}
+
+bool is_running(const std::future<PolicyChange>& compilation) {
+  return compilation.valid() &&
+         compilation.wait_for(Duration::zero()) == std::future_status::timeout;
+}
+
+}  // namespace
+
+void ActivePolicy::handle_state_change(TimePoint now) {
+  if (state_.get_active_policy().version != active_version_) {
+    activate_policy(state_.get_active_policy());
+  }
+  const VersionedPolicy& staged = state_.get_staged_policy();
+  if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
+    replace_staged_policy(staged, now + compute_compilation_delay(card_id_, state_));
+  }
+}
+
+void ActivePolicy::replace_staged_policy(const VersionedPolicy& policy,
+                                         TimePoint compilation_start_time) {
+  if (staged_) {
+    abandoned_compilations_.push_back(std::move(staged_->compilation));
+  }
+  std::erase_if(abandoned_compilations_, std::not_fn(is_running));
+  staged_ = StagedPolicy{policy, compilation_start_time};
+}
+
+// The controller does not wait for the compilation of a new or a suspected card.
+void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
+  if (!staged_ || staged_->source.version != policy.version || is_running(staged_->compilation)) {
+    replace_staged_policy(policy, {});
+  }
+  if (!staged_->change.policy) {
+    staged_->change = staged_->compilation.valid() ? staged_->compilation.get()
+                                                   : compile_policy_change(active_, *policy.text);
+  }
+  active_ = std::move(staged_->change);
+  if (staged_->rules) {
+    rules_ = *staged_->rules;
+  } else {
+    rules_ = make_next_rules(active_);
+    rules_.policy_generation = allocate_generation();
+  }
+  staged_.reset();
+  active_version_ = policy.version;
+  established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
+  rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
+}
+
+TimePoint ActivePolicy::advance_compilation(TimePoint now) {
+  if (now < staged_->compilation_start_time) {
+    return staged_->compilation_start_time;
+  }
+  if (!staged_->compilation.valid()) {
+    start_compilation();
+  }
+  if (is_running(staged_->compilation)) {
+    return now + kCompilationPollInterval;
+  }
+  finish_compilation();
+  return now;
+}
+
+void ActivePolicy::start_compilation() {
+  // Constant, because libstdc++ would move from it again after a failed start of a thread.
+  const auto compile_change = [previous = active_, text = staged_->source.text,
+                               polling_thread_id = std::this_thread::get_id()] {
+    if (std::this_thread::get_id() != polling_thread_id) {
+      move_thread_to_background(kCompilationNiceIncrement);
+    }
+    return compile_policy_change(previous, *text);
+  };
+  // If no thread can start, the polling thread compiles. A host's cards would otherwise all exit.
+  staged_->compilation = std::async(
+      uses_background_threads_ ? std::launch::async | std::launch::deferred : std::launch::deferred,
+      compile_change);
+}
+
+void ActivePolicy::finish_compilation() {
+  staged_->change = staged_->compilation.get();
+  TrackerRules rules = make_next_rules(staged_->change);
+  // allocate_generation() permits no generation for a policy that replaces another staged one.
+  staged_->is_ready = is_revalidation_fast(rules, rules_.policy_generation) ||
+                      rules_.staged_policy_generation != TrackerRules::kNoGeneration;
+  if (!staged_->is_ready) {
+    rules.policy_generation = allocate_generation();
+    rules_.staged_policy_generation = rules.policy_generation;
+    rules_.staged_policy_filters_established = rules.policy->filters_established();
+    staged_->rules = rules;
+  }
+}
+
+/// The result has yet to get its `policy_generation`.
+TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
+  return {.policy = change.policy.get(),
+          .timeouts = &state_.get_settings().timeouts,
+          .retention_filter = change.retention_filter.get(),
+          .previous_policy_generation = rules_.policy_generation};
+}
+
+// A record has 8 bits for its generation, so a number is used again 255 calls later. Records get
+// it at most until the second of those calls. Each call clears the generation in 1 of 254
+// partitions, so by then no record has it.
+std::uint8_t ActivePolicy::allocate_generation() {
+  constexpr std::uint32_t kGenerationCount = 255;
+  constexpr std::uint32_t kClearingPeriod = kGenerationCount - 1;
+  ++generation_count_;
+  for (auto id = static_cast<PartitionId>(generation_count_ % kClearingPeriod);
+       id < store_.get_partition_count(); id += kClearingPeriod) {
+    if (const Partition* partition = store_.find_partition(id)) {
+      partition->copy.visit_entries(
+          [](const auto& /*table*/, auto& slot) { slot.value.policy_generation = 0; });
+    }
+  }
+  return static_cast<std::uint8_t>(1 + generation_count_ % kGenerationCount);
+}
+
+}  // namespace flowring

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <future>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_state.h"
+#include "conntrack/tracker.h"
+#include "policy/policy.h"
+#include "service/partition/partition_store.h"
+
+namespace flowring {
+
+/// The compiled form of the log's active policy, with its rule hit counts. Compiles the staged
+/// policy ahead of its activation. Only the polling thread calls its methods.
+class ActivePolicy {
+ public:
+  ActivePolicy(const ClusterState& state, PartitionStore& store, CardId card_id,
+               bool uses_background_threads)
+      : state_(state),
+        store_(store),
+        card_id_(card_id),
+        uses_background_threads_(uses_background_threads) {}
+
+  /// Call after every change of the cluster state.
+  void handle_state_change(TimePoint now);
+
+  /// Starts or finishes the compilation of the staged policy. Returns the latest time for the next
+  /// call.
+  TimePoint poll_compilation(TimePoint now) {
+    return staged_ && !staged_->change.policy ? advance_compilation(now) : TimePoint::max();
+  }
+  /// Returns the version of the newest policy whose activation would delay no packet.
+  RingVersion get_ready_version() const {
+    return staged_ && staged_->is_ready ? staged_->source.version : active_version_;
+  }
+
+  const TrackerRules& get_rules() const { return rules_; }
+  /// Returns the rules of a staged policy that is too slow for each record's next packet to
+  /// evaluate, or nullptr. It is ready once the caller has revalidated the records under them.
+  const TrackerRules* find_prevalidation_rules() const {
+    return staged_ && staged_->rules && !staged_->is_ready ? &*staged_->rules : nullptr;
+  }
+  /// Requires that find_prevalidation_rules() is not nullptr.
+  void finish_prevalidation() { staged_->is_ready = true; }
+
+  /// Ignores kNoRule.
+  void count_rule_hits(std::uint32_t rule_index, std::uint64_t count = 1) {
+    if (rule_index != kNoRule) {
+      rule_hit_counts_[rule_index] += count;
+    }
+  }
+  std::uint32_t get_established_rule_index() const { return established_rule_index_; }
+  const std::vector<std::uint64_t>& get_rule_hit_counts() const { return rule_hit_counts_; }
+
+ private:
+  struct StagedPolicy {
+    VersionedPolicy source;
+    TimePoint compilation_start_time;
+    std::future<PolicyChange> compilation = {};
+    PolicyChange change = {};
+    /// Present if records may have its generation before the activation.
+    std::optional<TrackerRules> rules = {};
+    bool is_ready = false;
+  };
+
+  void replace_staged_policy(const VersionedPolicy& policy, TimePoint compilation_start_time);
+  void activate_policy(const VersionedPolicy& policy);
+  TimePoint advance_compilation(TimePoint now);
+  void start_compilation();
+  void finish_compilation();
+  TrackerRules make_next_rules(const PolicyChange& change) const;
+  std::uint8_t allocate_generation();
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  CardId card_id_;
+  bool uses_background_threads_;
+  TrackerRules rules_;
+  std::uint32_t established_rule_index_ = kNoRule;
+  PolicyChange active_;
+  std::vector<std::uint64_t> rule_hit_counts_;
+  RingVersion active_version_ = 0;
+  std::optional<StagedPolicy> staged_;
+  /// The destructor of a future waits for its thread, which a busy core can starve for seconds.
+  std::vector<std::future<PolicyChange>> abandoned_compilations_;
+  std::uint64_t generation_count_ = 0;
+};
+
+}  // namespace flowring

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "service/partition/partition_store.h"
+
+namespace flowring {
+
+/// Rule 3: fences a partition whose owner was retired, until the leases that this card granted to
+/// that owner have expired or the owner is known to be dead.
+class LeaseFences {
+ public:
+  LeaseFences(const ClusterState& state, PartitionStore& store, const PeerTable& peers)
+      : state_(state), store_(store), peers_(peers) {}
+
+  /// Call on applying the entry that retires the copies of `old_owner` in `range`.
+  void add_fence(NodeId old_owner, PartitionRange range, TimePoint now);
+
+  /// Returns true if a fence has ended.
+  bool remove_ended_fences(TimePoint now);
+
+  TimePoint get_next_expiry() const;
+
+ private:
+  struct Fence {
+    NodeId old_owner;
+    TimePoint expiry;
+    std::vector<PartitionRange> ranges;
+  };
+
+  bool has_ended(const Fence& fence, TimePoint now) const;
+  void restart_idle_timers(PartitionRange range, TimePoint now);
+  void add_fence_count(PartitionRange range, int count);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  const PeerTable& peers_;
+  std::vector<Fence> fences_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,174 @@
+#include "service/replication/stream_receiver.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+namespace flowring {
+namespace {
+
+/// The items whose slots are prefetched together.
+constexpr std::size_t kGroupSize = 48;
+
+bool is_recovering(const Partition& partition) {
+  return partition.role == PartitionRole::kOwner && !partition.copy.is_complete();
+}
+
+}  // namespace
+
+/// Calls `visit` with the next ItemHeader or EntryItem. Returns false if there is no valid one.
+template <typename Visitor>
+bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
+  const auto* header = ByteReader(reader).read_value<ItemHeader>();
+  if (header == nullptr || header->partition >= store_.get_partition_count() ||
+      header->type > ItemType::kRelease) {
+    return false;
+  }
+  if (header->type > ItemType::kMergeEntry) {
+    visit(*reader.read_value<ItemHeader>());
+    return true;
+  }
+  const auto visit_entry = [&](const auto* item) {
+    const bool is_valid = item != nullptr && item->state != RecordState::kEmpty &&
+                          store_.to_partition(header->argument) == header->partition;
+    if (is_valid) {
+      visit(*item);
+    }
+    return is_valid;
+  };
+  return header->is_ipv6 != 0 ? visit_entry(reader.read_value<EntryItem<Ipv6Address>>())
+                              : visit_entry(reader.read_value<EntryItem<Ipv4Address>>());
+}
+
+void StreamReceiver::prefetch_partitions(ByteReader reader) {
+  const auto prefetch_item = [&]<typename Item>(const Item& item) {
+    if constexpr (requires { item.key; }) {
+      using Address = decltype(item.key.low_address);
+      prefetch_line(store_.get_views<Address>() + item.header.partition);
+      store_.prefetch_partition(item.header.partition);
+      pending_hashes_.get<Address>().values.push_back(item.header.argument);
+    }
+  };
+  for (std::size_t count = 0; count < kGroupSize && read_item(reader, prefetch_item); ++count) {
+  }
+}
+
+// A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
+void StreamReceiver::prefetch_slots() {
+  const auto prefetch_family = [&]<typename Address>(PendingHashes<Address>& hashes) {
+    for (const FlowHash hash : hashes.values) {
+      store_.prefetch_slot<Address>(hash);
+    }
+    hashes.values.clear();
+  };
+  prefetch_family(pending_hashes_.ipv6);
+  prefetch_family(pending_hashes_.ipv4);
+}
+
+bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items, TimePoint now) {
+  ByteReader reader(items);
+  for (std::size_t count = 0; !reader.get_remaining_bytes().empty(); ++count) {
+    if (count == kGroupSize) {
+      count = 0;
+      prefetch_partitions(reader);
+      prefetch_slots();
+    }
+    if (!read_item(reader, [&](const auto& item) { apply_item(peer, item, now); })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// Returns nullptr if the copy that `item` names is no longer live.
+Partition* StreamReceiver::find_addressed_partition(const ItemHeader& item) const {
+  Partition* partition = store_.find_partition(item.partition);
+  return partition != nullptr && partition->copy.created_version == item.copy_version ? partition
+                                                                                      : nullptr;
+}
+
+/// Rule 4.
+bool StreamReceiver::is_current_write(const Partition& partition, const ItemHeader& item) const {
+  if (item.term == partition.term) [[likely]] {
+    return true;
+  }
+  const Assignment& assignment = state_.get_assignment(partition.id);
+  return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
+}
+
+template <typename Address>
+void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& item, TimePoint now) {
+  const ItemHeader& header = item.header;
+  peer.received_create_count += header.type == ItemType::kCreate ? 1 : 0;
+  const bool is_merge = header.type == ItemType::kMergeEntry;
+  Partition* partition = find_addressed_partition(header);
+  if (partition == nullptr ||
+      !(is_merge ? is_recovering(*partition) : is_current_write(*partition, header))) {
+    ++discarded_write_count_;
+    return;
+  }
+
+  Slot<Address>& slot = store_.find_slot(item.key, header.argument);
+  const bool has_entry = slot.value.state != RecordState::kEmpty;
+  if (item.state == RecordState::kTombstone && partition->copy.is_complete()) {
+    if (has_entry) {
+      store_.erase_entry(*partition, slot);
+    }
+  } else if (!is_merge || !has_entry) {
+    const std::uint8_t local_flags = is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
+    store_.store_entry(
+        *partition, slot, item.key, header.argument,
+        {{}, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, local_flags, 0});
+  }
+  if (is_merge) {
+    executor_.handle_merge(*partition);
+  }
+}
+
+void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now) {
+  if (item.type == ItemType::kBackfillRequest || item.type == ItemType::kMergeRequest) {
+    sender_.add_request(peer.node_id, item);
+    return;
+  }
+  Partition* partition = find_addressed_partition(item);
+  if (partition == nullptr) {
+    return;
+  }
+  const auto reserve_entries = [&](auto& table) { table.reserve_entries(item.argument); };
+  const bool is_current_term = item.term == partition->term;
+
+  if (item.type == ItemType::kReserveIpv4 && !partition->copy.is_complete()) {
+    store_.update_table<Ipv4Address>(*partition, reserve_entries);
+  } else if (item.type == ItemType::kReserveIpv6 && !partition->copy.is_complete()) {
+    store_.update_table<Ipv6Address>(*partition, reserve_entries);
+  } else if (item.type == ItemType::kBackfillEnd && is_current_term) {
+    partition->copy.covers_from = 0;
+    store_.erase_tombstones(*partition);
+    requester_.handle_complete_copy(*partition);
+  } else if (item.type == ItemType::kMergeEnd && is_recovering(*partition)) {
+    finish_merge(*partition, {peer.node_id, item.argument}, item.term);
+  } else if (item.type == ItemType::kRelease && is_current_term &&
+             partition->role == PartitionRole::kAwaitingRelease) {
+    store_.set_role(*partition, PartitionRole::kOwner);
+    reporter_.report_active_transfer(*partition, now);
+    executor_.schedule_retry();
+  }
+}
+
+void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
+                                  RingVersion source_covers_from) {
+  partition.merged_sources.push_back(source);
+  if (source_covers_from >= partition.copy.covers_from) {
+    return;
+  }
+  partition.copy.covers_from = source_covers_from;
+  if (partition.copy.is_complete()) {
+    store_.refresh_views(partition);
+    requester_.handle_complete_copy(partition);
+    executor_.handle_merge(partition);
+  } else {
+    requester_.add_partition(partition);  // Older retired copies have become sources.
+  }
+}
+
+}  // namespace flowring

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+
+#include "service/datapath/request_executor.h"
+#include "service/migration/copy_requester.h"
+#include "service/migration/copy_sender.h"
+
+namespace flowring {
+
+/// Applies the items of other cards' streams: writes, backfills, merges and releases.
+class StreamReceiver {
+ public:
+  StreamReceiver(const ClusterState& state, PartitionStore& store, RequestExecutor& executor,
+                 CopyRequester& requester, CopySender& sender, ProgressReporter& reporter)
+      : state_(state),
+        store_(store),
+        executor_(executor),
+        requester_(requester),
+        sender_(sender),
+        reporter_(reporter) {}
+
+  /// Starts loading the partitions of the first items. Call it for all messages of a cycle, then
+  /// prefetch_slots(), so that the cache misses of many small messages overlap.
+  void prefetch_partitions(ByteReader reader);
+  void prefetch_slots();
+
+  /// Returns false, after applying the items before it, on a malformed item.
+  bool apply_items(ServicePeer& peer, ByteSpan items, TimePoint now);
+
+  std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
+
+ private:
+  template <typename Address>
+  struct PendingHashes {
+    std::vector<FlowHash> values;
+  };
+
+  template <typename Visitor>
+  bool read_item(ByteReader& reader, Visitor&& visit) const;
+  Partition* find_addressed_partition(const ItemHeader& item) const;
+  bool is_current_write(const Partition& partition, const ItemHeader& item) const;
+  template <typename Address>
+  void apply_item(ServicePeer& peer, const EntryItem<Address>& item, TimePoint now);
+  void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
+  void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from);
+
+  const ClusterState& state_;
+  PartitionStore& store_;
+  RequestExecutor& executor_;
+  CopyRequester& requester_;
+  CopySender& sender_;
+  ProgressReporter& reporter_;
+  /// Of the items that await prefetch_slots().
+  PerFamily<PendingHashes> pending_hashes_;
+  std::uint64_t discarded_write_count_ = 0;
+};
+
+}  // namespace flowring
