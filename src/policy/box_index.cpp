@@ -30,7 +30,8 @@ std::vector<std::uint32_t> select_box_rules(std::span<const Rule> rules,
   std::size_t total_count = 0;
   for (const std::uint32_t rule_index : rule_indexes) {
     const std::size_t count = count_boxes(rules[rule_index]);
-    if (count <= kMaxBoxesPerRule && total_count + count <= kMaxBoxCount) {
+    if (count <= kMaxBoxesPerRule && total_count + count <= kMaxBoxCount &&
+        !rules[rule_index].tests_devices()) {
       selected.push_back(rule_index);
       total_count += count;
     }

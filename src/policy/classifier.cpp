@@ -106,6 +106,11 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
   build_index(source_ports_, kSourcePort);
   build_index(destination_ports_, kDestinationPort);
   build_index(zones_, kZone);
+  build_index(input_devices_.names, kInputName);
+  build_index(input_devices_.groups, kInputGroup);
+  build_index(output_devices_.names, kOutputName);
+  build_index(output_devices_.groups, kOutputGroup);
+  tests_devices_ = input_devices_.is_tested() || output_devices_.is_tested();
 
   std::vector<IntervalSet> combined_values;
   combined_values.reserve(order.size());  // `constraints` points into it.
@@ -139,26 +144,36 @@ template <typename Address>
                    query.destination_port, query.zone, query.protocol),
         state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset));
   }
-  const auto search_fields = [&](auto search, auto combine) {
-    return combine(search(source_addresses_, source_address),
-                   search(destination_addresses_, destination_address),
-                   search(source_ports_, source_port), search(destination_ports_, destination_port),
-                   search(zones_, query.zone),
-                   search(states_and_protocols_, encode_state_and_protocol(state, query.protocol)));
+  const std::uint32_t state_and_protocol = encode_state_and_protocol(state, query.protocol);
+  const auto search_rows = [&](const auto&... device_rows) {
+    return find_min_result(
+        results_.data(), default_result_, source_addresses_.find_row(source_address),
+        destination_addresses_.find_row(destination_address), source_ports_.find_row(source_port),
+        destination_ports_.find_row(destination_port), zones_.find_row(query.zone),
+        states_and_protocols_.find_row(state_and_protocol), device_rows...);
   };
+  const DevicePath* const path = tests_devices_ ? query.device_path : nullptr;
   // Does not start from `box_result`, so that its branches do not wait for the searches above.
   std::uint32_t bit_vector_result = default_result_;
   if (results_.size() <= kRulesPerWord) {
-    const std::uint64_t word =
-        search_fields([](const auto& index, auto key) { return index.find_word(key); },
-                      [](auto... words) { return (words & ...); });
+    std::uint64_t word = source_addresses_.find_word(source_address) &
+                         destination_addresses_.find_word(destination_address) &
+                         source_ports_.find_word_if_tested(source_port) &
+                         destination_ports_.find_word(destination_port) &
+                         zones_.find_word_if_tested(query.zone) &
+                         states_and_protocols_.find_word(state_and_protocol);
+    if (path != nullptr) {
+      word &= input_devices_.find_word(path->input) & output_devices_.find_word(path->output);
+    }
     bit_vector_result = word != 0 ? results_[std::countr_zero(word)] : default_result_;
+  } else if (path == nullptr) {
+    bit_vector_result = search_rows();
   } else {
     bit_vector_result =
-        search_fields([](const auto& index, auto key) { return index.find_row(key); },
-                      [&](const auto&... rows) {
-                        return find_min_result(results_.data(), default_result_, rows...);
-                      });
+        search_rows(input_devices_.names.find_row(get_address_value(path->input.name)),
+                    input_devices_.groups.find_row(path->input.group),
+                    output_devices_.names.find_row(get_address_value(path->output.name)),
+                    output_devices_.groups.find_row(path->output.group));
   }
   return decode_result(std::min(box_result, bit_vector_result));
 }
@@ -167,7 +182,7 @@ template <typename Address>
 void Classifier<Address>::list_memory(MemoryRanges& ranges) const {
   const auto list_parts = [&](const auto&... parts) { (parts.list_memory(ranges), ...); };
   list_parts(boxes_, source_addresses_, destination_addresses_, source_ports_, destination_ports_,
-             zones_, states_and_protocols_);
+             zones_, states_and_protocols_, input_devices_, output_devices_);
   append_memory(ranges, results_);
 }
 

@@ -5,6 +5,7 @@
 
 #include "policy/address_value.h"
 #include "policy/box_index.h"
+#include "policy/device_index.h"
 #include "policy/field_index.h"
 #include "policy/policy.h"
 #include "policy/ruleset.h"
@@ -22,6 +23,7 @@ class Classifier {
   /// Keeps no reference to `ruleset`. Throws PolicyError beyond a memory limit.
   explicit Classifier(const Ruleset& ruleset);
 
+  /// A null `query.device_path` satisfies every match of a device.
   PolicyMatch find_match(const PolicyQuery<Address>& query) const;
   void list_memory(MemoryRanges& ranges) const;
 
@@ -38,6 +40,9 @@ class Classifier {
   FieldIndex<std::uint32_t> zones_;
   /// Keyed by `state << 8 | protocol`.
   FieldIndex<std::uint32_t> states_and_protocols_;
+  DeviceIndex input_devices_;
+  DeviceIndex output_devices_;
+  bool tests_devices_ = false;
   /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.
   std::vector<std::uint16_t> results_;
   std::uint32_t default_result_;

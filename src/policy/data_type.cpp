@@ -66,6 +66,7 @@ constexpr Symbol kIcmpv6Codes[] = {
 };
 // clang-format on
 constexpr Symbol kFamilies[] = {{"ipv4", kIpv4Family}, {"ipv6", kIpv6Family}};
+constexpr Symbol kDeviceGroups[] = {{"default", 0}};
 constexpr Symbol kStates[] = {
     {"new", static_cast<std::uint16_t>(TrackingState::kNew)},
     {"established", static_cast<std::uint16_t>(TrackingState::kEstablished)},
@@ -95,11 +96,18 @@ constexpr DataType kIcmpv6CodeType{"icmpv6_code", 8, kIcmpv6Codes,
 constexpr DataType kStateType{"ct_state", 3, kStates,
                               "new, established, related, invalid or untracked"};
 constexpr DataType kZoneType{"integer", 16, {}, "a zone from 0 to 65535"};
+constexpr DataType kDeviceNameType{
+    "ifname", 128, {}, "a device name of 1 to 15 bytes, with an optional '*' after it"};
+constexpr DataType kDeviceIndexType{
+    "iface_index", 128, {}, "a device name of 1 to 15 bytes: indexes differ between hosts"};
+constexpr DataType kDeviceGroupType{"devgroup", 31, kDeviceGroups,
+                                    "default or a device group from 0 to 2147483647"};
 
 const DataType& parse_data_type(const Token& name) {
   for (const DataType* type :
        {&kIpv4AddressType, &kIpv6AddressType, &kServiceType, &kProtocolType, &kFamilyType,
-        &kIcmpTypeType, &kIcmpCodeType, &kIcmpv6TypeType, &kIcmpv6CodeType, &kStateType}) {
+        &kIcmpTypeType, &kIcmpCodeType, &kIcmpv6TypeType, &kIcmpv6CodeType, &kStateType,
+        &kDeviceNameType, &kDeviceIndexType, &kDeviceGroupType}) {
     if (type->name == name.text) {
       return *type;
     }

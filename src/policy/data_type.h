@@ -41,6 +41,10 @@ extern const DataType kIcmpv6TypeType;
 extern const DataType kIcmpv6CodeType;
 extern const DataType kStateType;
 extern const DataType kZoneType;
+extern const DataType kDeviceNameType;
+/// Of `iif` and `oif`, which must name the device.
+extern const DataType kDeviceIndexType;
+extern const DataType kDeviceGroupType;
 
 /// Resolves the `type` of a named set. Throws PolicyError.
 const DataType& parse_data_type(const Token& name);

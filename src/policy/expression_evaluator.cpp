@@ -71,10 +71,34 @@ FieldValue evaluate_literal(const Expression& expression, const DataType& type) 
   return *value;
 }
 
+bool is_device_name_type(const DataType& type) {
+  return &type == &kDeviceNameType || &type == &kDeviceIndexType;
+}
+
+/// A final `*` matches any suffix, and a final `\*` is an asterisk.
+Interval evaluate_device_name(const Expression& expression, const DataType& type) {
+  std::string name(expression.source.text);
+  bool is_prefix = false;
+  if (name.ends_with("\\*")) {
+    name.erase(name.size() - 2, 1);
+  } else if (name.ends_with('*')) {
+    name.pop_back();
+    is_prefix = true;
+  }
+  if (expression.kind != Kind::kLiteral || name.empty() || name.size() > kMaxDeviceNameLength ||
+      (&type == &kDeviceIndexType && (is_prefix || parse_number(name)))) {
+    throw_error(expression.source, fmt::format("expected {}", type.description));
+  }
+  const FieldValue first = get_address_value(make_device(name, kNoDeviceGroup).name);
+  return {first, is_prefix ? first | make_low_mask(type.bit_count - 8 * name.size()) : first};
+}
+
 /// States are numbered differently in the kernel, so nothing may depend on their order.
 void check_ordered_type(const Token& source, const DataType& type) {
-  if (&type == &kStateType) {
-    throw_error(source, "ranges, prefixes and ordering operators are unsupported for 'ct state'");
+  if (&type == &kStateType || is_device_name_type(type)) {
+    throw_error(
+        source,
+        fmt::format("ranges, prefixes and ordering operators are unsupported for {}", type.name));
   }
 }
 
@@ -107,6 +131,8 @@ void append_intervals(const Expression& expression, const DataType& type, Interv
     }
   } else if (expression.kind == Kind::kPrefix || expression.kind == Kind::kRange) {
     output.push_back(evaluate_interval(expression, type));
+  } else if (is_device_name_type(type)) {
+    output.push_back(evaluate_device_name(expression, type));
   } else {
     const FieldValue value = evaluate_literal(expression, type);
     output.push_back({value, value});
@@ -198,7 +224,9 @@ IntervalSet ExpressionEvaluator::evaluate_match(const Match& match) {
       return evaluate_operand(match);
     case Operator::kNotEqual:
     case Operator::kNoFlagSet:
-      return evaluate_operand(match).compute_complement(match.selector->type->get_max_value());
+      return evaluate_operand(match).compute_complement(
+          match.selector->type == &kDeviceGroupType ? kNoDeviceGroup
+                                                    : match.selector->type->get_max_value());
     default:
       return evaluate_ordering(match);
   }

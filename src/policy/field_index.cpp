@@ -122,7 +122,10 @@ std::vector<Boundary<Key>> collect_boundaries(std::span<const FieldConstraint> c
 }  // namespace
 
 template <typename Key>
-FieldIndex<Key>::FieldIndex(std::span<const FieldConstraint> constraints) {
+FieldIndex<Key>::FieldIndex(std::span<const FieldConstraint> constraints)
+    : is_tested_(!std::ranges::all_of(constraints, [](const FieldConstraint& constraint) {
+        return constraint.values->contains(0, ~Key{0});
+      })) {
   RowTableBuilder builder((constraints.size() + kRulesPerBlock - 1) / kRulesPerBlock);
   std::vector<Key> last_keys;
   const auto end_interval = [&](Key last_key) {

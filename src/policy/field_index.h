@@ -79,6 +79,13 @@ class FieldIndex {
   /// kRulesPerWord constraints.
   std::uint64_t find_word(Key key) const { return words_[tree_.find_interval(key)]; }
 
+  /// False if every rule matches every key.
+  bool is_tested() const { return is_tested_; }
+  /// As find_word(), for a field that few policies test.
+  std::uint64_t find_word_if_tested(Key key) const {
+    return is_tested_ ? find_word(key) : UINT64_MAX;
+  }
+
   void list_memory(MemoryRanges& ranges) const {
     tree_.list_memory(ranges);
     append_memory(ranges, words_, row_offsets_, table_.rows);
@@ -88,6 +95,7 @@ class FieldIndex {
   }
 
  private:
+  bool is_tested_ = false;
   BoundaryTree<Key> tree_;
   std::vector<std::uint64_t> words_;
   std::vector<std::uint32_t> row_offsets_;

@@ -78,11 +78,12 @@ struct Counter
 // Expressions.
 struct Ipv6Literal : seq<star<xdigit>, one<':'>, star<sor<alnum, one<':', '.'>>>> {};
 struct NumericLiteral : seq<opt<one<'-'>>, digit, star<sor<alnum, one<'.'>>>> {};
-struct Value : sor<Apply<&Builder::push_literal, sor<Ipv6Literal, NumericLiteral, Word>>,
-                   Apply<&Builder::push_variable, one<'$'>, Word>,
-                   Quoted<Capture<&Builder::push_literal, StringContent>>,
-                   seq<Punctuation<'['>, Apply<&Builder::push_literal, Ipv6Literal>,
-                       Require<Punctuation<']'>>>> {
+struct Value
+    : sor<Apply<&Builder::push_literal, sor<Ipv6Literal, NumericLiteral, seq<Word, opt<one<'*'>>>>>,
+          Apply<&Builder::push_variable, one<'$'>, Word>,
+          Quoted<Capture<&Builder::push_literal, StringContent>>,
+          seq<Punctuation<'['>, Apply<&Builder::push_literal, Ipv6Literal>,
+              Require<Punctuation<']'>>>> {
   static constexpr auto kError = "expected a value";
 };
 struct Element : seq<Value, opt<sor<Apply<&Builder::reduce_prefix, one<'/'>, Require<Value>>,
@@ -105,8 +106,12 @@ struct Operand : sor<AnonymousSet, Apply<&Builder::push_set_reference, one<'@'>,
 };
 
 // Rules.
+struct UnqualifiedMetaKey
+    : seq<one<'i', 'o'>, ExactText<"if">, opt<sor<ExactText<"name">, ExactText<"group">>>,
+          not_at<WordCharacter>> {};
 struct SelectorName
-    : seq<Apply<&Builder::save_name, Word>, Apply<&Builder::begin_match, opt<Word>>> {
+    : sor<Apply<&Builder::begin_meta_match, UnqualifiedMetaKey>,
+          seq<Apply<&Builder::save_name, Word>, Apply<&Builder::begin_match, opt<Word>>>> {
   static constexpr auto kError = "expected a packet field";
 };
 struct Comparison : sor<seq<one<'!', '<', '>'>, opt<one<'='>>>, two<'='>, Keyword<"eq">,

@@ -24,12 +24,7 @@ struct EstablishedHandling {
 };
 
 bool is_unconditional_except_state(const Rule& rule) {
-  const auto fields = {policy::kSourceAddress, policy::kDestinationAddress,
-                       policy::kSourcePort,    policy::kDestinationPort,
-                       policy::kZone,          policy::kProtocol};
-  return std::all_of(fields.begin(), fields.end(), [&](policy::Field field) {
-    return rule.fields[field].contains(0, policy::kMaxFieldValue);
-  });
+  return !rule.tests_fields(policy::kSourceAddress, policy::kProtocol) && !rule.tests_devices();
 }
 
 EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::size_t family_index) {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/device_path.h"
 #include "flowring/descriptor.h"
 
 namespace flowring {
@@ -33,6 +34,7 @@ struct PolicyQuery {
   /// If false, no port, ICMP type or ICMP code expression matches, negated or not.
   bool has_transport_header = true;
   TrackingState state = TrackingState::kNew;
+  const DevicePath* device_path = &kUnnamedDevicePath;
 };
 
 struct PolicyMatch {
@@ -82,6 +84,14 @@ class Policy {
   bool can_drop_established() const { return can_drop_established_; }
   /// False if get_established_rule_index() decides every query whose state is kEstablished.
   bool filters_established() const { return filters_established_; }
+
+  /// True if that rule decides the established packets of `query`'s tuple on every device path.
+  template <typename Address>
+  bool reaches_established_rule(PolicyQuery<Address> query) const {
+    query.state = TrackingState::kEstablished;
+    query.device_path = nullptr;
+    return !filters_established_ || evaluate(query).rule_index == established_rule_index_;
+  }
 
   /// Valid constructs whose effect the author may not expect, for display to the operator.
   const std::vector<std::string>& get_warnings() const { return warnings_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -20,6 +21,11 @@ enum Field : std::uint8_t {
   kProtocol,
   kState,
   kFamily,
+  /// A name's bytes, most significant first, so that a trailing wildcard is an interval.
+  kInputName,
+  kInputGroup,
+  kOutputName,
+  kOutputGroup,
   kFieldCount,
 };
 
@@ -44,6 +50,13 @@ struct Rule {
   /// Empty for a rule without a verdict, which decides no packet.
   std::optional<bool> is_accepted;
   Token source;
+
+  /// True if any field from `first` to `last` excludes a value.
+  bool tests_fields(Field first, Field last) const {
+    return !std::all_of(&fields[first], &fields[last] + 1,
+                        [](const IntervalSet& set) { return set.contains(0, kMaxFieldValue); });
+  }
+  bool tests_devices() const { return tests_fields(kInputName, kOutputGroup); }
 
   bool applies_to_family(std::uint8_t family) const {
     return is_accepted.has_value() && fields[kFamily].contains(family);

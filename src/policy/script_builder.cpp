@@ -215,6 +215,11 @@ void ScriptBuilder::begin_match(const Token& selector_name) {
   match_.selector = &parse_selector(name_, selector_name.text);
 }
 
+void ScriptBuilder::begin_meta_match(const Token& key) {
+  name_ = {"meta", key.line};
+  begin_match(key);
+}
+
 void ScriptBuilder::set_operator(const Token& token) {
   for (const auto& [text, comparison] : kOperators) {
     if (text == token.text) {

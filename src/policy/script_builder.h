@@ -52,6 +52,7 @@ class ScriptBuilder {
   void check_chain_priority(const Token& token);
   void set_chain_policy(const Token& token);
   void begin_match(const Token& selector_name);
+  void begin_meta_match(const Token& key);
   void set_operator(const Token& token);
   void add_match(const Token& token);
   void set_verdict(const Token& token) { rule_.is_accepted = token.text == "accept"; }

@@ -31,16 +31,16 @@ constexpr Selector kSelectors[] = {
     {"meta", "nfproto", kFamily, &kFamilyType},
     {"ct", "state", kState, &kStateType},
     {"ct", "zone", kZone, &kZoneType},
+    {"meta", "iifname", kInputName, &kDeviceNameType},
+    {"meta", "iif", kInputName, &kDeviceIndexType},
+    {"meta", "iifgroup", kInputGroup, &kDeviceGroupType},
+    {"meta", "oifname", kOutputName, &kDeviceNameType},
+    {"meta", "oif", kOutputName, &kDeviceIndexType},
+    {"meta", "oifgroup", kOutputGroup, &kDeviceGroupType},
 };
 
-constexpr std::string_view kInterfaceAdvice =
-    "packets carry no interface; match 'ct zone' or addresses";
 constexpr std::string_view kChainAdvice = "a policy has one chain";
 constexpr std::pair<std::string_view, std::string_view> kAdviceByConstruct[] = {
-    {"iif", kInterfaceAdvice},
-    {"iifname", kInterfaceAdvice},
-    {"oif", kInterfaceAdvice},
-    {"oifname", kInterfaceAdvice},
     {"jump", kChainAdvice},
     {"goto", kChainAdvice},
     {"reject", "use 'drop'"},

@@ -25,6 +25,10 @@ PolicyMatch evaluate_linearly(const Ruleset& ruleset, const PolicyQuery<Address>
   values[kProtocol] = query.protocol;
   values[kState] = static_cast<unsigned>(query.state);
   values[kFamily] = kAddressFamilies[kFamilyIndex<Address>];
+  values[kInputName] = get_address_value(query.device_path->input.name);
+  values[kInputGroup] = query.device_path->input.group;
+  values[kOutputName] = get_address_value(query.device_path->output.name);
+  values[kOutputGroup] = query.device_path->output.group;
   std::uint32_t rule_index = 0;
   for (const Rule& rule : ruleset.rules) {
     if (rule.is_accepted &&

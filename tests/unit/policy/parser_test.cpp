@@ -71,7 +71,11 @@ TEST(ParserTest, line_endings_and_byte_order_mark_do_not_matter) {
 
 TEST(ParserTest, invalid_rule_names_its_line_and_construct) {
   const std::pair<const char*, const char*> cases[] = {
-      {"iifname \"eth0\" accept", "iifname"},
+      {"iifname a234567890123456 accept", "a234567890123456"},
+      {"iifname \"*\" accept", "*"},
+      {"iif 2 accept", "2"},
+      {"oif eth* accept", "eth*"},
+      {"iifgroup 4294967295 accept", "4294967295"},
       {"tcp flags syn drop", "tcp flags"},
       {"ip6 nexthdr tcp accept", "ip6 nexthdr"},
       {"tcp dport 22 limit rate 1/second accept", "limit"},
@@ -119,7 +123,7 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"table bridge b {}", "bridge"},
       {"table u { flags dormant; }", "flags"},
       {"table u { map m {}; }", "map"},
-      {"table u { set s { type ifname; }; }", "ifname"},
+      {"table u { set s { type mark; }; }", "mark"},
       {"table u { set s { type ipv4_addr; flags timeout; }; }", "timeout"},
       {"table u { set s { type ipv4_addr; elements = { 1 }; }; }", "1"},
       {"table u { set s {}; }", "s"},

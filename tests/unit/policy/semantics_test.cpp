@@ -19,6 +19,7 @@ struct Packet {
   std::uint16_t destination_port = 443;
   TrackingState state = TrackingState::kNew;
   bool has_transport_header = true;
+  DevicePath device_path{};
 };
 
 template <typename Address>
@@ -30,7 +31,8 @@ PolicyQuery<Address> make_query(int family, const Packet& packet) {
                              .icmp_type = static_cast<std::uint8_t>(packet.source_port),
                              .icmp_code = static_cast<std::uint8_t>(packet.destination_port),
                              .has_transport_header = packet.has_transport_header,
-                             .state = packet.state};
+                             .state = packet.state,
+                             .device_path = &packet.device_path};
   EXPECT_EQ(inet_pton(family, packet.source.c_str(), query.source_address.data()), 1);
   EXPECT_EQ(inet_pton(family, packet.destination.c_str(), query.destination_address.data()), 1);
   return query;
@@ -111,6 +113,45 @@ TEST(SemanticsTest, tracking_states) {
                   "ct state != new", "ct state ! new,invalid"});
   expect_matches(related, false,
                  {"ct state new,untracked", "ct state != { established, related }"});
+}
+
+TEST(SemanticsTest, device_names_and_groups) {
+  const Packet packet{.device_path = {make_device("br-lan.10", 0), make_device("wan*", 7)}};
+  expect_matches(packet, true,
+                 {"iifname br-lan.10", "meta iifname \"br-*\"", "iifname br-lan.10*",
+                  "iif { lo, br-lan.10 }", "iifname != br-lan", R"(oifname "wan\*")",
+                  "iifgroup default", "meta oifgroup 1-7", "oifgroup != 0"});
+  expect_matches(packet, false,
+                 {"oifname br-lan.10", "iifname br-lan", "iifname br-lan.100*", "iifgroup 7",
+                  "iifname != { eth0, br* }", R"(iifname "br\*")"});
+}
+
+TEST(SemanticsTest, unnamed_device_equals_no_name_or_group) {
+  expect_matches({}, false, {"iifname e*", "oif lo", "iifgroup 0", "oifgroup >= 0"});
+  expect_matches({}, true, {"iifname != e*", "oifgroup != 0-2147483647"});
+}
+
+TEST(SemanticsTest, device_rule_in_a_large_policy_applies_only_to_its_device) {
+  std::string rules;
+  for (int port = 1; port <= 1'000; ++port) {
+    rules += fmt::format("oifname eth{} tcp dport {} accept\n", port % 2, port);
+  }
+  const auto evaluate_device = [&](std::string_view name) {
+    return evaluate_text(make_policy_text(rules), {.device_path = {{}, make_device(name, 0)}});
+  };
+  EXPECT_EQ(evaluate_device("eth1"), (PolicyMatch{true, 442}));
+  EXPECT_FALSE(evaluate_device("eth0").is_accepted);
+}
+
+TEST(SemanticsTest, established_rule_is_reached_only_if_no_device_path_avoids_it) {
+  const auto policy = compile_policy(
+      make_policy_text("iifname wan tcp dport 22 drop\nct state established accept"));
+  EXPECT_TRUE(policy->filters_established());
+  EXPECT_TRUE(policy->reaches_established_rule(make_query<Ipv4Address>(AF_INET, {})));
+  EXPECT_FALSE(
+      policy->reaches_established_rule(make_query<Ipv4Address>(AF_INET, {.destination_port = 22})));
+  EXPECT_EQ(compile_policy(make_policy_text("iifname lan accept"))->get_established_rule_index(),
+            std::nullopt);
 }
 
 TEST(SemanticsTest, first_rule_with_a_verdict_decides) {

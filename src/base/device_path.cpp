@@ -1,0 +1,23 @@
+#include "base/device_path.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace flowring {
+
+Device make_device(std::string_view name, std::uint32_t group) {
+  if (name.size() > kMaxDeviceNameLength) {
+    throw std::invalid_argument(
+        fmt::format("device name '{}' exceeds {} bytes", name, kMaxDeviceNameLength));
+  }
+  if (group > kMaxDeviceGroup && group != kNoDeviceGroup) {
+    throw std::invalid_argument(fmt::format("device group={} exceeds {}", group, kMaxDeviceGroup));
+  }
+  Device device{.group = group};
+  std::ranges::copy(name, device.name.begin());
+  return device;
+}
+
+}  // namespace flowring
