@@ -11,6 +11,7 @@ build_packages=(
   libcli11-dev
   libcpp-httplib-dev
   libcurl4-openssl-dev
+  libdpdk-dev
   libfmt-dev
   libpcap-dev
   libprotobuf-dev
@@ -62,7 +63,7 @@ demo_packages=(jq)
 package_packages=(dpkg-dev file)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
 fuzz_packages=(clang libclang-rt-14-dev)
-bench_packages=(libdpdk-dev python3-matplotlib redis-server redis-tools)
+bench_packages=(dpdk-dev openvswitch-switch-dpdk python3-matplotlib redis-server redis-tools)
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi

@@ -7,14 +7,15 @@
 #include "cli/stop_signal.h"
 #include "daemon/process_resources.h"
 #include "traffic/bridge/bridge.h"
+#include "traffic/bridge/frame_counts.h"
 
 namespace flowring {
 namespace {
 
-void print_counts(const std::string& device_name, const bridge::FrameCounts& frame_counts) {
-  fmt::print("device={}", device_name);
-  for (std::size_t index = 0; index < bridge::kOutcomeNames.size(); ++index) {
-    fmt::print(" {}={}", bridge::kOutcomeNames[index], frame_counts.counts[index]);
+void print_counts(const bridge::DeviceReport& device) {
+  fmt::print("device={}", device.name);
+  for (const std::string_view name : bridge::kOutcomeNames) {
+    fmt::print(" {}={}", name, device.frame_counts.at(std::string(name)));
   }
   fmt::print("\n");
 }
@@ -51,9 +52,9 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
   command->callback([arguments, &options] {
     arguments->directory = options.directory;
     raise_open_file_limit();
-    const auto counts = bridge::run_bridge(*arguments, install_stop_signal_handler());
-    print_counts(arguments->device_names[0], counts[0]);
-    print_counts(arguments->device_names[1], counts[1]);
+    const bridge::BridgeReport report =
+        bridge::run_bridge(*arguments, install_stop_signal_handler(), [](const auto&) {});
+    std::for_each(report.devices.begin(), report.devices.end(), print_counts);
   });
 }
 

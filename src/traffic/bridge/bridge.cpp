@@ -1,105 +1,75 @@
 #include "traffic/bridge/bridge.h"
 
-#include <algorithm>
-#include <deque>
-#include <future>
-#include <stdexcept>
+#include <unistd.h>
+
 #include <thread>
 
 #include <fmt/core.h>
 
-#include "traffic/bridge/forwarder.h"
+#include "traffic/bridge/forwarder_pool.h"
+#include "traffic/bridge/link_monitor.h"
+#include "traffic/bridge/packet_socket.h"
 
 namespace flowring::bridge {
 namespace {
 
-using DevicePair = std::array<NetworkDevice, 2>;
-
 constexpr std::chrono::milliseconds kSupervisionInterval(50);
 
-DevicePair find_devices(const BridgeOptions& options) {
-  DevicePair devices = {find_network_device(options.device_names[0]),
-                        find_network_device(options.device_names[1])};
-  if (devices[0].index == devices[1].index) {
-    throw std::invalid_argument(fmt::format("device '{}' is given twice", devices[0].name));
-  }
-  if (devices[0].mtu != devices[1].mtu) {
-    fmt::print(stderr, "warning: the MTUs are {} and {}; frames beyond the smaller are discarded\n",
-               devices[0].mtu, devices[1].mtu);
-  }
-  for (const NetworkDevice& device : devices) {
-    if (device.has_ip_address) {
-      fmt::print(stderr,
-                 "warning: device '{}' has an IP address; the policy does not apply to packets "
-                 "that this host receives or routes\n",
-                 device.name);
-    }
-  }
-  return devices;
+BridgeReport describe_bridge(const BridgeOptions& options, Backend& backend) {
+  BridgeReport report;
+  report.host = load_client_config(options.directory).host;
+  report.pid = ::getpid();
+  report.backend = options.uses_dpdk ? "dpdk" : "socket";
+  report.devices[0].name = backend.get_link(0).get_name();
+  report.devices[1].name = backend.get_link(1).get_name();
+  report.name = options.name.empty() ? fmt::format("{}:{}:{}", report.host, report.devices[0].name,
+                                                   report.devices[1].name)
+                                     : options.name;
+  return report;
 }
 
-/// Runs each forwarder on a thread. Forwarder i receives on device i % 2.
-class ForwarderPool {
- public:
-  ForwarderPool(const BridgeOptions& options, const DevicePair& devices) {
-    std::array<std::optional<std::uint16_t>, 2> group_ids;
-    for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
-      const std::size_t side = index % 2;
-      forwarders_.emplace_back(options, devices[side], devices[1 - side], index);
-      if (options.thread_count > 1) {
-        group_ids[side] = forwarders_.back().get_receiver().join_fanout_group(group_ids[side]);
-      }
+void set_state(const LinkMonitor& links, const std::string& outage_reason, BridgeReport& report) {
+  report.state = outage_reason.empty() ? "forwarding" : "disconnected";
+  report.failure_reason = outage_reason;
+  for (std::size_t index = 0; index < report.devices.size(); ++index) {
+    DeviceReport& device = report.devices[index];
+    device.link = links.get_state(index);
+    if (device.link == "down" && report.failure_reason.empty()) {
+      report.state = "link_down";
+      report.failure_reason = fmt::format("the link of device '{}' is down", device.name);
     }
   }
-  ~ForwarderPool() { is_stopped_ = true; }
-
-  void start_threads() {
-    for (Forwarder& forwarder : forwarders_) {
-      forwarder.get_receiver().start_receiving();
-      threads_.push_back(std::async(std::launch::async, &Forwarder::forward_frames, &forwarder,
-                                    std::cref(is_stopped_)));
-    }
-  }
-
-  bool has_failed() const {
-    return std::any_of(threads_.begin(), threads_.end(), [](const auto& thread) {
-      return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-    });
-  }
-
-  /// Rethrows the exception of a failed thread.
-  std::array<FrameCounts, 2> stop_threads() {
-    is_stopped_ = true;
-    std::array<FrameCounts, 2> totals;
-    for (std::size_t index = 0; index < threads_.size(); ++index) {
-      const auto counts = threads_[index].get().counts;
-      auto& total = totals[index % 2].counts;
-      std::transform(counts.begin(), counts.end(), total.begin(), total.begin(), std::plus());
-    }
-    return totals;
-  }
-
- private:
-  std::deque<Forwarder> forwarders_;
-  std::atomic<bool> is_stopped_ = false;
-  /// Last, because destroying a future waits for its thread.
-  std::vector<std::future<FrameCounts>> threads_;
-};
+}
 
 }  // namespace
 
-std::array<FrameCounts, 2> run_bridge(const BridgeOptions& options,
-                                      const std::atomic<bool>& is_stopped) {
+BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& is_stopped,
+                        const std::function<void(const BridgeReport&)>& publish_report) {
   check_classifier_options(options.classifier);
-  const DevicePair devices = find_devices(options);
-  ForwarderPool pool(options, devices);
+  const std::unique_ptr<Backend> backend = open_packet_sockets(options);
+  const BridgeReport description = describe_bridge(options, *backend);
+  LinkMonitor links({&backend->get_link(0), &backend->get_link(1)}, options.propagates_link_state);
+  ForwarderPool pool(options, *backend);
   pool.start_threads();
-  fmt::print(stderr, "bridging {} and {}\n", devices[0].name, devices[1].name);
+  links.update_links(true, Clock::now());
+  fmt::print(stderr, "bridging {} and {}\n", description.devices[0].name,
+             description.devices[1].name);
+
+  std::string logged_reason;
   while (!is_stopped && !pool.has_failed()) {
-    std::for_each(devices.begin(), devices.end(), check_device_exists);
+    const std::string outage_reason = pool.get_outage_reason();
+    links.update_links(outage_reason.empty(), Clock::now());
+    BridgeReport report = pool.add_statistics(description);
+    set_state(links, outage_reason, report);
+    if (std::exchange(logged_reason, report.failure_reason) != report.failure_reason) {
+      fmt::print(stderr, "{}{}\n",
+                 logged_reason.empty() ? "forwarding" : "warning: not forwarding: ", logged_reason);
+    }
+    publish_report(report);
     std::this_thread::sleep_for(kSupervisionInterval);
   }
-  return pool.stop_threads();
+  pool.stop_threads();
+  return pool.add_statistics(description);
 }
 
 }  // namespace flowring::bridge

@@ -1,20 +1,17 @@
 #include "traffic/bridge/forwarder.h"
 
-#include <fmt/core.h>
 #include <sys/prctl.h>
 
 #include <cstddef>
+#include <functional>
 #include <string_view>
+#include <utility>
 
 namespace flowring::bridge {
 namespace {
 
-/// A client cannot wait for a socket too, so this is how long a frame can go unnoticed while the
-/// verdicts of other frames are delayed.
-constexpr std::chrono::microseconds kSocketPollInterval(50);
 /// An idle client still follows the list of interface cards.
 constexpr std::chrono::milliseconds kClientPollInterval(10);
-constexpr std::chrono::seconds kReconnectInterval(1);
 constexpr unsigned long kTimerSlackNs = 5000;
 
 template <typename Address>
@@ -33,116 +30,139 @@ PendingFrames::FlowId compute_flow_id(const ParsedPacket& packet) {
              : compute_flow_id(std::get<Ipv6PacketSteps>(packet).get_descriptor());
 }
 
-}  // namespace
-
-Forwarder::Forwarder(const BridgeOptions& options, const NetworkDevice& input_device,
-                     const NetworkDevice& output_device, std::size_t ingress_index)
-    : options_(options),
-      ingress_index_(ingress_index),
-      receiver_(input_device),
-      sender_(output_device),
-      client_config_(load_client_config(options.directory)),
-      client_(options.directory),
-      pending_frames_(options.buffer_bytes) {}
-
-FrameCounts Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
-  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
-  std::vector<Frame> frames;
-  while (!is_stopped.load(std::memory_order_relaxed)) {
-    frames.clear();
-    receiver_.receive_frames(frames, counts_);
-    for (Frame& frame : frames) {
-      submit_frame(frame);
-    }
-    const bool awaits_verdict = frames.empty() && client_.get_pending_count() != 0;
-    transmit_decided_frames(awaits_verdict ? kSocketPollInterval : std::chrono::microseconds(0));
-    if (frames.empty() && !awaits_verdict) {
-      receiver_.wait_until_readable(kClientPollInterval);
-    }
-    if (outage_start_time_ && Clock::now() - *outage_start_time_ >= kReconnectInterval) {
-      reconnect_if_config_changed();
-      outage_start_time_.reset();
-    }
-    // The kernel's counter has 32 bits.
-    if (++cycle_count_ % 4096 == 0) {
-      counts_.add_count(Outcome::kSocketOverflow, receiver_.take_overflow_count());
-    }
-  }
-  wait_for_all_verdicts();
-  counts_.add_count(Outcome::kSocketOverflow, receiver_.take_overflow_count());
-  return counts_;
-}
-
-void Forwarder::wait_for_all_verdicts() {
-  while (client_.get_pending_count() != 0) {
-    transmit_decided_frames(kClientPollInterval);
-  }
-}
-
-/// A cluster that was stopped and started has new ports, which only client.toml names.
-void Forwarder::reconnect_if_config_changed() {
-  try {
-    const ClientConfig config = load_client_config(options_.directory);
-    if (config != client_config_) {
-      wait_for_all_verdicts();
-      client_ = Client(options_.directory, {.connect_timeout = kReconnectInterval});
-      client_config_ = config;
-    }
-  } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "warning: cannot reconnect: {}\n", error.what());
-  }
-}
-
-void Forwarder::submit_frame(Frame& frame) {
-  const ParsedPacket packet = classify_frame(frame.bytes, options_.classifier);
-  if (const auto* verdict = std::get_if<Verdict>(&packet)) {
-    if (check_verdict(*verdict)) {
-      output_frames_.push_back(std::move(frame));
-    }
-    return;
-  }
-  const auto id = pending_frames_.add_frame(std::move(frame), compute_flow_id(packet));
-  if (id && client_.submit(ingress_index_, packet, *id)) {
-    return;
-  }
-  counts_.add_count(Outcome::kBufferFull);
-  if (id) {
-    pending_frames_.set_verdict(*id, false, output_frames_);
-  }
-}
-
-bool Forwarder::check_verdict(Verdict verdict) {
+Outcome get_outcome(Verdict verdict) {
   switch (get_action(verdict)) {
     case Action::kAccept:
-      return true;
+      return Outcome::kForwarded;
     case Action::kRefused:
-      counts_.add_count(Outcome::kRefused);
-      break;
+      return Outcome::kRefused;
     case Action::kTimeout:
-      counts_.add_count(Outcome::kTimeout);
-      break;
+      return Outcome::kTimeout;
     case Action::kSkip:
-      counts_.add_count(Outcome::kNotIp);
-      break;
+      return Outcome::kNotIp;
     default:
-      counts_.add_count(Outcome::kDropped);
+      return Outcome::kDropped;
   }
-  return false;
 }
 
-void Forwarder::transmit_decided_frames(std::chrono::nanoseconds timeout) {
-  std::array<PacketResult, 256> results;
-  for (const PacketResult& result : std::span(results).first(client_.wait(results, timeout))) {
-    if (get_action(result.verdict) <= Action::kDrop) {
-      outage_start_time_.reset();
-    } else if (!outage_start_time_) {
-      outage_start_time_ = Clock::now();
-    }
-    pending_frames_.set_verdict(static_cast<PendingFrames::FrameId>(result.packet_id),
-                                check_verdict(result.verdict), output_frames_);
+}  // namespace
+
+Forwarder::Forwarder(const BridgeOptions& options, std::array<std::string, 2> device_names,
+                     std::span<const QueueAssignment> queues, std::size_t ingress_index)
+    : options_(options),
+      device_names_(std::move(device_names)),
+      ingress_index_(ingress_index),
+      queues_(queues.size()),
+      connection_(options.directory, {.has_dedicated_core = !options.cpus.empty()}),
+      pending_frames_(options.buffer_bytes),
+      // A cycle can take more results than frames, so a backlog shrinks under any load.
+      results_(4 * kBurstSize * queues.size()) {
+  for (std::size_t index = 0; index < queues.size(); ++index) {
+    static_cast<QueueAssignment&>(queues_[index]) = queues[index];
   }
-  sender_.send_frames(output_frames_, counts_);
-  output_frames_.clear();
+  configure_client();
+}
+
+void Forwarder::configure_client() {}
+
+void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  Duration busy_time{};
+  TimePoint now = Clock::now();
+  while (!is_stopped.load(std::memory_order_relaxed)) {
+    std::size_t frame_count = 0;
+    for (std::size_t index = 0; index < queues_.size(); ++index) {
+      frame_count += submit_burst(static_cast<std::uint16_t>(index));
+    }
+    const bool has_work = transmit_decided_frames(Duration::zero()) || frame_count != 0;
+    if (!has_work && options_.cpus.empty()) {
+      // A client cannot wait for a queue too.
+      if (pending_frames_.get_count() != 0) {
+        transmit_decided_frames(kQueuePollInterval);
+      } else {
+        queues_.front().queue->wait_for_frames(kClientPollInterval);
+      }
+    }
+    const TimePoint start_time = std::exchange(now, Clock::now());
+    busy_time += has_work ? now - start_time : Duration::zero();
+    busy_time_.store(busy_time, std::memory_order_relaxed);
+    pending_frame_count_.store(pending_frames_.get_count(), std::memory_order_relaxed);
+    if (connection_.check_cluster(now)) {
+      finish_pending_frames();
+      if (connection_.replace_client()) {
+        configure_client();
+      }
+      now = Clock::now();
+    }
+  }
+  finish_pending_frames();
+}
+
+void Forwarder::finish_pending_frames() {
+  while (transmit_decided_frames(kQueuePollInterval) || pending_frames_.get_count() != 0) {
+  }
+}
+
+inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome) {
+  QueueState& state = queues_[frame.queue_index];
+  if (outcome == Outcome::kForwarded) [[likely]] {
+    state.output.push_back(frame.buffer);
+  } else {
+    state.counts.add_count(outcome);
+    state.queue->free_frame(frame.buffer);
+  }
+}
+
+std::size_t Forwarder::submit_burst(std::uint16_t queue_index) {
+  QueueState& state = queues_[queue_index];
+  Client& client = connection_.get_client();
+  std::array<Frame, kBurstSize> frames;
+  const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
+  for (const Frame& frame : std::span(frames).first(frame_count)) {
+    const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
+    const ParsedPacket packet = classify_frame(frame.bytes, options_.classifier);
+    if (const auto* verdict = std::get_if<Verdict>(&packet)) {
+      release_frame(pending_frame, get_outcome(*verdict));
+    } else if (const auto id = pending_frames_.add_frame(pending_frame, compute_flow_id(packet));
+               !id) {
+      release_frame(pending_frame, Outcome::kBufferFull);
+    } else if (!client.submit(ingress_index_, packet, *id)) {
+      pending_frames_.set_outcome(*id, Outcome::kBufferFull,
+                                  std::bind_front(&Forwarder::release_frame, this));
+    }
+  }
+  return frame_count;
+}
+
+bool Forwarder::transmit_decided_frames(Duration timeout) {
+  Client& client = connection_.get_client();
+  const std::size_t result_count =
+      timeout == Duration::zero() ? client.poll(results_) : client.wait(results_, timeout);
+  for (const PacketResult& result : std::span(results_).first(result_count)) {
+    connection_.record_verdict(result.verdict);
+    if (result.packet_id != ClusterConnection::kProbeId) {
+      pending_frames_.set_outcome(
+          static_cast<PendingFrames::FrameId>(result.packet_id), get_outcome(result.verdict),
+          [this](const PendingFrame& frame, Outcome outcome) { release_frame(frame, outcome); });
+    }
+  }
+  bool has_work = result_count != 0;
+  for (QueueState& state : queues_) {
+    if (!state.output.is_empty()) {
+      state.queue->transmit_frames(state.output, state.counts);
+      has_work = true;
+    }
+  }
+  return has_work;
+}
+
+void Forwarder::add_statistics(BridgeReport& report) const {
+  ++report.thread_count;
+  report.busy_seconds += to_seconds(busy_time_.load(std::memory_order_relaxed));
+  report.pending_frame_count += pending_frame_count_.load(std::memory_order_relaxed);
+  for (const QueueState& state : queues_) {
+    state.counts.add_to_totals(report.devices[state.device_index].frame_counts);
+  }
 }
 
 }  // namespace flowring::bridge

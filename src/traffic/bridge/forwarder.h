@@ -2,48 +2,53 @@
 
 #include <atomic>
 
-#include "base/clock.h"
-#include "client/client_config.h"
-#include "flowring/client.h"
-#include "traffic/bridge/bridge.h"
-#include "traffic/bridge/packet_socket.h"
+#include "traffic/bridge/backend.h"
+#include "traffic/bridge/bridge_options.h"
+#include "traffic/bridge/bridge_report.h"
+#include "traffic/bridge/cluster_connection.h"
 #include "traffic/bridge/pending_frames.h"
 
 namespace flowring::bridge {
 
-/// Forwards one direction's frames, or one fanout member's share of them, on one thread.
-class Forwarder {
+/// Gives the frames of one thread's queues their verdicts, on any back end. A frame is transmitted
+/// only after `accept`. Other threads may call the const methods.
+class alignas(64) Forwarder {
  public:
-  /// `options` must outlive the forwarder. Throws if a socket cannot be opened or no interface card
-  /// answers.
-  Forwarder(const BridgeOptions& options, const NetworkDevice& input_device,
-            const NetworkDevice& output_device, std::size_t ingress_index);
+  /// `options` and the queues must outlive the forwarder. Throws if no interface card answers.
+  Forwarder(const BridgeOptions& options, std::array<std::string, 2> device_names,
+            std::span<const QueueAssignment> queues, std::size_t ingress_index);
 
-  FrameReceiver& get_receiver() { return receiver_; }
+  /// Runs until `is_stopped` is true and every received frame is transmitted or discarded.
+  void forward_frames(const std::atomic<bool>& is_stopped);
 
-  /// Runs until `is_stopped` is true and every received frame has its verdict.
-  FrameCounts forward_frames(const std::atomic<bool>& is_stopped);
+  std::string get_outage_reason() const { return connection_.get_outage_reason(); }
+  void add_statistics(BridgeReport& report) const;
 
  private:
-  void submit_frame(Frame& frame);
-  /// Counts a verdict other than accept. Returns true for accept.
-  bool check_verdict(Verdict verdict);
-  void transmit_decided_frames(std::chrono::nanoseconds timeout);
-  void wait_for_all_verdicts();
-  void reconnect_if_config_changed();
+  struct alignas(64) QueueState : QueueAssignment {
+    /// Accepted frames that the device has not taken yet.
+    Fifo<FrameBuffer*> output;
+    FrameCounts counts;
+  };
+
+  /// Prepares a new Client.
+  void configure_client();
+  /// Returns the number of frames received.
+  std::size_t submit_burst(std::uint16_t queue_index);
+  /// Returns false if there was no result and no frame to transmit.
+  bool transmit_decided_frames(Duration timeout);
+  void release_frame(const PendingFrame& frame, Outcome outcome);
+  void finish_pending_frames();
 
   const BridgeOptions& options_;
+  std::array<std::string, 2> device_names_;
   std::size_t ingress_index_;
-  FrameReceiver receiver_;
-  FrameSender sender_;
-  ClientConfig client_config_;
-  Client client_;
-  /// Since when every result has been a refusal or a timeout.
-  std::optional<TimePoint> outage_start_time_;
+  std::vector<QueueState> queues_;
+  ClusterConnection connection_;
   PendingFrames pending_frames_;
-  std::vector<Frame> output_frames_;
-  FrameCounts counts_;
-  std::uint64_t cycle_count_ = 0;
+  std::vector<PacketResult> results_;
+  std::atomic<Duration> busy_time_{};
+  std::atomic<std::size_t> pending_frame_count_ = 0;
 };
 
 }  // namespace flowring::bridge

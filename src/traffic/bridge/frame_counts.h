@@ -1,7 +1,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 
 namespace flowring::bridge {
@@ -14,7 +17,7 @@ enum class Outcome : std::uint8_t {
   kTimeout,
   kNotIp,
   kBufferFull,
-  kSocketOverflow,  ///< The kernel discarded it because the bridge did not read in time.
+  kSocketOverflow,  ///< The kernel or the device discarded it because no thread read in time.
   kUnsupported,  ///< It is too long, or has a kind of offload that a packet socket cannot express.
   kTransmitError,  ///< It was accepted, but the device is down or congested, or its MTU is smaller.
 };
@@ -23,13 +26,23 @@ inline constexpr std::array<std::string_view, 9> kOutcomeNames = {
     "forwarded",   "dropped",         "refused",     "timeout",       "not_ip",
     "buffer_full", "socket_overflow", "unsupported", "transmit_error"};
 
-struct FrameCounts {
+/// One thread adds counts, and any thread may read them.
+class FrameCounts {
+ public:
   void add_count(Outcome outcome, std::uint64_t count = 1) {
-    counts[static_cast<std::size_t>(outcome)] += count;
+    std::atomic<std::uint64_t>& total = counts_[static_cast<std::size_t>(outcome)];
+    total.store(total.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
   }
 
-  /// Indexed by Outcome.
-  std::array<std::uint64_t, kOutcomeNames.size()> counts{};
+  /// The keys of `totals` are kOutcomeNames.
+  void add_to_totals(std::map<std::string, std::uint64_t>& totals) const {
+    for (std::size_t index = 0; index < counts_.size(); ++index) {
+      totals[std::string(kOutcomeNames[index])] += counts_[index].load(std::memory_order_relaxed);
+    }
+  }
+
+ private:
+  std::array<std::atomic<std::uint64_t>, kOutcomeNames.size()> counts_{};
 };
 
 }  // namespace flowring::bridge

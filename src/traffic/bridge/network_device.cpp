@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -24,16 +25,19 @@ struct LinkMessage {
   std::array<char, 16384> attributes;
 };
 
-LinkMessage query_link(int device_index) {
+LinkMessage query_link(const NetworkDevice& device) {
   const FileDescriptor socket(check_system_call(
       ::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket(AF_NETLINK)"));
   LinkMessage message{};
   message.header = {NLMSG_LENGTH(sizeof(ifinfomsg)), RTM_GETLINK, NLM_F_REQUEST, 0, 0};
-  message.link.ifi_index = device_index;
+  message.link.ifi_index = device.get_index();
   check_system_call(::send(socket.get(), &message, message.header.nlmsg_len, 0), "RTM_GETLINK");
   check_system_call(::recv(socket.get(), &message, sizeof message, 0), "RTM_GETLINK");
+  if (message.header.nlmsg_type == NLMSG_ERROR) {
+    throw std::runtime_error(fmt::format("device '{}' no longer exists", device.get_name()));
+  }
   if (message.header.nlmsg_type != RTM_NEWLINK || message.header.nlmsg_len > sizeof message) {
-    throw std::runtime_error(fmt::format("RTM_GETLINK failed for device index {}", device_index));
+    throw std::runtime_error(fmt::format("RTM_GETLINK failed for device '{}'", device.get_name()));
   }
   return message;
 }
@@ -69,12 +73,12 @@ bool has_ip_address(const std::string& name) {
 
 }  // namespace
 
-NetworkDevice find_network_device(const std::string& name) {
-  const auto index = static_cast<int>(::if_nametoindex(name.c_str()));
-  if (index == 0) {
+NetworkDevice::NetworkDevice(const std::string& name)
+    : name_(name), index_(static_cast<int>(::if_nametoindex(name.c_str()))) {
+  if (index_ == 0) {
     throw std::runtime_error(fmt::format("device '{}' does not exist", name));
   }
-  LinkMessage message = query_link(index);
+  LinkMessage message = query_link(*this);
   if (message.link.ifi_type != ARPHRD_ETHER) {
     throw std::runtime_error(fmt::format("device '{}' is not an Ethernet device", name));
   }
@@ -84,13 +88,43 @@ NetworkDevice find_network_device(const std::string& name) {
         "policy; run 'ip link set {0} nomaster'",
         name));
   }
-  return {name, index, read_integer_attribute(message, IFLA_MTU), has_ip_address(name)};
+  mtu_ = read_integer_attribute(message, IFLA_MTU);
+  if (has_ip_address(name)) {
+    fmt::print(stderr,
+               "warning: device '{}' has an IP address; the policy does not apply to packets "
+               "that this host receives or routes\n",
+               name);
+  }
 }
 
-void check_device_exists(const NetworkDevice& device) {
-  std::array<char, IF_NAMESIZE> name{};
-  if (::if_indextoname(device.index, name.data()) == nullptr && errno == ENXIO) {
-    throw std::runtime_error(fmt::format("device '{}' no longer exists", device.name));
+bool NetworkDevice::has_carrier() const {
+  constexpr unsigned kLowerUpFlag = 1U << 16U;  // IFF_LOWER_UP, which <net/if.h> lacks.
+  return (query_link(*this).link.ifi_flags & kLowerUpFlag) != 0;
+}
+
+void NetworkDevice::set_enabled(bool is_enabled) {
+  const std::string operation = fmt::format(
+      "cannot set device '{}' {}, which requires CAP_NET_ADMIN", name_, is_enabled ? "up" : "down");
+  ifreq request{};
+  check_system_call(call_ioctl(SIOCGIFFLAGS, request), operation);
+  request.ifr_flags = static_cast<short>((request.ifr_flags & ~IFF_UP) | (is_enabled ? IFF_UP : 0));
+  check_system_call(call_ioctl(SIOCSIFFLAGS, request), operation);
+}
+
+int NetworkDevice::call_ioctl(unsigned long command, ifreq& request) const {
+  const FileDescriptor socket(
+      check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket(AF_INET)"));
+  ::if_indextoname(index_, request.ifr_name);
+  return ::ioctl(socket.get(), command, &request);
+}
+
+void check_device_pair(const NetworkDevice& first, const NetworkDevice& second) {
+  if (first.get_index() == second.get_index()) {
+    throw std::invalid_argument(fmt::format("device '{}' is given twice", first.get_name()));
+  }
+  if (first.get_mtu() != second.get_mtu()) {
+    fmt::print(stderr, "warning: the MTUs are {} and {}; frames beyond the smaller are discarded\n",
+               first.get_mtu(), second.get_mtu());
   }
 }
 

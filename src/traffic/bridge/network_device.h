@@ -2,21 +2,37 @@
 
 #include <string>
 
+#include "traffic/bridge/backend.h"
+
+struct ifreq;
+
 namespace flowring::bridge {
 
-struct NetworkDevice {
-  std::string name;
-  int index = 0;
-  int mtu = 0;
-  /// It has an IPv4 address, or an IPv6 address that is not link-local.
-  bool has_ip_address = false;
+/// A device of the kernel. It ceases to exist when it is deleted or moved to another namespace.
+class NetworkDevice final : public DeviceLink {
+ public:
+  /// Throws std::runtime_error unless `name` is an Ethernet device of this network namespace that
+  /// is not a port of another device. A kernel bridge would forward its frames without a verdict.
+  /// Prints a warning if it has an IPv4 address, or an IPv6 address that is not link-local.
+  explicit NetworkDevice(const std::string& name);
+
+  int get_index() const { return index_; }
+  int get_mtu() const { return mtu_; }
+
+  const std::string& get_name() const override { return name_; }
+  bool has_carrier() const override;
+  void set_enabled(bool is_enabled) override;
+
+ private:
+  /// Sets the name in `request`, and returns the result of ioctl().
+  int call_ioctl(unsigned long command, ifreq& request) const;
+
+  std::string name_;
+  int index_;
+  int mtu_ = 0;
 };
 
-/// Throws std::runtime_error unless `name` is an Ethernet device of this network namespace that is
-/// not a port of another device. A kernel bridge would forward its frames without a verdict.
-NetworkDevice find_network_device(const std::string& name);
-
-/// Throws std::runtime_error if the device has been deleted or moved to another namespace.
-void check_device_exists(const NetworkDevice& device);
+/// Throws std::invalid_argument if both are one device. Prints a warning if their MTUs differ.
+void check_device_pair(const NetworkDevice& first, const NetworkDevice& second);
 
 }  // namespace flowring::bridge

@@ -8,16 +8,22 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <deque>
 
 #include <fmt/core.h>
+
+#include "traffic/bridge/network_device.h"
+#include "traffic/bridge/socket_frame.h"
+#include "transport/file_descriptor.h"
 
 namespace flowring::bridge {
 namespace {
 
-constexpr std::size_t kBatchSize = 64;
 /// The kernel's limit for a combined frame, with BIG TCP. Only the pages in use become resident.
 constexpr std::size_t kMaxFrameSize = 512 * 1024;
 constexpr int kSocketBufferBytes = 16 * 1024 * 1024;
+/// The SocketFrame, its entries in PendingFrames and the allocator's overhead.
+constexpr std::size_t kFrameOverhead = 128;
 
 template <typename Value>
 void set_option(const FileDescriptor& socket, int level, int name, const Value& value) {
@@ -60,9 +66,9 @@ void bind_socket(const FileDescriptor& socket, const NetworkDevice& device,
   sockaddr_ll address{};
   address.sll_family = AF_PACKET;
   address.sll_protocol = htons(protocol);
-  address.sll_ifindex = device.index;
+  address.sll_ifindex = device.get_index();
   check_system_call(::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address),
-                    fmt::format("cannot bind to device '{}'", device.name));
+                    fmt::format("cannot bind to device '{}'", device.get_name()));
 }
 
 std::optional<VlanTag> read_removed_tag(const msghdr& message) {
@@ -76,9 +82,7 @@ std::optional<VlanTag> read_removed_tag(const msghdr& message) {
   return VlanTag{data.tp_vlan_tpid, data.tp_vlan_tci};
 }
 
-}  // namespace
-
-struct FrameReceiver::Buffers {
+struct ReceiveBuffers {
   struct Slot {
     std::array<iovec, 2> parts;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(tpacket_auxdata))> control;
@@ -94,93 +98,162 @@ struct FrameReceiver::Buffers {
         0};
   }
 
-  std::array<mmsghdr, kBatchSize> messages;
-  std::array<Slot, kBatchSize> slots;
+  std::array<mmsghdr, kBurstSize> messages;
+  std::array<Slot, kBurstSize> slots;
 };
 
-FrameReceiver::FrameReceiver(const NetworkDevice& device)
-    : socket_(open_socket()), buffers_(std::make_unique_for_overwrite<Buffers>()) {
-  for (std::size_t index = 0; index < kBatchSize; ++index) {
-    buffers_->reset_message(index);
+/// Keeps the input device in promiscuous mode.
+class SocketQueue final : public FrameQueue {
+ public:
+  SocketQueue(const NetworkDevice& input_device, const NetworkDevice& output_device) {
+    for (std::size_t index = 0; index < kBurstSize; ++index) {
+      buffers_->reset_message(index);
+    }
+    attach_filter(input_socket_, false);
+    set_buffer_size(input_socket_, SO_RCVBUFFORCE, SO_RCVBUF);
+    set_option(input_socket_, SOL_PACKET, PACKET_AUXDATA, 1);
+    set_option(input_socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+    bind_socket(input_socket_, input_device, ETH_P_ALL);
+    set_option(input_socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP,
+               packet_mreq{input_device.get_index(), PACKET_MR_PROMISC, 0, {}});
+    set_buffer_size(output_socket_, SO_SNDBUFFORCE, SO_SNDBUF);
+    bind_socket(output_socket_, output_device, 0);
   }
-  attach_filter(socket_, false);
-  set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF);
-  set_option(socket_, SOL_PACKET, PACKET_AUXDATA, 1);
-  set_option(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
-  bind_socket(socket_, device, ETH_P_ALL);
-  set_option(socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP,
-             packet_mreq{device.index, PACKET_MR_PROMISC, 0, {}});
-}
 
-FrameReceiver::~FrameReceiver() = default;
-
-std::uint16_t FrameReceiver::join_fanout_group(std::optional<std::uint16_t> group_id) {
-  const std::uint32_t mode = PACKET_FANOUT_HASH | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
-  std::uint32_t value = mode << 16U | group_id.value_or(0);
-  set_option(socket_, SOL_PACKET, PACKET_FANOUT, value);
-  socklen_t size = sizeof value;
-  check_system_call(::getsockopt(socket_.get(), SOL_PACKET, PACKET_FANOUT, &value, &size),
-                    "getsockopt(PACKET_FANOUT)");
-  return static_cast<std::uint16_t>(value);
-}
-
-void FrameReceiver::start_receiving() { attach_filter(socket_, true); }
-
-void FrameReceiver::receive_frames(std::vector<Frame>& frames, FrameCounts& counts) {
-  const int count = ::recvmmsg(socket_.get(), buffers_->messages.data(), kBatchSize, 0, nullptr);
-  if (count < 0 && errno == EINVAL) {
-    counts.add_count(Outcome::kUnsupported);
-  } else if (count < 0 && errno != EAGAIN && errno != ENETDOWN) {
-    check_system_call(count, "recvmmsg");
+  /// Divides the device's frames among the members of a group, by flow hash. Creates the group if
+  /// `group_id` is empty. Returns its id.
+  std::uint16_t join_fanout_group(std::optional<std::uint16_t> group_id) {
+    const std::uint32_t mode = PACKET_FANOUT_HASH | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
+    std::uint32_t value = mode << 16U | group_id.value_or(0);
+    set_option(input_socket_, SOL_PACKET, PACKET_FANOUT, value);
+    socklen_t size = sizeof value;
+    check_system_call(::getsockopt(input_socket_.get(), SOL_PACKET, PACKET_FANOUT, &value, &size),
+                      "getsockopt(PACKET_FANOUT)");
+    return static_cast<std::uint16_t>(value);
   }
-  for (int index = 0; index < count; ++index) {
-    const auto& [message, size] = buffers_->messages[index];
-    const Buffers::Slot& slot = buffers_->slots[index];
-    if ((message.msg_flags & MSG_TRUNC) != 0 || size < sizeof slot.offload + ETH_HLEN) {
+
+  /// Frames are discarded until this call, so none is duplicated while a group is being formed.
+  void start_receiving() { attach_filter(input_socket_, true); }
+
+  /// Returns the frames that the kernel discarded since the previous call. Thread-safe.
+  std::uint64_t take_overflow_count() {
+    tpacket_stats statistics{};
+    socklen_t size = sizeof statistics;
+    check_system_call(
+        ::getsockopt(input_socket_.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size),
+        "getsockopt(PACKET_STATISTICS)");
+    return statistics.tp_drops;
+  }
+
+  std::size_t receive_frames(std::span<Frame, kBurstSize> frames, FrameCounts& counts) override {
+    const int count =
+        ::recvmmsg(input_socket_.get(), buffers_->messages.data(), kBurstSize, 0, nullptr);
+    if (count < 0 && errno == EINVAL) {
       counts.add_count(Outcome::kUnsupported);
-    } else {
-      frames.push_back(make_frame(slot.offload, {slot.bytes.data(), size - sizeof slot.offload},
-                                  read_removed_tag(message)));
+    } else if (count < 0 && errno != EAGAIN && errno != ENETDOWN) {
+      check_system_call(count, "recvmmsg");
     }
-    buffers_->reset_message(index);
-  }
-}
-
-void FrameReceiver::wait_until_readable(std::chrono::milliseconds timeout) const {
-  pollfd request{socket_.get(), POLLIN, 0};
-  ::poll(&request, 1, static_cast<int>(timeout.count()));
-}
-
-std::uint64_t FrameReceiver::take_overflow_count() {
-  tpacket_stats statistics{};
-  socklen_t size = sizeof statistics;
-  check_system_call(::getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size),
-                    "getsockopt(PACKET_STATISTICS)");
-  return statistics.tp_drops;
-}
-
-FrameSender::FrameSender(const NetworkDevice& device) : socket_(open_socket()) {
-  set_buffer_size(socket_, SO_SNDBUFFORCE, SO_SNDBUF);
-  bind_socket(socket_, device, 0);
-}
-
-void FrameSender::send_frames(std::span<Frame> frames, FrameCounts& counts) {
-  std::array<std::array<iovec, 2>, kBatchSize> parts;
-  std::array<mmsghdr, kBatchSize> messages;
-  while (!frames.empty()) {
-    const std::size_t count = std::min(frames.size(), kBatchSize);
-    for (std::size_t index = 0; index < count; ++index) {
-      auto& [offload, bytes] = frames[index];
-      parts[index] = {{{&offload, sizeof offload}, {bytes.data(), bytes.size()}}};
-      messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0}, 0};
+    std::size_t frame_count = 0;
+    for (int index = 0; index < count; ++index) {
+      const auto& [message, size] = buffers_->messages[index];
+      const ReceiveBuffers::Slot& slot = buffers_->slots[index];
+      if ((message.msg_flags & MSG_TRUNC) != 0 || size < sizeof slot.offload + ETH_HLEN) {
+        counts.add_count(Outcome::kUnsupported);
+      } else {
+        auto* frame = new SocketFrame(
+            make_socket_frame(slot.offload, {slot.bytes.data(), size - sizeof slot.offload},
+                              read_removed_tag(message)));
+        frames[frame_count++] = {frame, frame->bytes,
+                                 static_cast<std::uint32_t>(frame->bytes.size() + kFrameOverhead),
+                                 (slot.offload.flags & OffloadHeader::kChecksumFlags) != 0};
+      }
+      buffers_->reset_message(index);
     }
-    // An error always belongs to the first frame.
-    const int sent_count = ::sendmmsg(socket_.get(), messages.data(), count, 0);
-    const auto finished_count = static_cast<std::size_t>(std::max(sent_count, 1));
-    counts.add_count(sent_count > 0 ? Outcome::kForwarded : Outcome::kTransmitError,
-                     finished_count);
-    frames = frames.subspan(finished_count);
+    return frame_count;
   }
+
+  void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
+    std::array<std::array<iovec, 2>, kBurstSize> parts;
+    std::array<mmsghdr, kBurstSize> messages;
+    while (!buffers.is_empty()) {
+      const std::span burst = buffers.get_values().first(std::min(buffers.get_size(), kBurstSize));
+      for (std::size_t index = 0; index < burst.size(); ++index) {
+        auto& [offload, bytes] = *static_cast<SocketFrame*>(burst[index]);
+        parts[index] = {{{&offload, sizeof offload}, {bytes.data(), bytes.size()}}};
+        messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0},
+                           0};
+      }
+      // An error always belongs to the first frame.
+      const int sent_count = ::sendmmsg(output_socket_.get(), messages.data(), burst.size(), 0);
+      const auto finished_count = static_cast<std::size_t>(std::max(sent_count, 1));
+      counts.add_count(sent_count > 0 ? Outcome::kForwarded : Outcome::kTransmitError,
+                       finished_count);
+      for (FrameBuffer* buffer : burst.first(finished_count)) {
+        free_frame(buffer);
+      }
+      buffers.pop_front(finished_count);
+    }
+  }
+
+  void free_frame(FrameBuffer* buffer) override { delete static_cast<SocketFrame*>(buffer); }
+
+  void wait_for_frames(std::chrono::milliseconds timeout) override {
+    pollfd request{input_socket_.get(), POLLIN, 0};
+    ::poll(&request, 1, static_cast<int>(timeout.count()));
+  }
+
+ private:
+  FileDescriptor input_socket_ = open_socket();
+  FileDescriptor output_socket_ = open_socket();
+  std::unique_ptr<ReceiveBuffers> buffers_ = std::make_unique_for_overwrite<ReceiveBuffers>();
+};
+
+/// Queue i has its own thread, and receives on device i % 2.
+class SocketBackend final : public Backend {
+ public:
+  explicit SocketBackend(const BridgeOptions& options)
+      : devices_{NetworkDevice(options.device_names[0]), NetworkDevice(options.device_names[1])} {
+    check_device_pair(devices_[0], devices_[1]);
+    std::array<std::optional<std::uint16_t>, 2> group_ids;
+    for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
+      const std::size_t side = index % 2;
+      SocketQueue& queue = queues_.emplace_back(devices_[side], devices_[1 - side]);
+      if (options.thread_count > 1) {
+        group_ids[side] = queue.join_fanout_group(group_ids[side]);
+      }
+    }
+    for (SocketQueue& queue : queues_) {
+      queue.start_receiving();
+    }
+  }
+
+  DeviceLink& get_link(std::size_t device_index) override { return devices_[device_index]; }
+
+  std::vector<QueueAssignment> get_queues() override {
+    std::vector<QueueAssignment> assignments;
+    for (SocketQueue& queue : queues_) {
+      assignments.push_back({assignments.size(), assignments.size() % 2, &queue});
+    }
+    return assignments;
+  }
+
+  std::uint64_t read_overflow_count(std::size_t device_index) override {
+    for (std::size_t index = device_index; index < queues_.size(); index += 2) {
+      overflow_counts_[device_index] += queues_[index].take_overflow_count();
+    }
+    return overflow_counts_[device_index];
+  }
+
+ private:
+  std::array<NetworkDevice, 2> devices_;
+  std::deque<SocketQueue> queues_;
+  std::array<std::uint64_t, 2> overflow_counts_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> open_packet_sockets(const BridgeOptions& options) {
+  return std::make_unique<SocketBackend>(options);
 }
 
 }  // namespace flowring::bridge

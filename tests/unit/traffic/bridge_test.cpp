@@ -6,6 +6,7 @@
 #include "support/packet_builder.h"
 #include "traffic/bridge/frame_classifier.h"
 #include "traffic/bridge/pending_frames.h"
+#include "traffic/bridge/socket_frame.h"
 
 namespace flowring::bridge {
 namespace {
@@ -58,9 +59,10 @@ TEST(FrameClassifier, only_on_link_discovery_bypasses_the_policy) {
   }
 }
 
-TEST(Frame, restored_vlan_tag_moves_the_offload_offsets) {
+TEST(SocketFrame, restored_vlan_tag_moves_the_offload_offsets) {
   const OffloadHeader offload{OffloadHeader::kNeedsChecksumFlag, 1, 66, 1448, 34, 16};
-  const Frame frame = make_frame(offload, make_ethernet_frame({0x0800}), VlanTag{0x8100, 0xA00A});
+  const SocketFrame frame =
+      make_socket_frame(offload, make_ethernet_frame({0x0800}), VlanTag{0x8100, 0xA00A});
   EXPECT_EQ(frame.bytes, make_ethernet_frame({0x8100, 0xA00A, 0x0800}));
   EXPECT_EQ(frame.offload.header_length, 70);
   EXPECT_EQ(frame.offload.checksum_start, 38);
@@ -68,7 +70,7 @@ TEST(Frame, restored_vlan_tag_moves_the_offload_offsets) {
 }
 
 /// These tests identify a frame by its size.
-Frame make_sized_frame(std::size_t size) { return {{}, std::vector<std::byte>(size)}; }
+PendingFrame make_sized_frame(std::uint32_t size) { return {nullptr, size, 0}; }
 
 TEST(PendingFrames, accepted_frames_leave_in_flow_order) {
   constexpr std::size_t kFlowCount = 7;
@@ -86,14 +88,16 @@ TEST(PendingFrames, accepted_frames_leave_in_flow_order) {
       }
     }
     std::shuffle(verdicts.begin(), verdicts.end(), random_engine);
-    std::vector<Frame> output;
-    for (const auto& [id, is_accepted] : verdicts) {
-      pending.set_verdict(id, is_accepted, output);
-    }
     decltype(expected_sizes) sizes;
-    for (const Frame& frame : output) {
-      sizes[frame.bytes.size() % kFlowCount].push_back(frame.bytes.size());
+    for (const auto& [id, is_accepted] : verdicts) {
+      pending.set_outcome(id, is_accepted ? Outcome::kForwarded : Outcome::kDropped,
+                          [&](const PendingFrame& frame, Outcome outcome) {
+                            if (outcome == Outcome::kForwarded) {
+                              sizes[frame.memory_size % kFlowCount].push_back(frame.memory_size);
+                            }
+                          });
     }
+    ASSERT_EQ(pending.get_count(), 0);
     ASSERT_EQ(sizes, expected_sizes);
   }
 }
@@ -104,9 +108,11 @@ TEST(PendingFrames, undecided_flow_and_orphan_fragments_delay_no_other_flow) {
   EXPECT_FALSE(pending.add_frame(make_sized_frame(20'000), std::nullopt));
   EXPECT_TRUE(pending.add_frame(make_sized_frame(50'000), 1));
   EXPECT_FALSE(pending.add_frame(make_sized_frame(50'000), 1));
-  std::vector<Frame> output;
-  pending.set_verdict(pending.add_frame(make_sized_frame(60), 2).value(), true, output);
-  EXPECT_EQ(output.size(), 1);
+  std::vector<std::uint32_t> sizes;
+  pending.set_outcome(
+      pending.add_frame(make_sized_frame(60), 2).value(), Outcome::kForwarded,
+      [&](const PendingFrame& frame, Outcome) { sizes.push_back(frame.memory_size); });
+  EXPECT_THAT(sizes, testing::ElementsAre(60));
 }
 
 }  // namespace

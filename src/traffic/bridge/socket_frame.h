@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "traffic/bridge/backend.h"
 
 namespace flowring::bridge {
 
@@ -12,6 +12,8 @@ namespace flowring::bridge {
 /// checksum and the segmentation that the transmitting device must still perform.
 struct OffloadHeader {
   static constexpr std::uint8_t kNeedsChecksumFlag = 1;
+  /// kNeedsChecksumFlag, and the flag with which a device marks a checksum as verified.
+  static constexpr std::uint8_t kChecksumFlags = 3;
 
   std::uint8_t flags = 0;
   std::uint8_t segmentation_type = 0;
@@ -22,8 +24,8 @@ struct OffloadHeader {
 };
 static_assert(sizeof(OffloadHeader) == 10);
 
-/// An Ethernet frame, or several segments of one flow that offloading has combined.
-struct Frame {
+/// The packet socket's copy of a frame.
+struct SocketFrame : FrameBuffer {
   OffloadHeader offload;
   std::vector<std::byte> bytes;
 };
@@ -35,6 +37,7 @@ struct VlanTag {
 
 /// Copies a received frame, and restores the outer VLAN tag if the kernel has removed one.
 /// `bytes` must hold at least an Ethernet header.
-Frame make_frame(OffloadHeader offload, ByteSpan bytes, std::optional<VlanTag> removed_tag);
+SocketFrame make_socket_frame(OffloadHeader offload, ByteSpan bytes,
+                              std::optional<VlanTag> removed_tag);
 
 }  // namespace flowring::bridge

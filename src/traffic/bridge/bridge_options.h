@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "traffic/bridge/frame_classifier.h"
+
+namespace flowring::bridge {
+
+struct DpdkOptions {
+  /// For each device. 0 means one for each thread.
+  std::size_t queue_count = 0;
+  std::uint32_t mtu = 1500;
+  /// Appended to the arguments of rte_eal_init().
+  std::vector<std::string> eal_arguments;
+};
+
+/// The options of `flowring bridge`; see docs/bridge.md.
+struct BridgeOptions {
+  std::filesystem::path directory;
+  /// If empty, it is made of the names of the host and the devices.
+  std::string name;
+  std::array<std::string, 2> device_names;
+  /// With packet sockets, for each direction. A DPDK thread serves both.
+  std::size_t thread_count = 1;
+  /// If not empty, each thread has one of these CPUs to itself, and never sleeps.
+  std::vector<int> cpus;
+  /// The limit, for each thread, on frames that await a verdict.
+  std::size_t buffer_bytes = 64'000'000;
+  bool propagates_link_state = false;
+  bool uses_dpdk = false;
+  DpdkOptions dpdk;
+  ClassifierOptions classifier;
+};
+
+}  // namespace flowring::bridge

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/clock.h"
+#include "client/client_config.h"
+#include "flowring/client.h"
+#include "transport/cluster_key.h"
+
+namespace flowring::bridge {
+
+/// A Client that notices an outage of the cluster, also without traffic, and is replaced when the
+/// cluster's addresses or key change. Only get_outage_reason() is thread-safe.
+class ClusterConnection {
+ public:
+  /// The packet id of the lookups that test an otherwise silent cluster.
+  static constexpr std::uint64_t kProbeId = std::uint64_t{1} << 63U;
+
+  /// Throws as the constructor of Client.
+  ClusterConnection(std::filesystem::path directory, const ClientOptions& options);
+
+  Client& get_client() { return client_; }
+
+  /// Takes the verdict of each result, also of those with kProbeId.
+  void record_verdict(Verdict verdict) {
+    has_answer_ |= get_reason(verdict) != Reason::kUnavailable;
+  }
+
+  /// Call after each poll. Returns true if the caller should collect all pending results and then
+  /// call replace_client().
+  bool check_cluster(TimePoint now) { return now >= next_check_time_ && run_check(now); }
+
+  /// Blocks for up to a second. Returns false, and keeps the client, if no interface card answers.
+  bool replace_client();
+
+  /// Returns an empty string while the cluster answers.
+  std::string get_outage_reason() const;
+
+ private:
+  /// What a Client reads from the cluster directory.
+  using Credentials = std::pair<ClientConfig, ClusterKey>;
+
+  Credentials load_credentials() const;
+  bool run_check(TimePoint now);
+  void set_outage_reason(std::string reason);
+
+  std::filesystem::path directory_;
+  ClientOptions options_;
+  Credentials credentials_;
+  Client client_;
+  /// Since the previous check.
+  bool has_answer_ = true;
+  /// Consecutive checks without an answer. A stall of this process counts as one.
+  std::int64_t silent_check_count_ = 0;
+  std::uint16_t probe_port_ = 0;
+  TimePoint next_check_time_;
+  mutable std::mutex mutex_;
+  std::string outage_reason_;
+};
+
+}  // namespace flowring::bridge
