@@ -1,5 +1,5 @@
 file(GLOB library_sources CONFIGURE_DEPENDS runtime/*.cpp checks/*.cpp random/*.cpp)
-add_library(simulation STATIC simulation.cpp ${library_sources})
+add_library(simulation STATIC simulation.cpp loaded_cluster.cpp ${library_sources})
 target_include_directories(simulation PUBLIC ..)
 target_link_libraries(simulation PUBLIC flowring_service flowring_interface flowring_controller
                                         flowring_client)

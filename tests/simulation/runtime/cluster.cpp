@@ -97,12 +97,20 @@ std::unique_ptr<MemberProcess> Cluster::make_process(const MemberConfig& member)
   controller.initial_policy_text = make_policy_text(0);
   controller.initial_settings = config.settings;
   controller.snapshot_interval = config.snapshot_interval;
+  controller.read_process_state = [this, host = member.address.host](const Member& card) {
+    const Process& process = network.get_process(card.node_id);
+    if (card.address.host != host || !(process.is_running() || process.is_runnable())) {
+      return ProcessState::kUnknown;
+    }
+    return process.is_runnable() ? ProcessState::kRunnable : ProcessState::kSleeping;
+  };
   return std::make_unique<ControllerProcess>(network, controller, store);
 }
 
 MemberProcess& Cluster::start_member(CardId card_id) {
   MemberProcess& process = *processes_.emplace_back(make_process(make_member_config(card_id)));
   latest_members_[card_id] = &process;
+  process.cpu_costs = config.cpu_costs;
   environment.write_trace("{} starts on {}", process.name, process.address.host);
   return process;
 }

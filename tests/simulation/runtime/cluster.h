@@ -30,6 +30,7 @@ struct ClusterConfig {
   std::vector<std::uint64_t> record_limits = {1'000'000};
   Settings settings = make_short_settings();
   NetworkConfig network = {};
+  CpuCosts cpu_costs = {};
 };
 
 /// Owns the members of one simulated cluster, and acts as its operator.

@@ -14,6 +14,9 @@ class MemberProcess : public Process {
   MemberProcess(Network& network, const MemberConfig& config)
       : Process(network, format_member_name(make_member(config)), config.address), config_(config) {
     config_.node_id = node_id;
+    config_.fill_process_statistics = [this](CardStatistics& statistics) {
+      statistics.busy_seconds = to_seconds(get_busy_time());
+    };
   }
 
   const MemberConfig& get_config() const { return config_; }

@@ -12,6 +12,36 @@ void Network::add_process(Process& process) {
   processes_by_port_[process.address.port] = &process;
 }
 
+Host& Network::get_host(const std::string& name) {
+  HostPort port;
+  port.bytes_per_second = config.host_bytes_per_second;
+  return hosts_.try_emplace(name, Host{port, port}).first->second;
+}
+
+bool Network::has_room(const Stream& stream) const {
+  // Behind such a queue, the transport's windows move the backlog to the sender.
+  constexpr Duration kMaxQueueingDelay = 100ms;
+  return stream.unread_count < config.stream_capacity &&
+         (stream.channel == Channel::kControl || stream.unread_count == 0 ||
+          (stream.unread_byte_count < config.data_window_bytes &&
+           get_queueing_delay(*stream.sender, *stream.receiver) < kMaxQueueingDelay));
+}
+
+Duration Network::get_queueing_delay(const Process& sender, const Process& receiver) const {
+  if (&sender.host == &receiver.host) {
+    return {};
+  }
+  Duration delay{};
+  for (const HostPort* port : {&sender.host.outbound, &receiver.host.inbound,
+                               &receiver.host.outbound, &sender.host.inbound}) {
+    delay += port->get_queueing_delay(environment.get_time());
+  }
+  const bool is_moving = delay > Duration{} && receiver.is_running() &&
+                         !is_cut(sender, receiver, Channel::kData) &&
+                         !is_cut(receiver, sender, Channel::kData);
+  return is_moving ? delay : Duration{};
+}
+
 Link& Network::open_link(Process& first, Process& second) {
   Link*& link = latest_links_[std::minmax(first.node_id, second.node_id)];
   if (link == nullptr || link->is_closed) {
@@ -53,7 +83,13 @@ Duration Network::draw_latency() {
 
 void Network::transmit_delivery(std::list<Delivery>& output) {
   Stream& stream = *output.front().stream;
-  const Duration latency = draw_latency();
+  Duration latency = draw_latency();
+  if (&stream.sender->host != &stream.receiver->host) {
+    for (HostPort* port : {&stream.sender->host.outbound, &stream.receiver->host.inbound}) {
+      latency += port->enqueue_message(output.front().bytes.size(), stream.channel,
+                                       environment.get_time());
+    }
+  }
   output.front().arrival_time = environment.get_time() + latency;
   stream.in_flight.splice(stream.in_flight.end(), output, output.begin());
   environment.schedule_event(latency, [this, &stream] { deliver_arrivals(stream); });

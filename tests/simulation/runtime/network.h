@@ -5,7 +5,7 @@
 #include <list>
 #include <optional>
 
-#include "simulation/runtime/environment.h"
+#include "simulation/runtime/host_port.h"
 #include "wire/state_machine.h"
 
 namespace flowring::simulation {
@@ -31,6 +31,7 @@ struct Stream {
   std::list<Delivery> in_flight = {};
   /// Messages that the sender has queued and the receiver has not read.
   std::size_t unread_count = 0;
+  std::size_t unread_byte_count = 0;
   bool is_blocked = false;
 };
 
@@ -51,6 +52,10 @@ struct NetworkConfig {
   Duration max_retransmission_delay = 1ms;
   /// The limit on Stream::unread_count.
   std::size_t stream_capacity = 4096;
+  /// A data stream takes no message while its Stream::unread_byte_count is at least this.
+  std::size_t data_window_bytes = SIZE_MAX;
+  /// The initial rate of each HostPort.
+  double host_bytes_per_second = HostPort{}.bytes_per_second;
 };
 
 /// The links as MessageSink specifies them. Streams are delayed independently, so messages of
@@ -66,6 +71,12 @@ class Network {
   /// `process` replaces any earlier one at its port, and must outlive all scheduled events.
   void add_process(Process& process);
   Process& get_process(NodeId node_id) const { return *processes_.at(node_id); }
+  /// The reference stays valid.
+  Host& get_host(const std::string& name);
+
+  bool has_room(const Stream& stream) const;
+  /// As MessageSink::get_queueing_delay().
+  Duration get_queueing_delay(const Process& sender, const Process& receiver) const;
 
   /// Returns the open link between two processes, or else a new one.
   Link& open_link(Process& first, Process& second);
@@ -94,6 +105,7 @@ class Network {
 
   std::map<NodeId, Process*> processes_;
   std::map<std::uint16_t, Process*> processes_by_port_;
+  std::map<std::string, Host> hosts_;
   std::deque<Link> links_;
   std::map<std::pair<NodeId, NodeId>, Link*> latest_links_;
   std::map<CutId, Cut> cuts_;

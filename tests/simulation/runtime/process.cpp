@@ -23,6 +23,7 @@ Process::Process(Network& network, std::string name, NodeAddress address)
     : node_id(network.environment.random.draw_bits()),
       name(std::move(name)),
       address(std::move(address)),
+      host(network.get_host(this->address.host)),
       environment_(network.environment),
       network_(network),
       clock_offset_(draw_clock_offset(environment_.random)),
@@ -63,9 +64,20 @@ void Process::resume_process() {
   if (--pause_count_ == 0 && is_alive_) {
     environment_.write_trace("{} resumes", name);
     is_pause_deferred_ = false;
-    transmit_output();
-    request_cycle();
+    if (!is_busy_) {
+      transmit_output();
+      request_cycle();
+    }
   }
+}
+
+void Process::stall_process(Duration duration) {
+  ++stall_count_;
+  pause_process();
+  environment_.schedule_event(duration, [this] {
+    --stall_count_;
+    resume_process();
+  });
 }
 
 void Process::post_action(std::function<void(TimePoint)> action) {
@@ -108,7 +120,7 @@ bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<B
     found = links_.emplace(peer, &network_.open_link(*this, network_.get_process(peer))).first;
   }
   Stream& stream = found->second->get_stream(*this, channel);
-  if (stream.unread_count >= network_.config.stream_capacity) {
+  if (!network_.has_room(stream)) {
     return false;
   }
   if (++stream.unread_count == network_.config.stream_capacity) {
@@ -118,8 +130,14 @@ bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<B
   FLOWRING_CHECK(output_.back().bytes.size() <= kMaxMessageSize && peer != node_id);
   remote_byte_count +=
       stream.receiver->address.host != address.host ? output_.back().bytes.size() : 0;
+  stream.unread_byte_count += output_.back().bytes.size();
+  charge_cpu_time(cpu_costs.compute_output_cost(output_.back().bytes));
   network_.observe_message(output_.back().bytes);
   return true;
+}
+
+Duration Process::get_queueing_delay(NodeId peer) const {
+  return network_.get_queueing_delay(*this, network_.get_process(peer));
 }
 
 void Process::request_cycle() {
@@ -153,7 +171,7 @@ void Process::arm_timer() {
 }
 
 void Process::run_cycle() {
-  if (!is_alive_ || (pause_count_ != 0 && !is_pause_deferred_)) {
+  if (!is_alive_ || is_busy_ || (pause_count_ != 0 && !is_pause_deferred_)) {
     return;
   }
   const TimePoint now = read_clock();
@@ -168,6 +186,24 @@ void Process::run_cycle() {
     transmit_output(environment_.random.draw_integer(1, output_.size()));
     return;
   }
+  const Duration cost = (std::exchange(cycle_cost_, {}) + cpu_costs.cycle) * slowdown_factor;
+  if (cost == Duration{}) {
+    return end_cycle();
+  }
+  is_busy_ = true;
+  busy_time_ += cost;
+  environment_.schedule_event(cost, [this] {
+    is_busy_ = false;
+    if (is_running()) {
+      end_cycle();
+    }
+    if (!input_.empty() || !actions_.empty() || deadline_ <= environment_.get_time()) {
+      run_cycle();
+    }
+  });
+}
+
+void Process::end_cycle() {
   transmit_output();
   finish_cycle();
   if (!input_.empty()) {
@@ -175,7 +211,7 @@ void Process::run_cycle() {
   }
 }
 
-/// Like the transport, gives each peer event a cycle of its own.
+/// Like the transport, gives each peer event a cycle of its own, and limits only data messages.
 void Process::read_input(TimePoint now) {
   if (const std::optional<PeerEvent> event = take_event()) {
     get_state_machine().handle_peer_event(*event, now);
@@ -183,15 +219,25 @@ void Process::read_input(TimePoint now) {
   }
   std::list<Delivery> deliveries;
   messages_.clear();
-  while (!input_.empty() && !input_.front().event && !replaces_link(input_.front())) {
-    deliveries.splice(deliveries.end(), input_, input_.begin());
-    Stream& stream = *deliveries.back().stream;
+  std::size_t data_byte_count = 0;
+  for (auto next = input_.begin(); next != input_.end() && !next->event && !replaces_link(*next);) {
+    const auto delivery = next++;
+    Stream& stream = *delivery->stream;
+    if (stream.channel == Channel::kData) {
+      if (data_byte_count >= cpu_costs.cycle_byte_budget) {
+        continue;
+      }
+      data_byte_count += delivery->bytes.size();
+    }
+    deliveries.splice(deliveries.end(), input_, delivery);
     if (stream.link->is_closed) {
       continue;
     }
     --stream.unread_count;
     links_[stream.sender->node_id] = stream.link;
     const ByteSpan bytes = deliveries.back().bytes;
+    stream.unread_byte_count -= bytes.size();
+    charge_cpu_time(cpu_costs.compute_input_cost(bytes));
     messages_.push_back({stream.sender->node_id, stream.channel, bytes});
     if (environment_.trace_level > 1) {
       const auto* header = ByteReader(bytes).read_value<MessageHeader>();

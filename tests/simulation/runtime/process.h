@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "simulation/runtime/cpu_costs.h"
 #include "simulation/runtime/network.h"
 
 namespace flowring::simulation {
@@ -21,6 +22,15 @@ class Process : public MessageSink {
   /// after it has read the clock and before it has transmitted all of that output.
   void pause_process(bool is_inside_cycle = false);
   void resume_process();
+  /// Pauses the process for `duration`, in which its host shows it as runnable.
+  void stall_process(Duration duration);
+  /// Returns whether the process is in a cycle or waits for a CPU.
+  bool is_runnable() const {
+    return is_alive_ && pause_count_ == stall_count_ && (is_busy_ || stall_count_ > 0);
+  }
+  /// Lengthens the current cycle, for work that CpuCosts does not derive from the messages.
+  void charge_cpu_time(Duration duration) { cycle_cost_ += duration; }
+  Duration get_busy_time() const { return busy_time_; }
 
   /// Runs `action` with the local time at the start of the next cycle.
   void post_action(std::function<void(TimePoint)> action);
@@ -32,10 +42,18 @@ class Process : public MessageSink {
   void remove_peer(NodeId peer) override;
   void discover_peer(const NodeAddress& peer_address) override;
   bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override;
+  Duration get_queueing_delay(NodeId peer) const override;
+  bool is_congested(NodeId peer, Duration timeout) const override {
+    return get_queueing_delay(peer) > timeout / 4;
+  }
 
   const NodeId node_id;
   const std::string name;
   const NodeAddress address;
+  Host& host;
+  CpuCosts cpu_costs;
+  /// Multiplies the duration of each cycle.
+  int slowdown_factor = 1;
   /// The bytes that it has sent to other hosts.
   std::uint64_t remote_byte_count = 0;
 
@@ -51,6 +69,7 @@ class Process : public MessageSink {
   void set_timer(TimePoint local_deadline);
   void arm_timer();
   void run_cycle();
+  void end_cycle();
   void read_input(TimePoint now);
   std::optional<PeerEvent> take_event();
   bool replaces_link(const Delivery& delivery) const;
@@ -61,6 +80,11 @@ class Process : public MessageSink {
   double clock_rate_;
   bool is_alive_ = true;
   int pause_count_ = 0;
+  int stall_count_ = 0;
+  /// A cycle has run, and its output waits until its cost has elapsed.
+  bool is_busy_ = false;
+  Duration cycle_cost_{};
+  Duration busy_time_{};
   bool is_pause_deferred_ = false;
   bool is_cycle_requested_ = false;
   /// In simulated time: when the state machine must run, and when the earliest timer event fires.

@@ -1,0 +1,92 @@
+#include "simulation/loaded_cluster.h"
+
+#include "simulation/checks/card_state.h"
+
+namespace flowring::simulation {
+
+ClusterConfig LoadedCluster::make_config(std::uint32_t host_count) {
+  ClusterConfig config{.partition_count = 256,
+                       .host_count = host_count,
+                       .service_card_count = 12,
+                       .interface_card_count = 6,
+                       .settings = {}};
+  // docs/performance.md has the measurements.
+  config.cpu_costs = {.cycle = 1us,
+                      .message = 300ns,
+                      .steering = 35ns * kScale,
+                      .lookup = 74ns * kScale,
+                      .deferral = 300ns * kScale,
+                      .stream_item = 75ns * kScale,
+                      .cycle_byte_budget = 96 * 1024 / kScale};
+  config.network.data_window_bytes = 512 * 1024 / kScale;
+  if (host_count == 1) {
+    config.settings.suspicion_timeout = 10ms;
+    config.network.min_latency = config.network.max_latency = 1us;
+  } else {
+    config.settings.suspicion_timeout = 150ms;
+    config.settings.lease_duration = 120ms;
+    config.network.min_latency = 400us;
+    config.network.max_latency = 600us;
+    config.network.host_bytes_per_second = 10e9 / 8 / kScale;
+  }
+  return config;
+}
+
+LoadedCluster::LoadedCluster(Environment& environment, const ClusterConfig& config,
+                             std::uint32_t connection_count)
+    : environment(environment), cluster(environment, config) {
+  cluster.store.add_observer([this](const StateChange&) { record_suspicions(); });
+  wait_until_recovered();
+  const std::size_t window = ClientCoreConfig{}.max_pending_packet_count / kScale;
+  for (std::uint32_t index = 0; index < config.host_count; ++index) {
+    clients_.emplace_back(cluster, kFirstClientPort + index, window)
+        .open_connections(connection_count);
+  }
+}
+
+void LoadedCluster::record_suspicions() {
+  for (const Member& member : cluster.get_state().get_members()) {
+    if (!member.is_suspected) {
+      suspected_nodes_.erase(member.node_id);
+    } else if (suspected_nodes_.insert(member.node_id).second) {
+      suspected_card_ids.push_back(member.card_id);
+    }
+  }
+}
+
+double LoadedCluster::measure_peak_rate() {
+  constexpr double kUnlimitedRate = 1e9;
+  constexpr Duration kDuration = 200ms;
+  set_packet_rate(kUnlimitedRate);
+  environment.run_for(kDuration);
+  return static_cast<double>(take_report().accepted_packet_count) / to_seconds(kDuration);
+}
+
+void LoadedCluster::set_packet_rate(double packets_per_second) {
+  for (LoadClient& client : clients_) {
+    client.set_packet_rate(packets_per_second / static_cast<double>(clients_.size()));
+  }
+  environment.run_for(300ms);
+  take_report();
+}
+
+LoadReport LoadedCluster::take_report(const std::string& excluded_host) {
+  LoadReport total;
+  for (LoadClient& client : clients_) {
+    const LoadReport report = client.take_report();
+    if (client.address.host != excluded_host) {
+      total += report;
+    }
+  }
+  return total;
+}
+
+void LoadedCluster::wait_until_recovered(Duration timeout) {
+  if (!environment.run_until([&] { return find_unfinished_recovery(cluster).empty(); }, timeout)) {
+    throw Violation("no recovery within {} s: {}", to_seconds(timeout),
+                    find_unfinished_recovery(cluster));
+  }
+  cluster.run_command(WaitUntilBalancedCommand{});
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "wire/message.h"
+
+namespace flowring::simulation {
+
+/// The CPU time of each operation of a cluster member. With the defaults, cycles take no time.
+struct CpuCosts {
+  Duration compute_input_cost(ByteSpan bytes) const;
+  Duration compute_output_cost(ByteSpan bytes) const;
+
+  Duration cycle{};
+  /// Sending or receiving any message.
+  Duration message{};
+  /// An interface card's work for one packet of a client.
+  Duration steering{};
+  /// A service card's lookup for one request.
+  Duration lookup{};
+  /// Its further work for a request that is held or waits for a replica.
+  Duration deferral{};
+  /// Sending or applying one write or copied record.
+  Duration stream_item{};
+  /// A cycle reads no further data message once it has this many bytes.
+  std::size_t cycle_byte_budget = SIZE_MAX;
+};
+
+}  // namespace flowring::simulation

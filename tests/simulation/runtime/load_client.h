@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/client_core.h"
+#include "simulation/runtime/cluster.h"
+
+namespace flowring::simulation {
+
+/// What a LoadClient has observed. A delay starts when the packet was due.
+struct LoadReport {
+  LoadReport& operator+=(const LoadReport& other);
+
+  std::uint64_t accepted_packet_count = 0;
+  /// Packets of saved connections that were refused or timed out.
+  std::uint64_t failed_saved_packet_count = 0;
+  std::uint64_t failed_connection_count = 0;
+  Duration max_saved_delay{};
+};
+
+/// Offers UDP packets at a fixed rate through the production ClientCore, and keeps no history.
+/// Throws Violation for a wrong verdict.
+class LoadClient final : public Process {
+ public:
+  /// `port` also selects the host. At most `window` packets are pending; the others become late.
+  LoadClient(Cluster& cluster, std::uint16_t port, std::size_t window);
+
+  /// Advances time until `count` connections are established, on which all later packets are
+  /// spread.
+  void open_connections(std::uint32_t count);
+  /// Discards the late packets. One packet in 150 opens a new connection.
+  void set_packet_rate(double packets_per_second);
+  /// Returns the results since the last call. The oldest unsent packet counts as delayed.
+  LoadReport take_report();
+
+ private:
+  enum class Purpose : std::uint8_t { kOpening, kSaved };
+
+  StateMachine& get_state_machine() override { return core_; }
+  void finish_cycle() override;
+  void schedule_submission();
+  void submit_due_packets();
+  bool submit_packet(std::uint32_t connection_index, bool is_reply, Purpose purpose,
+                     TimePoint due_time);
+  void record_result(const PacketResult& result);
+
+  ClientCore core_;
+  std::uint32_t saved_count_ = 0;
+  std::uint32_t opened_count_ = 0;
+  std::uint64_t submitted_count_ = 0;
+  Duration packet_interval_{};
+  TimePoint next_due_time_ = TimePoint::max();
+  LoadReport report_;
+};
+
+}  // namespace flowring::simulation
