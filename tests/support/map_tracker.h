@@ -55,7 +55,7 @@ class MapTracker {
   /// Discards what a promoted replica would not have.
   void clear_local_state() {
     for (auto& [key, value] : records) {
-      value = {{}, now_ms, get_replicated_state(value.state), value.shared_flags, 0, 0};
+      value = {value.max_ack, now_ms, get_replicated_state(value.state), value.shared_flags, 0, 0};
     }
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "conntrack/record.h"
@@ -82,6 +83,7 @@ template <typename Address>
 struct EntryItem {
   ItemHeader header;
   FlowKey<Address> key;
+  std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
   RecordState state{};
   std::uint8_t shared_flags = 0;
@@ -90,6 +92,6 @@ struct EntryItem {
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
-static_assert(sizeof(EntryItem<Ipv4Address>) == 40 && sizeof(EntryItem<Ipv6Address>) == 64);
+static_assert(sizeof(EntryItem<Ipv4Address>) == 48 && sizeof(EntryItem<Ipv6Address>) == 72);
 
 }  // namespace flowring

@@ -16,7 +16,8 @@ EntryItem<Address> make_entry_item(ItemHeader header, const FlowKey<Address>& ke
   header.is_ipv6 = std::is_same_v<Address, Ipv6Address>;
   header.argument = hash;
   // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-  return {header, key, idle_ms - std::min(idle_ms, 1U), value.state, value.shared_flags};
+  return {
+      header, key, value.max_ack, idle_ms - std::min(idle_ms, 1U), value.state, value.shared_flags};
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.

@@ -116,9 +116,9 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
     }
   } else if (!is_merge || !has_entry) {
     const std::uint8_t local_flags = is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    store_.store_entry(
-        *partition, slot, item.key, header.argument,
-        {{}, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, local_flags, 0});
+    store_.store_entry(*partition, slot, item.key, header.argument,
+                       {item.max_ack, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags,
+                        local_flags, 0});
   }
   if (is_merge) {
     executor_.handle_merge(*partition);
