@@ -45,7 +45,11 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const Window window = std::exchange(window_, {});
   window_end_time_ = now + kWindowDuration;
   finished_cycle_count_ += window.cycle_count;
-  transit_delay_ += kWindowDuration / 2000;  // The next request with less delay lowers it again.
+  // The next request with less delay lowers it again, so only a silent sender is forgotten.
+  for (auto& [sender, transit_delay] : transit_delays_) {
+    transit_delay += kWindowDuration / 2000;
+  }
+  erase_if(transit_delays_, [&](const auto& item) { return item.second > settings_.max_hold; });
 
   const std::uint64_t limit = settings_.overload_queue_length;
   const bool is_backlogged =

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstdint>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "base/clock.h"
 #include "cluster/reports.h"
 #include "cluster/settings.h"
@@ -23,13 +25,14 @@ class BacklogMonitor {
   /// `settings` must outlive the monitor.
   explicit BacklogMonitor(const Settings& settings) : settings_(settings) {}
 
-  /// Records a duty cycle with `request_count` > 0. `deadline` is that of any of its batches.
-  void record_cycle(std::uint32_t request_count, TimePoint deadline, TimePoint now) {
+  /// Records a duty cycle with `request_count` > 0. `sender` and `deadline` are those of any one of
+  /// its batches.
+  void record_cycle(std::uint32_t request_count, NodeId sender, TimePoint deadline, TimePoint now) {
     ++window_.cycle_count;
     window_.request_count += request_count;
     window_.max_remaining_hold =
         std::max(window_.max_remaining_hold, std::max(deadline, now) - now);
-    record_delay(settings_.max_hold - (std::max(deadline, now) - now), now);
+    record_delay(sender, settings_.max_hold - (std::max(deadline, now) - now), now);
   }
 
   /// Records how many creations a replica that is still answering has yet to acknowledge.
@@ -86,12 +89,13 @@ class BacklogMonitor {
     Duration max_remaining_hold{};
   };
 
-  void record_delay(Duration delay, TimePoint now) {
+  void record_delay(NodeId sender, Duration delay, TimePoint now) {
     constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(1);
     constexpr int kMinDelayedCycleCount = 4;
-    transit_delay_ = std::clamp(delay, Duration::zero(), transit_delay_);
+    Duration& transit_delay = transit_delays_.try_emplace(sender, settings_.max_hold).first->second;
+    transit_delay = std::clamp(delay, Duration::zero(), transit_delay);
     delayed_cycle_mask_ =
-        2 * delayed_cycle_mask_ + (delay > 3 * transit_delay_ + kMaxQueueingDelay ? 1 : 0);
+        2 * delayed_cycle_mask_ + (delay > 3 * transit_delay + kMaxQueueingDelay ? 1 : 0);
     if (std::popcount(delayed_cycle_mask_) >= kMinDelayedCycleCount) {
       delay_end_time_ = now + kMaxQueueingDelay;
     }
@@ -117,8 +121,8 @@ class BacklogMonitor {
   std::uint32_t starved_window_count_ = 0;
   Duration min_lease_duration_{};
 
-  /// The lowest recent delay of a request, which is the network's part of it.
-  Duration transit_delay_{};
+  /// By sender: the lowest recent delay of a request, which is the network's part of it.
+  boost::unordered_flat_map<NodeId, Duration> transit_delays_;
   /// One bit for each of the last 16 cycles.
   std::uint16_t delayed_cycle_mask_ = 0;
   TimePoint delay_end_time_ = TimePoint::min();

@@ -70,7 +70,7 @@ bool BatchProcessor::add_batch(const InboundMessage& message) {
 std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
   if (request_count_ != 0) {
     const TimePoint deadline(std::chrono::nanoseconds(batches_.front().header->deadline_ns));
-    backlog_.record_cycle(request_count_, deadline, now);
+    backlog_.record_cycle(request_count_, batches_.front().interface_card, deadline, now);
   }
   verdicts_.assign(request_count_, kSteadyVerdict);
   const auto get_verdicts = [&](const Batch& batch) {

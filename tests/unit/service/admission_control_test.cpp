@@ -60,7 +60,7 @@ class AdmissionControlTest : public testing::Test {
 
   void run_traffic(Duration duration, int flood_count_per_ms, const Flood& flood) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 1ms) {
-      backlog_.record_cycle(queue_length_, now_ + settings_.max_hold, now_);
+      backlog_.record_cycle(queue_length_, 1, now_ + settings_.max_hold, now_);
       backlog_.advance_time(now_);
       remove_due_records();
       for (int index = 0; index < flood_count_per_ms; ++index) {
@@ -275,7 +275,7 @@ TEST_F(AdmissionControlTest, busy_card_admits_a_flood_in_proportion_to_its_parti
 TEST_F(AdmissionControlTest, card_that_joins_during_a_flood_admits_no_initial_burst) {
   BacklogMonitor replica(settings_);
   for (int time_ms = 0; time_ms < 3300; ++time_ms) {
-    replica.record_cycle(2000, now_ + settings_.max_hold, now_);
+    replica.record_cycle(2000, 1, now_ + settings_.max_hold, now_);
     replica.record_refusal(now_);
     replica.advance_time(now_);
     if (time_ms < 300) {

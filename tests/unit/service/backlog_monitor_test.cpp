@@ -14,7 +14,7 @@ class BacklogMonitorTest : public testing::Test {
                            Duration delay_change_per_ms = {}) {
     OverloadLevel max_level = OverloadLevel::kNone;
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 1ms) {
-      monitor_.record_cycle(queue_length, now_ + settings_.max_hold - delay, now_);
+      monitor_.record_cycle(queue_length, sender_, now_ + settings_.max_hold - delay, now_);
       monitor_.advance_time(now_);
       max_level = std::max(max_level, monitor_.get_level());
       delay += delay_change_per_ms;
@@ -25,6 +25,7 @@ class BacklogMonitorTest : public testing::Test {
   Settings settings_;
   BacklogMonitor monitor_{settings_};
   TimePoint now_{1h};
+  NodeId sender_ = 1;
 };
 
 TEST_F(BacklogMonitorTest, repeated_bursts_are_not_overload) {
@@ -47,6 +48,22 @@ TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
   EXPECT_FALSE(monitor_.are_packets_delayed(now_ + 10ms));
   run_cycles(20ms, 20, 5ms);
   EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
+}
+
+TEST_F(BacklogMonitorTest, each_link_has_its_own_network_delay) {
+  // Alternates between a local and a remote interface card.
+  const auto count_delayed_cycles = [&](Duration local_delay, Duration remote_delay) {
+    int count = 0;
+    for (int cycle = 0; cycle < 200; ++cycle) {
+      sender_ = 1 + cycle % 2;
+      run_cycles(1ms, 20, sender_ == 1 ? local_delay : remote_delay);
+      count += monitor_.are_packets_delayed(now_ - 1ms) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_delayed_cycles(10us, 3ms), 0);
+  EXPECT_GT(count_delayed_cycles(3ms, 3ms), 190);
+  EXPECT_GT(count_delayed_cycles(10us, 20ms), 190);
 }
 
 TEST_F(BacklogMonitorTest, leases_outlast_the_time_slices_of_a_starved_card) {
