@@ -54,9 +54,8 @@ void append_history_line(const TupleSpace& tuples, const PendingBatch& batch, st
                          std::optional<Verdict> verdict, TimePoint receive_time,
                          std::string& output) {
   fmt::format_to(std::back_inserter(output), "{}\t{}\t{}\t{}\t{}\t{}\t{}\n",
-                 batch.get_due_time(offset).time_since_epoch().count(),
-                 batch.send_time.time_since_epoch().count(),
-                 receive_time.time_since_epoch().count(), batch.ingress_index,
+                 to_monotonic_ns(batch.get_due_time(offset)), to_monotonic_ns(batch.send_time),
+                 to_monotonic_ns(receive_time), batch.ingress_index,
                  format_packet(tuples, batch, offset),
                  verdict ? to_string(get_action(*verdict)) : "missing",
                  verdict ? to_string(get_reason(*verdict)) : "missing");

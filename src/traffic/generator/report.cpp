@@ -157,7 +157,7 @@ std::string format_json_report(const Report& report) {
        {"card_cpu_seconds", convert_optional(report.card_cpu_seconds)},
        {"generator_cpu_seconds", statistics.measured_cpu_seconds},
        {"opening_duration_s", to_seconds(report.opening_duration)},
-       {"measurement_start_ns", report.measurement_start.time_since_epoch().count()},
+       {"measurement_start_ns", to_monotonic_ns(report.measurement_start)},
        {"seed", options.seed},
        {"run_id", options.run_id},
        {"worker_count", options.worker_count},
