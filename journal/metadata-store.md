@@ -45,3 +45,14 @@ The first default, 250 ms, was a wrong guess: it was the whole delay once electi
 timeout doubles after each round of the members, so a short one is safe on a slow disk, and the
 default is now 50 ms. A card failure that coincides with the loss of etcd's leader still waits for an
 election, and cannot meet a 50 ms failover.
+
+## History compaction
+
+Each snapshot compacted etcd's revision history, which is global: another application's watches and
+historical reads then failed with "required revision has been compacted". The store had a switch, but no
+configuration key reached it.
+
+| Option | Verdict |
+|---|---|
+| Never compact, and start our own members with `--auto-compaction-mode=revision` | That runs every 5 minutes. Snapshots of tens of megabytes during a rebalance can reach the 2 GB quota sooner |
+| `etcd_compact_history`, off by default, which `up` sets for the members that it starts | Chosen |

@@ -34,6 +34,7 @@ std::unique_ptr<MetadataStore> open_store(const ControllerOptions& options) {
   config.certificate_file = options.etcd_certificate_file;
   config.key_file = options.etcd_key_file;
   config.allows_insecure_http = options.etcd_allow_insecure_http;
+  config.compacts_history = options.etcd_compact_history;
   return open_etcd_store(config);
 }
 

@@ -47,6 +47,7 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
     table.visit_value("etcd_certificate_file", options.etcd_certificate_file);
     table.visit_value("etcd_key_file", options.etcd_key_file);
     table.visit_value("etcd_allow_insecure_http", options.etcd_allow_insecure_http);
+    table.visit_value("etcd_compact_history", options.etcd_compact_history);
   }
   table.visit_value("start_generation", options.start_generation, 1, kMaxInteger);
   table.visit_value("start_delay_ms", options.start_delay_ms, 0, kMaxStartDelayMs);

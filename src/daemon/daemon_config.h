@@ -25,6 +25,7 @@ struct ControllerOptions {
   std::string etcd_certificate_file;
   std::string etcd_key_file;
   bool etcd_allow_insecure_http = false;
+  bool etcd_compact_history = false;
   std::uint64_t start_generation = 1;
   std::uint32_t start_delay_ms = 1000;
   std::uint32_t initial_service_card_count = kMinServiceCardCount;

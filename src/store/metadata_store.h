@@ -111,8 +111,9 @@ struct EtcdConfig {
   /// policy; turn it on only for an isolated test network. See journal/metadata-store.md.
   bool allows_insecure_http = false;
   /// Discards etcd's revision history after each snapshot, which keeps etcd below its space quota.
-  /// History is global, so turn this off if other applications share the etcd and it auto-compacts.
-  bool compacts_history = true;
+  /// Off because it covers every application's keys; turn it on for an etcd that holds only this
+  /// cluster's. See journal/metadata-store.md.
+  bool compacts_history = false;
 };
 
 /// Connects to etcd's JSON gateway (3.4 or later). Throws StoreError if no quorum answers within

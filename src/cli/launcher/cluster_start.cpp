@@ -100,6 +100,7 @@ ControllerOptions make_store_options(const HostState& state) {
   options.etcd_ca_file = files.authority;
   options.etcd_certificate_file = files.certificate;
   options.etcd_key_file = files.private_key;
+  options.etcd_compact_history = true;
   return options;
 }
 

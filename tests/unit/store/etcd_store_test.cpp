@@ -45,9 +45,21 @@ TEST(EtcdStoreTest, SnapshotDeletesObsoleteAndUnpublishedChunks) {
   }
   EXPECT_THAT(keys, testing::ElementsAre("/flowring/format", "/flowring/last-index",
                                          "/flowring/snapshot", "/flowring/snapshot-index"));
-  Json historical_get = make_get("/flowring/format");
-  historical_get["request_range"]["revision"] = "2";
-  EXPECT_THAT([&] { run_operation(cluster.get_config(), historical_get); },
+}
+
+TEST(EtcdStoreTest, snapshot_compacts_the_history_of_other_keys_only_on_request) {
+  const EtcdCluster cluster(1);
+  EtcdConfig config = cluster.get_config();
+  Json historical_get = make_get("/other");
+  historical_get["request_range"]["revision"] =
+      run_operation(config, make_put("/other", "old")).revision;
+  run_operation(config, make_put("/other", "new"));
+  open_etcd_store(config)->save_snapshot(1, "state");
+  EXPECT_EQ(run_operation(config, historical_get).find_value("/other"), "old");
+
+  config.compacts_history = true;
+  open_etcd_store(config)->save_snapshot(2, "state");
+  EXPECT_THAT([&] { run_operation(config, historical_get); },
               ThrowsMessage<StoreError>(HasSubstr("compacted")));
 }
 
