@@ -120,3 +120,16 @@ old version, and that one, is invalid for missing the rate.
 
 In the loaded chassis, a 10,000-rule policy now takes effect after 2.7 s, and a replacement after 19 s. Before, half a
 chassis took 0.6 to 0.8 s. A small policy is as fast as before. First packets under 10,000 rules still take 5% of the machine.
+
+## A load during a double fault
+
+An activation waits until the active policy is swept. With both copies of a partition unreachable that never
+happens, so `policy load` hung for 600 s, and its policy stayed staged: it then took effect whenever a card returned.
+
+| Option | Verdict |
+|---|---|
+| Activate without the sweep | A record that the active policy denies would return with the card, if the next policy permits it |
+| Refuse at once while a partition is unavailable | Two short stalls would fail a load that can finish |
+| Wait for 10 s, then discard the staged policy by a log entry, and name the cards | Chosen. The controller discards it, not the command, so it also happens after a change of leader |
+
+The wait for unreachable cards after the activation has the same limit. That policy is already active, and the error says so.

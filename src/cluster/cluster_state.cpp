@@ -64,7 +64,8 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
   }
   StateChange change;
   change.has_member_change = !updated_members.empty() || !entry.removed_members().empty();
-  change.has_policy_change = entry.has_staged_policy() || entry.activates_policy();
+  change.has_policy_change =
+      entry.has_staged_policy() || entry.activates_policy() || entry.discards_staged_policy();
   change.has_settings_change = !entry.settings().empty();
   for (Member& member : updated_members) {
     apply_member_update(std::move(member), members_);
@@ -118,6 +119,9 @@ void ClusterState::apply_policy_change(proto::LogEntry& entry) {
   if (entry.activates_policy()) {
     FLOWRING_CHECK(staged_policy_.version != 0);
     active_policy_ = std::exchange(staged_policy_, {});
+  }
+  if (entry.discards_staged_policy()) {
+    staged_policy_ = {};
   }
 }
 

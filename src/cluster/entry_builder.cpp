@@ -9,7 +9,8 @@ namespace flowring {
 
 bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
-         !tokens_ && !settings_ && !staged_policy_ && !activates_policy_;
+         !tokens_ && !settings_ && !staged_policy_ && !activates_policy_ &&
+         !discards_staged_policy_;
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
@@ -114,6 +115,7 @@ std::string EntryBuilder::serialize_entry() const {
     entry.set_staged_policy(*staged_policy_);
   }
   entry.set_activates_policy(activates_policy_);
+  entry.set_discards_staged_policy(discards_staged_policy_);
   // The author computes the hash, so that a card only compares two integers.
   entry.set_history_hash(compute_stable_hash(entry.SerializeAsString()));
   return entry.SerializeAsString();

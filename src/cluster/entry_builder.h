@@ -38,6 +38,7 @@ class EntryBuilder {
   void set_settings(const Settings& settings) { settings_ = settings; }
   void stage_policy(std::string text) { staged_policy_ = std::move(text); }
   void activate_policy() { activates_policy_ = true; }
+  void discard_staged_policy() { discards_staged_policy_ = true; }
 
   std::string serialize_entry() const;
 
@@ -59,6 +60,7 @@ class EntryBuilder {
   std::optional<Settings> settings_;
   std::optional<std::string> staged_policy_;
   bool activates_policy_ = false;
+  bool discards_staged_policy_ = false;
 };
 
 }  // namespace flowring

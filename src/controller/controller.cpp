@@ -320,7 +320,7 @@ class Controller::Implementation {
 
   void add_paced_changes(EntryBuilder& builder, TimePoint now) {
     admin_queue_.add_changes(builder, now);
-    const bool awaits_sweeps = policy_activator_.add_activation(builder);
+    const bool awaits_sweeps = policy_activator_.add_activation(builder, now);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
     // The sweep of a degraded partition can wait for a card that never returns. And

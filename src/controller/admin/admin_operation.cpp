@@ -108,6 +108,10 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
     const VersionedPolicy& policy =
         has_staged_policy ? state_.get_staged_policy() : state_.get_active_policy();
     if (*policy.text != command_.text) {
+      if (policy_version_ > policy.version) {
+        throw std::invalid_argument("the policy was discarded, and the old one stays active: " +
+                                    describe_outage(context_));
+      }
       builder.stage_policy(command_.text);
       return false;
     }
@@ -116,12 +120,18 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
     return !has_staged_policy;
   }
 
-  Completion poll_completion(TimePoint /*now*/) override {
-    return complete_if(is_policy_compiled(policy_version_, context_) &&
-                       is_version_enforced(activation_version_, context_));
+  Completion poll_completion(TimePoint now) override {
+    const bool is_enforced = is_version_enforced(activation_version_, context_);
+    if (!is_enforced && outage_timer_.poll_expiry(state_, now)) {
+      throw std::invalid_argument(
+          "the policy is active, but unreachable cards may still use the old one: " +
+          describe_outage(context_));
+    }
+    return complete_if(is_enforced && is_policy_compiled(policy_version_, context_));
   }
 
  private:
+  OutageTimer outage_timer_;
   RingVersion policy_version_ = 0;
   RingVersion activation_version_ = 0;
 };

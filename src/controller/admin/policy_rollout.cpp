@@ -1,6 +1,9 @@
 #include "controller/admin/policy_rollout.h"
 
 #include <algorithm>
+#include <utility>
+
+#include <fmt/format.h>
 
 namespace flowring {
 
@@ -24,14 +27,45 @@ bool is_version_enforced(RingVersion version, const ControllerContext& context) 
   });
 }
 
-bool PolicyActivator::add_activation(EntryBuilder& builder) {
+bool OutageTimer::poll_expiry(const ClusterState& state, TimePoint now) {
+  if (std::ranges::all_of(state.get_assignments().get_runs(), [&](const AssignmentRun& run) {
+        return run.assignment.owner.is_complete && state.is_reachable(run.assignment.owner.holder);
+      })) {
+    start_time_.reset();
+    return false;
+  }
+  start_time_ = start_time_.value_or(now);
+  return now - *start_time_ >= kTimeout;
+}
+
+std::string describe_outage(const ControllerContext& context) {
+  std::vector<CardId> card_ids;
+  for (const Member& member : context.state.get_members()) {
+    if (!member.is_reachable() &&
+        context.rebalancer.get_summary().usage_by_node.contains(member.node_id)) {
+      card_ids.push_back(member.card_id);
+    }
+  }
+  std::ranges::sort(card_ids);
+  return fmt::format(
+      "some partitions have had no reachable, complete copy for {} s; bring back service cards "
+      "[{}] or remove them by force, then repeat the command",
+      to_seconds(OutageTimer::kTimeout), fmt::join(card_ids, ", "));
+}
+
+bool PolicyActivator::add_activation(EntryBuilder& builder, TimePoint now) {
   const bool is_swept = poll_sweeps();
   const RingVersion staged_version = context_.state.get_staged_policy().version;
   if (staged_version == 0 || !is_policy_compiled(staged_version, context_)) {
     return false;
   }
+  if (std::exchange(timed_policy_version_, staged_version) != staged_version) {
+    outage_timer_ = {};
+  }
   if (is_swept && builder.is_empty()) {
     builder.activate_policy();
+  } else if (outage_timer_.poll_expiry(context_.state, now) && builder.is_empty()) {
+    builder.discard_staged_policy();
   }
   return !is_swept;
 }

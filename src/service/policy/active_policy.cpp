@@ -42,15 +42,22 @@ void ActivePolicy::handle_state_change(TimePoint now) {
   const VersionedPolicy& staged = state_.get_staged_policy();
   if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
     replace_staged_policy(staged, now + compute_compilation_delay(card_id_, state_));
+  } else if (staged.version == 0 && staged_) {
+    discard_staged_policy();
   }
 }
 
-void ActivePolicy::replace_staged_policy(const VersionedPolicy& policy,
-                                         TimePoint compilation_start_time) {
+void ActivePolicy::discard_staged_policy() {
   if (staged_) {
     abandoned_compilations_.push_back(std::move(staged_->compilation));
   }
   std::erase_if(abandoned_compilations_, std::not_fn(is_running));
+  staged_.reset();
+}
+
+void ActivePolicy::replace_staged_policy(const VersionedPolicy& policy,
+                                         TimePoint compilation_start_time) {
+  discard_staged_policy();
   staged_ = StagedPolicy{policy, compilation_start_time};
 }
 

@@ -65,6 +65,7 @@ class ActivePolicy {
     bool is_ready = false;
   };
 
+  void discard_staged_policy();
   void replace_staged_policy(const VersionedPolicy& policy, TimePoint compilation_start_time);
   void activate_policy(const VersionedPolicy& policy);
   TimePoint advance_compilation(TimePoint now);

@@ -1,10 +1,15 @@
 // A policy ends the connections that it denies, whatever happens before the next one is activated.
 
+#include <gmock/gmock.h>
+
 #include "service/partition/partition_store.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
 namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
 
 class PolicyChangeTest : public Scenario {
  protected:
@@ -94,6 +99,36 @@ TEST_F(PolicyChangeTest, waiting_load_does_not_block_the_forced_removal_that_it_
   cluster_.submit_command(RemoveCardsCommand{
       {a_.get_config().card_id, b_.get_config().card_id}, "", RemoveCardsCommand::Mode::kForce});
   wait_for_reversal();
+}
+
+TEST_F(PolicyChangeTest, load_that_a_double_fault_blocks_fails_and_leaves_nothing_staged) {
+  a_.pause_process();
+  b_.pause_process();
+  deny_flow();
+  resume_controller();
+  const auto [first_id, second_id] = std::minmax(a_.get_config().card_id, b_.get_config().card_id);
+  EXPECT_THAT(
+      [&] { cluster_.run_command(LoadPolicyCommand{make_policy_text(0)}); },
+      ThrowsMessage<Violation>(AllOf(HasSubstr("the policy was discarded"),
+                                     HasSubstr(fmt::format("[{}, {}]", first_id, second_id)))));
+  EXPECT_EQ(cluster_.get_state().get_staged_policy().version, 0);
+
+  a_.resume_process();
+  b_.resume_process();
+  start_reversal();
+  wait_for_reversal();
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(PolicyChangeTest, load_reports_unreachable_cards_that_may_use_the_old_policy) {
+  resume_controller();
+  environment_.run_for(1s);
+  a_.pause_process();
+  b_.pause_process();
+  EXPECT_THAT([&] { cluster_.run_command(LoadPolicyCommand{make_policy_text(8002)}); },
+              ThrowsMessage<Violation>(HasSubstr("the policy is active")));
+  a_.resume_process();
+  b_.resume_process();
 }
 
 TEST_F(PolicyChangeTest, records_are_evaluated_under_a_large_policy_before_its_activation) {
