@@ -28,9 +28,23 @@ enum class PacketKind : std::uint8_t {
   kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
   kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
   kSctpInitAck,    ///< `sequence` is the initiate tag.
-  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK: may create the record of another path.
-  kSctpData,       ///< Other chunks: they need a record and their direction's verification tag.
-  kSctpReflected,  ///< ABORT or SHUTDOWN COMPLETE with the tag of the opposite direction.
+  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK, whichever the record expects.
+  kSctpData,       ///< COOKIE ECHO or COOKIE ACK if the record expects one, else kSctpPayload.
+  kSctpReflected,  ///< ABORT with the tag of the opposite direction.
+  kSctpPayload,    ///< Only chunks that change no state, such as DATA and SACK.
+  kSctpCookieEcho,
+  kSctpCookieAck,
+  kSctpError,
+  kSctpShutdownAck,
+  kSctpShutdownComplete,
+  kSctpReflectedShutdownComplete,
+  kSctpTagLookup,  ///< Step 1 of an INIT ACK: is `sequence` the verification tag of its record?
+
+  // A kind is interpreted together with its protocol, so these share the values of similar ones.
+  kSctpShutdown = kTcpFin,
+  kSctpAbort = kTcpRst,
+  kSctpHeartbeatRequest = kIcmpRequest,
+  kSctpHeartbeatAck = kIcmpReply,
 
   kLaterFragment = 32,  ///< Finds, or waits for, its datagram's fragment record.
   kFragmentVerdict,     ///< Step 2 of a first fragment: `sequence` holds the verdict to store.

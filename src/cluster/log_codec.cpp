@@ -108,11 +108,13 @@ SettingMessages encode_settings(const Settings& settings) {
 }
 
 Settings decode_settings(const SettingMessages& messages) {
+  SettingValues values;
+  for (const proto::Setting& message : messages) {
+    values[message.name()] = message.value();
+  }
   Settings settings;
   try {
-    for (const proto::Setting& message : messages) {
-      set_setting_value(settings, message.name(), message.value());
-    }
+    set_setting_values(settings, values);
   } catch (const std::invalid_argument& error) {
     throw LogError(fmt::format("cluster log data has an invalid setting: {}", error.what()));
   }

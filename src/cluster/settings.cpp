@@ -23,7 +23,9 @@ constexpr std::size_t kMaxPortTimeoutCount = 64;
 
 struct SettingDefinition {
   std::string_view name;
-  std::variant<Duration Settings::*, std::uint32_t Settings::*, std::uint32_t Timeouts::*> field;
+  std::variant<Duration Settings::*, std::uint32_t Settings::*, std::uint32_t Timeouts::*,
+               SctpState>
+      field;
   std::uint64_t max_value;
   std::string_view description;
   std::uint64_t min_value = 1;
@@ -75,6 +77,22 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      "Idle timeout of UDP after a reply"},
     {"dns_timeout_ms", &Timeouts::dns_ms, kMaxIdleTimeoutMs, "Idle timeout of UDP to port 53"},
     {"icmp_timeout_ms", &Timeouts::icmp_ms, kMaxIdleTimeoutMs, "Idle timeout of ICMP queries"},
+    {"sctp_closed_timeout_ms", SctpState::kClosed, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the first INIT, an ABORT or a SHUTDOWN COMPLETE"},
+    {"sctp_cookie_wait_timeout_ms", SctpState::kCookieWait, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the INIT ACK"},
+    {"sctp_cookie_echoed_timeout_ms", SctpState::kCookieEchoed, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the COOKIE ECHO"},
+    {"sctp_established_timeout_ms", SctpState::kEstablished, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP once it is established"},
+    {"sctp_shutdown_sent_timeout_ms", SctpState::kShutdownSent, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the client's SHUTDOWN"},
+    {"sctp_shutdown_recd_timeout_ms", SctpState::kShutdownReceived, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the server's SHUTDOWN"},
+    {"sctp_shutdown_ack_sent_timeout_ms", SctpState::kShutdownAckSent, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after the SHUTDOWN ACK"},
+    {"sctp_heartbeat_sent_timeout_ms", SctpState::kHeartbeatSent, kMaxIdleTimeoutMs,
+     "Idle timeout of SCTP after a path's first HEARTBEAT"},
     {"other_timeout_ms", &Timeouts::other_ms, kMaxIdleTimeoutMs, "Idle timeout of other protocols"},
     {"fragment_record_timeout_ms", &Timeouts::fragment_record_ms, kMaxIdleTimeoutMs,
      "How long the other fragments of a datagram find the verdict of the first"},
@@ -94,6 +112,9 @@ struct FieldReader {
   std::uint64_t operator()(std::uint32_t Timeouts::*field) const {
     return settings.timeouts.*field;
   }
+  std::uint64_t operator()(SctpState state) const {
+    return settings.timeouts.sctp_ms[static_cast<std::size_t>(state)];
+  }
 };
 
 struct FieldWriter {
@@ -103,6 +124,9 @@ struct FieldWriter {
   void operator()(Duration Settings::*field) const { settings.*field = milliseconds(value); }
   void operator()(std::uint32_t Settings::*field) const { settings.*field = value; }
   void operator()(std::uint32_t Timeouts::*field) const { settings.timeouts.*field = value; }
+  void operator()(SctpState state) const {
+    settings.timeouts.sctp_ms[static_cast<std::size_t>(state)] = value;
+  }
 };
 
 std::uint32_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
@@ -173,6 +197,8 @@ void check_idle_timeouts(const Settings& settings) {
   for (const SettingDefinition& definition : kDefinitions) {
     if (const auto* field = std::get_if<std::uint32_t Timeouts::*>(&definition.field)) {
       check_timeout(definition.name, settings.timeouts.**field);
+    } else if (const auto* state = std::get_if<SctpState>(&definition.field)) {
+      check_timeout(definition.name, FieldReader{settings}(*state));
     }
   }
   for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
@@ -243,10 +269,22 @@ void set_setting_value(Settings& settings, const std::string& name, const std::s
   set_port_timeout(settings.timeouts.port_overrides, *timeout);
 }
 
-Settings apply_setting_values(Settings settings, const SettingValues& values) {
+void set_setting_values(Settings& settings, const SettingValues& values) {
   for (const auto& [name, value_text] : values) {
     set_setting_value(settings, name, value_text);
   }
+  const auto max_hold_ms = static_cast<std::uint32_t>(settings.max_hold / milliseconds(1));
+  for (const SettingDefinition& definition : kDefinitions) {
+    const auto* state = std::get_if<SctpState>(&definition.field);
+    if (state != nullptr && FieldReader{settings}(*state) <= max_hold_ms &&
+        !values.contains(std::string(definition.name))) {
+      FieldWriter{settings, 2 * max_hold_ms}(*state);
+    }
+  }
+}
+
+Settings apply_setting_values(Settings settings, const SettingValues& values) {
+  set_setting_values(settings, values);
   check_consistency(settings);
   return settings;
 }

@@ -53,6 +53,10 @@ SettingValues get_setting_values(const Settings& settings);
 /// "udp_port_5060_timeout_ms", and the value 0 removes it. Throws std::invalid_argument.
 void set_setting_value(Settings& settings, const std::string& name, const std::string& value_text);
 
+/// Calls set_setting_value() for each of `values`. An SCTP timeout that they omit, and that does
+/// not exceed `max_hold`, then becomes twice `max_hold`: the defaults of Linux are as short as 3 s.
+void set_setting_values(Settings& settings, const SettingValues& values);
+
 /// Returns `settings` with `values` applied. Throws std::invalid_argument if a name is unknown, a
 /// value is out of range, or the result is inconsistent.
 Settings apply_setting_values(Settings settings, const SettingValues& values);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "conntrack/record.h"
 
@@ -17,6 +18,7 @@ struct PacketEvent {
 
 enum class TransitionResult : std::uint8_t {
   kValid,
+  kIgnored,  ///< Like kValid, but the packet does not restart the idle timer.
   kInvalid,  ///< The packet contradicts the record, which is unchanged.
   kReopen,   ///< The record's connection is over: decide the packet as if there were none.
 };
@@ -24,6 +26,13 @@ enum class TransitionResult : std::uint8_t {
 /// Apply one packet to `value`. The caller maintains kReplySeenFlag and the idle timer.
 TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event);
 TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event);
+
+/// Returns the state of the record that a packet of `kind` creates, or nullopt if it creates none.
+std::optional<SctpState> get_initial_sctp_state(PacketKind kind);
+/// Applies the packet that has created `value`.
+void apply_first_sctp_packet(RecordValue& value, const PacketEvent& event);
+/// Returns true if `event.sequence` is the verification tag of the packet's direction.
+bool has_valid_sctp_tag(RecordValue value, PacketEvent event);
 
 /// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
 /// it remains only to give a re-sent RST the same verdict (protocol rule 4).

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "conntrack/sctp_state.h"
 #include "packet/flow_key.h"
 
 namespace flowring {
@@ -22,7 +23,23 @@ enum class RecordState : std::uint8_t {
   kLastAck,
   kTimeWait,
   kClosed,
+  /// An SCTP record's state is one of these two plus its SctpState. It is assured once it has been
+  /// established with packets from both sides.
+  kSctpUnassured = 16,
+  kSctpAssured = 24,
 };
+
+constexpr bool is_sctp_state(RecordState state) { return state >= RecordState::kSctpUnassured; }
+constexpr bool is_sctp_assured(RecordState state) { return state >= RecordState::kSctpAssured; }
+
+constexpr SctpState get_sctp_state(RecordState state) {
+  return static_cast<SctpState>(static_cast<unsigned>(state) % kSctpStateCount);
+}
+
+constexpr RecordState make_record_state(SctpState state, bool is_assured = false) {
+  const RecordState base = is_assured ? RecordState::kSctpAssured : RecordState::kSctpUnassured;
+  return static_cast<RecordState>(static_cast<unsigned>(base) + static_cast<unsigned>(state));
+}
 
 /// The mutable part of a record.
 struct RecordValue {

@@ -28,7 +28,7 @@ struct RecordSummary {
   std::uint16_t destination_port = 0;
   std::uint16_t zone = 0;
   std::uint8_t protocol = 0;
-  RecordState state{};
+  RecordState state{};  ///< Never is_sctp_assured(): `status` says that.
   /// The time until the record expires, rounded down.
   std::uint32_t timeout_s = 0;
   std::uint8_t status = 0;
@@ -67,6 +67,8 @@ bool is_assured(const RecordSummary& replied_record) {
   switch (replied_record.protocol) {
     case ip_protocol::kTcp:
       return replied_record.state >= RecordState::kEstablished;
+    case ip_protocol::kSctp:
+      return is_sctp_assured(replied_record.state);
     case ip_protocol::kUdp:
       return replied_record.destination_port != kDnsPort;
     default:
@@ -92,6 +94,9 @@ RecordSummary summarize_record(const Entry<Address>& entry) {
   if (value.is_reply_seen()) {
     summary.status = RecordSummary::kReplySeenFlag |
                      (is_assured<Address>(summary) ? RecordSummary::kAssuredFlag : 0);
+  }
+  if (is_sctp_state(value.state)) {
+    summary.state = make_record_state(get_sctp_state(value.state));
   }
   return summary;
 }

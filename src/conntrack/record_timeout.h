@@ -29,6 +29,11 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
   if (value.state == RecordState::kEstablished) {
     return apply_override(timeouts.tcp_established_ms);
   }
+  if (is_sctp_state(value.state)) {
+    const SctpState state = get_sctp_state(value.state);
+    const std::uint32_t sctp_ms = timeouts.sctp_ms[static_cast<std::size_t>(state)];
+    return state == SctpState::kEstablished ? apply_override(sctp_ms) : sctp_ms;
+  }
   if (value.state > RecordState::kEstablished) {
     return is_fully_closed(value) ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
   }
@@ -43,8 +48,7 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
         value.state == RecordState::kReplied ? timeouts.udp_replied_ms : timeouts.udp_unreplied_ms;
     return apply_override(port == kDnsPort ? timeouts.dns_ms : udp_ms);
   }
-  return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms
-                                                       : apply_override(timeouts.other_ms);
+  return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms : timeouts.other_ms;
 }
 
 template <typename Address>

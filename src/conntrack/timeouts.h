@@ -1,11 +1,14 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
+#include "conntrack/sctp_state.h"
+
 namespace flowring {
 
-/// Replaces the timeout of established TCP connections, or of all UDP or SCTP connections, whose
+/// Replaces the timeout of established TCP or SCTP connections, or of all UDP connections, whose
 /// original destination port is `port`.
 struct PortTimeout {
   std::uint8_t protocol = 0;
@@ -25,6 +28,9 @@ struct Timeouts {
   std::uint32_t udp_replied_ms = 120'000;
   std::uint32_t dns_ms = 10'000;  ///< UDP to port 53.
   std::uint32_t icmp_ms = 30'000;
+  /// Indexed by SctpState.
+  std::array<std::uint32_t, kSctpStateCount> sctp_ms = {10'000, 3'000, 3'000, 210'000,
+                                                        3'000,  3'000, 3'000, 30'000};
   std::uint32_t other_ms = 600'000;
   /// How long after its first fragment the other fragments of a datagram find its verdict.
   std::uint32_t fragment_record_ms = 2'000;

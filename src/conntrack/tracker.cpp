@@ -82,17 +82,27 @@ bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
     case ip_protocol::kIcmpOf<Address>:
       return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
     case ip_protocol::kSctp:
-      return kind == PacketKind::kData ||
-             (kind >= PacketKind::kSctpInit && kind <= PacketKind::kSctpReflected);
+      return kind == PacketKind::kData || kind == PacketKind::kSctpShutdown ||
+             kind == PacketKind::kSctpAbort || kind == PacketKind::kSctpHeartbeatRequest ||
+             kind == PacketKind::kSctpHeartbeatAck ||
+             (kind >= PacketKind::kSctpInit && kind < PacketKind::kSctpTagLookup);
     default:
       return kind == PacketKind::kData;
   }
 }
 
-bool can_open_connection(PacketKind kind, std::uint8_t protocol) {
-  return kind == PacketKind::kTcpSyn || kind == PacketKind::kIcmpRequest ||
-         kind == PacketKind::kSctpInit || kind == PacketKind::kSctpHeartbeat ||
-         (kind == PacketKind::kData && protocol != ip_protocol::kTcp);
+/// Returns the state of the record that a packet creates, or kEmpty if it cannot create one.
+RecordState get_initial_state(PacketKind kind, std::uint8_t protocol) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      return kind == PacketKind::kTcpSyn ? RecordState::kSynSent : RecordState::kEmpty;
+    case ip_protocol::kSctp: {
+      const std::optional<SctpState> state = get_initial_sctp_state(kind);
+      return state ? make_record_state(*state) : RecordState::kEmpty;
+    }
+    default:
+      return kind == PacketKind::kIcmpReply ? RecordState::kEmpty : RecordState::kUnreplied;
+  }
 }
 
 /// The arguments and the result of one decide_packet() call.
@@ -119,6 +129,13 @@ class PacketDecider {
         decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
                                 ? kFoundVerdict
                                 : kNotFoundVerdict;
+        break;
+      case PacketKind::kSctpTagLookup:
+        if (load_record(existing)) {
+          decision_.verdict = has_valid_sctp_tag(decision_.value, event_)
+                                  ? kFoundVerdict
+                                  : make_verdict(Action::kDrop, Reason::kInvalid);
+        }
         break;
       case PacketKind::kDeleteRecord:
         decision_.verdict = load_record(existing) ? kFoundVerdict : kNotFoundVerdict;
@@ -182,15 +199,13 @@ class PacketDecider {
   }
 
   void open_connection(const RecordValue* existing) {
-    if (!can_open_connection(event_.kind, key_.protocol)) {
+    const RecordState state = get_initial_state(event_.kind, key_.protocol);
+    if (state == RecordState::kEmpty) {
       apply_policy(TrackingState::kInvalid, Reason::kUnknown);
     } else if (apply_policy(TrackingState::kNew, Reason::kNew)) {
-      create_record(
-          existing,
-          event_.kind == PacketKind::kTcpSyn ? RecordState::kSynSent : RecordState::kUnreplied,
-          event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
-      if (key_.protocol == ip_protocol::kSctp) {
-        apply_sctp_packet(decision_.value, event_);
+      create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+      if (is_sctp_state(state)) {
+        apply_first_sctp_packet(decision_.value, event_);
       }
     }
   }
@@ -209,6 +224,9 @@ class PacketDecider {
     }
 
     if (result == TransitionResult::kValid) {
+      restart_idle_timer(decision_.value, now_ms_);
+    }
+    if (result <= TransitionResult::kIgnored) {
       decide_valid_packet(is_reply);
     } else if (result == TransitionResult::kInvalid) {
       apply_policy(TrackingState::kInvalid, Reason::kInvalid);
@@ -221,7 +239,6 @@ class PacketDecider {
   /// As in Linux, a valid packet updates its record even if the policy then drops it.
   void decide_valid_packet(bool is_reply) {
     RecordValue& value = decision_.value;
-    restart_idle_timer(value, now_ms_);
     value.local_flags &= ~RecordValue::kSteadyFlag;
     if (!value.is_reply_seen()) {
       if (!is_reply) {
@@ -301,7 +318,8 @@ class PacketDecider {
 
 bool has_state_change(const RecordValue& before, const RecordValue& after) {
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
-         get_replicated_state(before.state) != get_replicated_state(after.state);
+         get_replicated_state(before.state) != get_replicated_state(after.state) ||
+         (is_sctp_state(after.state) && before.max_ack != after.max_ack);
 }
 
 /// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
@@ -309,7 +327,10 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
 template <typename Address>
 void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
   const bool is_dns = key.low_port == kDnsPort || key.high_port == kDnsPort;
-  if (is_unconfirmed(value.state) || value.state >= RecordState::kTimeWait ||
+  const bool is_closing = is_sctp_state(value.state)
+                              ? get_sctp_state(value.state) != SctpState::kEstablished
+                              : value.state >= RecordState::kTimeWait;
+  if (is_unconfirmed(value.state) || is_closing ||
       (value.state == RecordState::kReplied && is_dns)) {
     value.shared_flags |= RecordValue::kExactAgeFlag;
   }

@@ -90,10 +90,11 @@ bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation);
 template <typename Address>
 std::uint32_t find_admitting_rule(const Entry<Address>& entry, const Policy& policy);
 
-/// Returns true for half-open TCP connections and unreplied flows.
+/// Returns true for half-open TCP and SCTP connections and unreplied flows.
 constexpr bool is_unconfirmed(RecordState state) {
   return state == RecordState::kUnreplied ||
-         (state >= RecordState::kSynSent && state <= RecordState::kSynReceived);
+         (state >= RecordState::kSynSent && state <= RecordState::kSynReceived) ||
+         (is_sctp_state(state) && !is_sctp_assured(state));
 }
 
 /// Returns a state that is equal on an owner and its replicas. The step from kFinWait to kCloseWait

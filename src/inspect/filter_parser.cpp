@@ -32,7 +32,7 @@ constexpr FilterOption kFilterOptions[] = {
     {"--icmp-type", "--icmpv6-type,", "ICMP type of the request"},
     {"--icmp-code", "--icmpv6-code,", "ICMP code"},
     {"--icmp-id", "--icmpv6-id,", "ICMP identifier"},
-    {"--state", "", "TCP state, such as ESTABLISHED"},
+    {"--state", "", "TCP or SCTP state, such as ESTABLISHED"},
     {"--status", "-u,", "List of ASSURED, SEEN_REPLY, UNREPLIED and UNSET"},
     {"--zone", "-w,--orig-zone,--reply-zone,", "Zone"},
     {"--mark", "-m,", "MARK[/MASK]; every record has the mark 0"},
@@ -203,8 +203,8 @@ class FilterBuilder {
     add_port_bits("--icmp-type", &RecordSummary::destination_port, UINT8_MAX, 8);
     add_port_bits("--icmp-code", &RecordSummary::destination_port, UINT8_MAX);
     visit_argument("--state", [&](const Argument& state) {
-      state.check_condition(protocol == ip_protocol::kTcp, "requires --proto tcp");
-      filter_.value.state = RecordState{state.parse_name(kTcpStateNames)};
+      state.check_condition(!get_state_names(protocol).empty(), "requires --proto tcp or sctp");
+      filter_.value.state = RecordState{state.parse_name(get_state_names(protocol))};
       filter_.mask.state = RecordState{UINT8_MAX};
     });
   }

@@ -34,6 +34,30 @@ inline constexpr NamedValue kTcpStateNames[] = {
     {"SYN_SENT2", RecordState::kSynSent2},      {"NONE", RecordState::kEmpty},
 };
 
+inline constexpr NamedValue kSctpStateNames[] = {
+    {"CLOSED", make_record_state(SctpState::kClosed)},
+    {"COOKIE_WAIT", make_record_state(SctpState::kCookieWait)},
+    {"COOKIE_ECHOED", make_record_state(SctpState::kCookieEchoed)},
+    {"ESTABLISHED", make_record_state(SctpState::kEstablished)},
+    {"SHUTDOWN_SENT", make_record_state(SctpState::kShutdownSent)},
+    {"SHUTDOWN_RECD", make_record_state(SctpState::kShutdownReceived)},
+    {"SHUTDOWN_ACK_SENT", make_record_state(SctpState::kShutdownAckSent)},
+    {"HEARTBEAT_SENT", make_record_state(SctpState::kHeartbeatSent)},
+    {"NONE", RecordState::kEmpty},
+};
+
+/// Returns no names for a protocol without states.
+constexpr std::span<const NamedValue> get_state_names(std::uint8_t protocol) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      return kTcpStateNames;
+    case ip_protocol::kSctp:
+      return kSctpStateNames;
+    default:
+      return {};
+  }
+}
+
 inline constexpr NamedValue kEventNames[] = {
     {"NEW", RecordEvent::kNew},        {"UPDATE", RecordEvent::kUpdate},
     {"UPDATES", RecordEvent::kUpdate}, {"DESTROY", RecordEvent::kDestroy},

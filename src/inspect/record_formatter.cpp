@@ -48,8 +48,8 @@ void append_transport_text(LineWriter& line, const RecordSummary& record, bool i
   if (record.event != RecordEvent::kDestroy || record.timeout_s != 0) {
     line.append_parts(record.timeout_s, " ");
   }
-  if (record.protocol == ip_protocol::kTcp) {
-    line.append_parts(find_name(kTcpStateNames, record.state), " ");
+  if (const auto state_names = get_state_names(record.protocol); !state_names.empty()) {
+    line.append_parts(find_name(state_names, record.state), " ");
   }
 
   const AddressText source(record.source_address, record.ip_version);
@@ -99,8 +99,8 @@ void append_transport_text(LineWriter& line, const RecordSummary& record, bool i
     line.append_parts(R"(,"source_port":)", record.source_port);
     line.append_parts(R"(,"destination_port":)", record.destination_port);
   }
-  if (record.protocol == ip_protocol::kTcp) {
-    line.append_parts(R"(,"state":")", find_name(kTcpStateNames, record.state), "\"");
+  if (const auto state_names = get_state_names(record.protocol); !state_names.empty()) {
+    line.append_parts(R"(,"state":")", find_name(state_names, record.state), "\"");
   }
   const auto format_flag = [&](std::uint8_t flag) {
     return (record.status & flag) != 0 ? std::string_view("true") : std::string_view("false");

@@ -4,9 +4,14 @@
 
 namespace flowring {
 
+/// Returns true for a first step that only reads a record.
+constexpr bool is_lookup(PacketKind kind) {
+  return kind == PacketKind::kRelatedLookup || kind == PacketKind::kSctpTagLookup;
+}
+
 /// Returns false for the auxiliary steps of a packet and for commands, so each packet counts once.
 constexpr bool is_counted_packet(PacketKind kind) {
-  return kind != PacketKind::kRelatedLookup && kind != PacketKind::kFragmentVerdict &&
+  return !is_lookup(kind) && kind != PacketKind::kFragmentVerdict &&
          kind != PacketKind::kDeleteRecord;
 }
 

@@ -5,6 +5,7 @@
 #include "packet/fragment_extent.h"
 #include "packet/ip_header.h"
 #include "packet/link_header.h"
+#include "packet/sctp_header.h"
 #include "packet/tcp_udp_header.h"
 
 namespace flowring {
@@ -146,6 +147,11 @@ template <typename Address>
   PacketSteps<Address> steps(descriptor);
   if (transport.kind == PacketKind::kRelated) {
     steps = make_error_steps(descriptor, segment.bytes.get_suffix(kIcmpHeaderLength));
+  } else if (transport.kind == PacketKind::kSctpInitAck) {
+    // An INIT ACK has two tags, and a descriptor holds one.
+    steps.get_descriptor().kind = PacketKind::kSctpTagLookup;
+    steps.get_descriptor().sequence = read_sctp_verification_tag(segment);
+    steps.append_step(descriptor);
   }
   if (header.has_more_fragments) {
     steps.append_step(make_fragment_descriptor(header, PacketKind::kFragmentVerdict, frame.zone));

@@ -7,6 +7,7 @@
 
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
+#include "packet/packet_kind.h"
 
 namespace flowring {
 
@@ -15,6 +16,7 @@ namespace flowring {
 ///
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
+///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
 ///   first fragment          the steps of its datagram, then kFragmentVerdict
 template <typename Address>
 class PacketSteps {
@@ -60,16 +62,16 @@ class PacketSteps {
       const bool is_lost = action != Action::kAccept && get_action(verdict_) == Action::kAccept;
       return is_lost ? make_verdict(Action::kTimeout, get_reason(verdict)) : verdict_;
     }
-    const bool is_lookup = kind == PacketKind::kRelatedLookup;
-    if (step_index_ + 1 == step_count_ || (is_lookup && action > Action::kDrop)) {
+    if (step_index_ + 1 == step_count_ || (is_lookup(kind) && action > Action::kDrop)) {
       return verdict;
     }
     verdict_ = verdict;
     Descriptor<Address>& next_step = descriptors_[++step_index_];
-    if (is_lookup) {
-      next_step.kind = action == Action::kAccept ? PacketKind::kRelated : PacketKind::kUnrelated;
-    } else {
+    if (!is_lookup(kind)) {
       next_step.sequence = static_cast<std::uint32_t>(verdict);
+    } else if (action != Action::kAccept) {
+      next_step.kind =
+          get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
     }
     return std::nullopt;
   }

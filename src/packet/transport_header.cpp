@@ -1,6 +1,7 @@
 #include "packet/transport_header.h"
 
 #include "packet/ip_protocol.h"
+#include "packet/sctp_header.h"
 #include "packet/tcp_udp_header.h"
 
 namespace flowring {
@@ -95,75 +96,6 @@ std::optional<PortPair> read_icmp_ports(const TransportSegment& segment) {
   const bool is_query =
       header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
   return is_icmp(segment) && is_query ? std::optional(header.ports) : std::nullopt;
-}
-
-enum SctpChunkType : std::uint8_t {
-  kInit = 1,
-  kInitAck = 2,
-  kHeartbeat = 4,
-  kHeartbeatAck = 5,
-  kAbort = 6,
-  kShutdownAck = 8,
-  kCookieEcho = 10,
-  kCookieAck = 11,
-  kShutdownComplete = 14,
-};
-
-PacketKind classify_sctp_chunk(PacketView chunk) {
-  constexpr std::uint8_t kReflectedTagFlag = 1;
-  switch (chunk.read_uint8(0)) {
-    case kInit:
-      return PacketKind::kSctpInit;
-    case kInitAck:
-      return PacketKind::kSctpInitAck;
-    case kHeartbeat:
-    case kHeartbeatAck:
-      return PacketKind::kSctpHeartbeat;
-    case kShutdownAck:
-      return PacketKind::kData;  // Valid without an association and with any tag (RFC 9260, 8.4).
-    case kAbort:
-    case kShutdownComplete:
-      return (chunk.read_uint8(1) & kReflectedTagFlag) != 0 ? PacketKind::kSctpReflected
-                                                            : PacketKind::kSctpData;
-    default:
-      return PacketKind::kSctpData;
-  }
-}
-
-/// Returns the kind that all captured chunks share, else kSctpData; or kInvalid for a bad bundle.
-PacketKind classify_sctp_chunks(PacketView chunks) {
-  constexpr std::size_t kChunkHeaderLength = 4;
-  PacketKind kind = PacketKind::kInvalid;
-  bool must_be_alone = false;
-  for (bool is_first = true; chunks.get_captured_length() >= kChunkHeaderLength; is_first = false) {
-    const std::uint8_t type = chunks.read_uint8(0);
-    const std::size_t length = chunks.read_uint16(2);
-    must_be_alone |= type == kInit || type == kInitAck || type == kShutdownComplete;
-    const bool must_be_first = must_be_alone || type == kCookieEcho || type == kCookieAck;
-    if (length == 0 || (must_be_first && !is_first)) {
-      return PacketKind::kInvalid;
-    }
-    const PacketKind chunk_kind = classify_sctp_chunk(chunks);
-    kind = is_first || kind == chunk_kind ? chunk_kind : PacketKind::kSctpData;
-    chunks = chunks.get_suffix((length + 3) / 4 * 4);
-  }
-  return kind;
-}
-
-TransportHeader parse_sctp_header(const TransportSegment& segment, PortPair ports) {
-  constexpr std::size_t kHeaderLength = 12;
-  constexpr std::size_t kInitChunkLength = 20;
-  const std::uint32_t verification_tag = segment.bytes.read_uint32(4);
-  const PacketView chunks = segment.bytes.get_suffix(kHeaderLength);
-  const PacketKind kind = classify_sctp_chunks(chunks);
-  if (kind != PacketKind::kSctpInit && kind != PacketKind::kSctpInitAck) {
-    return {ports, kind, verification_tag};
-  }
-  if ((chunks.get_length() < kInitChunkLength && !segment.is_fragment) ||
-      (kind == PacketKind::kSctpInit && verification_tag != 0)) {
-    return {ports, PacketKind::kInvalid};
-  }
-  return {ports, kind, chunks.read_uint32(4)};
 }
 
 /// Only PPTP's version 1 of GRE has a port: the receiver's call identifier.

@@ -5,6 +5,17 @@ import struct
 from synthetic_packets import ACK, FIN, PSH, RST, SYN, TCP, UDP, Direction, pack_icmp
 
 GRE, SCTP = 47, 132
+DATA, INIT, INIT_ACK, SACK, HEARTBEAT, HEARTBEAT_ACK, ABORT, SHUTDOWN, SHUTDOWN_ACK = range(9)
+ERROR, COOKIE_ECHO, COOKIE_ACK, SHUTDOWN_COMPLETE = 9, 10, 11, 14
+SCTP_HANDSHAKE = [INIT, INIT_ACK, COOKIE_ECHO, COOKIE_ACK]
+SCTP_CLOSE = [SHUTDOWN, SHUTDOWN_ACK, SHUTDOWN_COMPLETE]
+SCTP_BUNDLES = {
+    DATA: [SACK, DATA],
+    ABORT: [SACK, ABORT],
+    SHUTDOWN: [SACK, SHUTDOWN],
+    COOKIE_ECHO: [COOKIE_ECHO, DATA],
+    COOKIE_ACK: [COOKIE_ACK, SACK, DATA],
+}
 
 
 def generate_tcp_flags(random, directions):
@@ -37,14 +48,19 @@ def generate_tcp_connection(random, directions):
         next_numbers[side] += length + bool(flags & (SYN | FIN))
 
 
-def generate_lossy_tcp(random, directions):
-    """Two connections on one tuple, with loss, duplication and reordering."""
+def apply_network_faults(random, sent_packets):
+    """Return the packets after loss, duplication and reordering."""
     packets = []
-    for _ in range(2):
-        for packet in generate_tcp_connection(random, directions):
-            for _ in range(random.choices([0, 1, 2], [1, 18, 1])[0]):
-                packets.insert(len(packets) - (random.random() < 0.05), packet)
+    for packet in sent_packets:
+        for _ in range(random.choices([0, 1, 2], [1, 18, 1])[0]):
+            packets.insert(len(packets) - (random.random() < 0.05), packet)
     return packets
+
+
+def generate_lossy_tcp(random, directions):
+    """Two connections on one tuple."""
+    packets = (packet for _ in range(2) for packet in generate_tcp_connection(random, directions))
+    return apply_network_faults(random, packets)
 
 
 def generate_icmp_queries(random, directions):
@@ -81,21 +97,48 @@ def generate_icmp_errors(random, directions):
     return packets
 
 
-def generate_sctp(random, directions):
-    tags = [random.getrandbits(31) + 1 for _ in directions]
-    events = random.choice([[], [(0, 1), (1, 2), (0, 10), (1, 11)], [(0, 4), (1, 5)]])
-    chunk_types = [0, 0, 3, 6, 7, 9, 14] + ([4, 5, 8] if events else [])
-    packets = []
-    for index in range(10):
-        is_opening = index < len(events)
-        random_event = (random.randrange(2), random.choice(chunk_types))
-        side, chunk_type = events[index] if is_opening else random_event
-        has_right_tag = is_opening or chunk_type in (4, 5) or random.random() < 0.8
-        tag = 0 if chunk_type == 1 else tags[side if has_right_tag else 1 - side]
-        chunk = struct.pack("!BBHI12x", chunk_type, random.randrange(2), 20, tags[1 - side])
-        header = directions[side].pack_ports() + struct.pack("!I4x", tag)
-        packets.append(directions[side].build_ip(SCTP, header + chunk))
+def build_sctp(random, directions, side, chunk_type, tags):
+    """`tags` holds the verification tag of each side's packets."""
+    is_reflected = chunk_type in (ABORT, SHUTDOWN_COMPLETE) and random.random() < 0.5
+    tag = 0 if chunk_type == INIT else tags[side ^ is_reflected]
+    chunk_types = random.choice([[chunk_type], SCTP_BUNDLES.get(chunk_type, [chunk_type])])
+    payload = directions[side].pack_ports() + struct.pack("!I4x", tag)
+    for bundled_type in chunk_types:
+        payload += struct.pack("!BBHI12x", bundled_type, is_reflected, 20, tags[1 - side])
+    return directions[side].build_ip(SCTP, payload)
+
+
+def build_sctp_exchange(random, directions, first_side, chunk_types, tags):
+    return [
+        build_sctp(random, directions, (first_side + index) % 2, chunk_type, tags)
+        for index, chunk_type in enumerate(chunk_types)
+    ]
+
+
+def generate_sctp_chunks(random, directions):
+    """Any chunks in any order, from any state. A third tag is often wrong and sometimes learned."""
+    tags = [random.getrandbits(31) + 1 for _ in range(3)]
+    opening = random.choice([SCTP_HANDSHAKE + SCTP_CLOSE, [HEARTBEAT, HEARTBEAT_ACK]])
+    packets = build_sctp_exchange(random, directions, 0, opening[: random.randrange(8)], tags)
+    for _ in range(random.randrange(1, 16)):
+        chunk_type = random.choice([*range(12), SHUTDOWN_COMPLETE, *range(6)])
+        packet_tags = tags if random.random() < 0.7 else random.choices(tags, k=2)
+        packets.append(build_sctp(random, directions, random.randrange(2), chunk_type, packet_tags))
     return packets
+
+
+def generate_lossy_sctp(random, directions):
+    """Two associations on one tuple. One that starts with a heartbeat opened on another path."""
+    packets = []
+    for opening_side in (0, random.randrange(2)):
+        tags = [random.getrandbits(31) + 1 for _ in directions]
+        heartbeat = [HEARTBEAT, HEARTBEAT_ACK]
+        opening = random.choice([SCTP_HANDSHAKE, SCTP_HANDSHAKE, heartbeat])
+        packets += build_sctp_exchange(random, directions, opening_side, opening, tags)
+        exchanges = random.choices([[DATA, SACK], heartbeat], k=3)
+        for exchange in [*exchanges, random.choice([SCTP_CLOSE, [ABORT], []])]:
+            packets += build_sctp_exchange(random, directions, random.randrange(2), exchange, tags)
+    return apply_network_faults(random, packets)
 
 
 def generate_other_protocols(random, directions):
@@ -152,7 +195,8 @@ FLOW_GENERATORS = [
     generate_lossy_tcp,
     generate_icmp_queries,
     generate_icmp_errors,
-    generate_sctp,
+    generate_sctp_chunks,
+    generate_lossy_sctp,
     generate_other_protocols,
     generate_bad_lengths,
     generate_fragments,

@@ -5,15 +5,32 @@ program that produced the last, kernel_verdicts.py. Each capture gets an empty z
 """
 
 import os
+import re
+import signal
 import subprocess
 import sys
+from itertools import chain
 from random import Random
 
 import pytest
 
-from random_flows import FLOW_GENERATORS, generate_flow, generate_lossy_tcp
-from replay_client import DENIED, parse_verdicts
+from cluster import wait_until
+from random_flows import (
+    FLOW_GENERATORS, generate_flow, generate_lossy_sctp, generate_lossy_tcp, generate_sctp_chunks,
+)
+from replay_client import DENIED, parse_verdicts, replay_packets
 from synthetic_packets import pack_capture
+
+requires_kernel = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.path.exists("/dev/net/tun"),
+    reason="kernel_verdicts.py requires root and /dev/net/tun",
+)
+# The table exists only until the oracle's process, and with it the network namespace, ends.
+ORACLE_WITH_LISTING = """
+import subprocess, sys, kernel_verdicts
+assert kernel_verdicts.main() == 0
+sys.stderr.write(subprocess.check_output(["conntrack", "-L"], text=True))
+"""
 
 
 @pytest.fixture
@@ -31,19 +48,19 @@ def is_same_result(kernel_verdict, kernel_state, verdict):
     return verdict.replace("unknown", "invalid") == f"{kernel_verdict} {kernel_state}"
 
 
-def find_differences(kernel_output, replay_output):
+def find_differences(kernel_output, verdicts):
     kernel_rows = [line.split("\t") for line in kernel_output.splitlines()]
     return [
         (*row, verdict)
-        for row, verdict in zip(kernel_rows, parse_verdicts(replay_output), strict=True)
+        for row, verdict in zip(kernel_rows, verdicts, strict=True)
         if row[1] != "skip" and not is_same_result(row[1], row[2], verdict)
     ]
 
 
 def test_comparison_detects_a_wrong_verdict_or_state():
-    assert not find_differences("1\taccept\tnew", "1\taccept\tnew\t5")
-    assert find_differences("1\taccept\tnew", "1\tdrop\tpolicy\t5")
-    assert find_differences("1\taccept\tnew", "1\taccept\testablished\t5")
+    assert not find_differences("1\taccept\tnew", ["accept new"])
+    assert find_differences("1\taccept\tnew", ["drop policy"])
+    assert find_differences("1\taccept\tnew", ["accept established"])
 
 
 @pytest.mark.parametrize("transport", ["auto", "udp"])
@@ -52,29 +69,101 @@ def test_captures_get_the_kernel_verdicts(conformance_directory, start_cluster, 
         cluster = start_cluster("--transport", transport, "--policy", policy)
         for zone, capture in enumerate(sorted(conformance_directory.glob("captures/*"))):
             expected = conformance_directory / "expected" / f"{capture.stem}.{policy.stem}.tsv"
-            output = cluster.run("replay", capture, "--zone", zone).stdout
-            assert not find_differences(expected.read_text(), output), expected.name
+            verdicts = parse_verdicts(cluster.run("replay", capture, "--zone", zone).stdout)
+            assert not find_differences(expected.read_text(), verdicts), expected.name
         cluster.run("down")
 
 
-@pytest.mark.skipif(
-    os.geteuid() != 0 or not os.path.exists("/dev/net/tun"),
-    reason="kernel_verdicts.py requires root and /dev/net/tun",
-)
-def test_random_flows_get_the_kernel_verdicts(conformance_directory, start_cluster, tmp_path):
-    capture = tmp_path / "flows.pcap"
-    oracle_command = [sys.executable, conformance_directory / "kernel_verdicts.py", capture]
+@pytest.fixture
+def run_kernel(conformance_directory, tmp_path):
+    """Returns a function that gives the kernel's verdicts and its final listing."""
+
+    def run(packets, policy):
+        capture = tmp_path / "kernel.pcap"
+        capture.write_bytes(pack_capture(packets))
+        result = subprocess.run(
+            [sys.executable, "-B", "-c", ORACLE_WITH_LISTING, capture, "--policy", policy],
+            env={**os.environ, "PYTHONPATH": conformance_directory}, capture_output=True, text=True,
+        )
+        assert result.returncode == 0, result.stderr
+        return result.stdout, result.stderr
+
+    return run
+
+
+def disable_expiry(cluster):
+    """The kernel's entries do not expire either."""
+    names = [name for name in cluster.run_json("settings", "show") if re.match("tcp_|sctp_", name)]
+    cluster.run("settings", "set", *(f"{name}=3600000" for name in names))
+
+
+@requires_kernel
+def test_random_flows_get_the_kernel_verdicts(conformance_directory, start_cluster, run_kernel):
     random = Random(1)
     for policy in sorted(conformance_directory.glob("*.nft")):
         cluster = start_cluster("--policy", policy)
+        disable_expiry(cluster)
         for zone, generator in enumerate(FLOW_GENERATORS):
             flows = [generate_flow(random, generator, index) for index in range(200)]
             packets = [packet for flow in flows for packet in flow]
-            capture.write_bytes(pack_capture(packets))
-            expected = subprocess.check_output([*oracle_command, "--policy", policy], text=True)
-            output = cluster.run("replay", capture, "--zone", zone).stdout
-            differences = find_differences(expected, output)
+            verdicts = replay_packets(cluster, packets, "--zone", zone)
+            differences = find_differences(run_kernel(packets, policy)[0], verdicts)
             # Lossy tuple reuse is a known difference: see docs/connections.md.
             max_count = len(packets) // 200 if generator is generate_lossy_tcp else 0
             assert len(differences) <= max_count, (generator.__name__, policy.name, differences)
         cluster.run("down")
+
+
+def move_every_record(cluster):
+    cluster.run("restart", "--rolling")
+
+
+def kill_every_owner(cluster):
+    for card in cluster.get_status()["service_cards"]:
+        os.kill(card["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.run("card", "restart", card["id"], check=False).returncode == 0)
+        cluster.wait_until_balanced()
+
+
+def replay_with_owner_change(cluster, random, flows, change_owners):
+    """Calls change_owners() after a random packet of each flow. Returns each flow's verdicts."""
+    split_indexes = [random.randint(1, len(flow)) for flow in flows]
+    verdicts = [[] for _ in flows]
+
+    def replay_parts(parts):
+        results = iter(replay_packets(cluster, [packet for part in parts for packet in part]))
+        for flow_verdicts, part in zip(verdicts, parts):
+            flow_verdicts += [next(results) for _ in part]
+
+    replay_parts([flow[:index] for flow, index in zip(flows, split_indexes)])
+    change_owners(cluster)
+    replay_parts([flow[index:] for flow, index in zip(flows, split_indexes)])
+    return verdicts
+
+
+def parse_sctp_listing(output):
+    """Returns each record's state, tuples and flags."""
+    return set(re.findall(r"^sctp +132 \d+ (.*) mark=", output, re.MULTILINE))
+
+
+@requires_kernel
+@pytest.mark.parametrize("change_owners", [move_every_record, kill_every_owner])
+def test_sctp_has_the_kernel_verdicts_and_states_across_an_owner_change(
+    conformance_directory, start_cluster, run_kernel, change_owners
+):
+    policy = conformance_directory / "allow_all_new.nft"
+    cluster = start_cluster("--policy", policy, "--service-cards", 3)
+    disable_expiry(cluster)
+    random = Random(2)
+    generators = [generate_sctp_chunks, generate_lossy_sctp] * 1500
+    flows = [generate_flow(random, generator, index) for index, generator in enumerate(generators)]
+    verdicts = replay_with_owner_change(cluster, random, flows, change_owners)
+    kernel_output, kernel_listing = run_kernel(list(chain(*flows)), policy)
+    assert not find_differences(kernel_output, chain(*verdicts))
+    records = parse_sctp_listing(cluster.run("conntrack", "-L").stdout)
+    assert records == parse_sctp_listing(kernel_listing)
+    states = {record.split()[0] for record in records}
+    assert len(states) == 8
+    for state in states:
+        output = cluster.run("conntrack", "-L", "-p", "sctp", "--state", state).stdout
+        assert parse_sctp_listing(output) == {line for line in records if line.split()[0] == state}

@@ -71,7 +71,8 @@ class AdmissionControl {
                          const RecordValue& after, TimePoint now) {
     const int weight = get_sample_weight(request.hash);
     if (weight != 0 && is_unconfirmed(before.state) &&
-        (after.state == RecordState::kReplied || after.state == RecordState::kEstablished)) {
+        (after.state == RecordState::kReplied || after.state == RecordState::kEstablished ||
+         is_sctp_assured(after.state))) {
       decay_counts(now);
       sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
                         has_ample_room());

@@ -10,8 +10,7 @@ constexpr Duration kFlushInterval = std::chrono::milliseconds(1);
 
 /// Returns true if `value` can be the result of a connection's first packet.
 bool is_initial_value(const RecordValue& value) {
-  return !value.is_reply_seen() &&
-         (value.state == RecordState::kSynSent || value.state == RecordState::kUnreplied);
+  return !value.is_reply_seen() && is_unconfirmed(value.state);
 }
 
 }  // namespace

@@ -46,6 +46,9 @@ PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Addr
     slot.queue_index = (source_hash + destination_hash + descriptor.protocol) % kOrphanQueue;
     slot.packet_class =
         source_hash > destination_hash ? PacketClass::kReverse : PacketClass::kForward;
+    if (descriptor.kind == PacketKind::kSctpTagLookup) [[unlikely]] {
+      slot.packet_class = PacketClass::kExclusive;
+    }
   }
   return slot_index;
 }
@@ -83,7 +86,8 @@ void PacketScheduler::complete_packet(SlotIndex slot_index) {
 void PacketScheduler::release_packets(Queue& queue) {
   while (queue.waiting_list.head != kNoSlot) {
     const PacketClass packet_class = slots_[queue.waiting_list.head].packet_class;
-    if (queue.active_count > 0 && queue.active_class != packet_class) {
+    if (queue.active_count > 0 &&
+        (queue.active_class != packet_class || packet_class == PacketClass::kExclusive)) {
       return;
     }
     queue.active_class = packet_class;

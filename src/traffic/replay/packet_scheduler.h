@@ -23,7 +23,9 @@ class PacketScheduler {
   /// The queue of orphan fragments, which depend on nothing.
   static constexpr QueueIndex kOrphanQueue = 1U << 16U;
 
-  enum class PacketClass : std::uint8_t { kForward, kReverse, kLaterFragment };
+  /// A kExclusive packet changes its record in a second step, which a packet of the same run would
+  /// overtake.
+  enum class PacketClass : std::uint8_t { kForward, kReverse, kLaterFragment, kExclusive };
 
   struct Slot {
     std::uint64_t packet_index = 0;

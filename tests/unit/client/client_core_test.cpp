@@ -345,7 +345,7 @@ TEST_F(ClientCoreTest, without_cards_sent_packets_time_out_and_unsent_ones_are_r
 TEST_F(ClientCoreTest, icmp_error_takes_two_steps_even_across_a_failover) {
   submit_packet(0, 0);
   Ipv4PacketSteps steps(make_descriptor(1, PacketKind::kRelatedLookup));
-  steps.append_step(make_descriptor(1, PacketKind::kUnrelated));
+  steps.append_step(make_descriptor(1, PacketKind::kRelated));
   ASSERT_TRUE(core.submit(0, ParsedPacket(steps), 1));
   ASSERT_TRUE(core.submit(0, ParsedPacket(kNotIpVerdict), 2));
   answer_packets(kCardA, {receive_packets(kCardA).at(0)}, kAccept);

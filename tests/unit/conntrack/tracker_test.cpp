@@ -179,18 +179,6 @@ TEST_F(TrackerTest, policy_sees_the_type_of_an_echo_reply) {
   EXPECT_EQ(send_from_server(kIcmpReply), "accept unknown");
 }
 
-TEST_F(TrackerTest, sctp_checks_the_tags_that_the_owner_knows) {
-  flow_.protocol = ip_protocol::kSctp;
-  EXPECT_EQ(send_from_client(kSctpData, 22), "drop unknown");
-  EXPECT_EQ(send_from_client(kSctpInit, 11), "accept new");
-  EXPECT_EQ(send_from_server(kSctpInitAck, 22), "accept established");
-  EXPECT_EQ(send_from_client(kSctpData, 11), "drop invalid");
-  EXPECT_EQ(send_from_client(kSctpReflected, 11), "accept established");
-  tracker_.clear_local_state();
-  EXPECT_EQ(send_from_client(kSctpData, 22), "accept established");
-  EXPECT_EQ(get_record_timeout_s(), 600);
-}
-
 TEST_F(TrackerTest, later_fragment_waits_for_a_live_fragment_record) {
   const auto is_waiting = [&] {
     return tracker_.apply_descriptor(make_packet(true, kLaterFragment)).change ==
