@@ -15,6 +15,9 @@ endforeach()
 # The replay order is tested against the connection state machines.
 target_link_libraries(traffic_test PRIVATE flowring_conntrack)
 
+# A mock plays an etcd with a slow disk.
+target_link_libraries(store_test PRIVATE PkgConfig::httplib)
+
 add_subdirectory(simulation)
 
 # Readers are tested against the production cards in simulated time.

@@ -124,6 +124,7 @@ bool AdminClient::find_leader() {
     try {
       const json reply = call_controller(controllers_[index], "/v1/leader", {}, kProbeTimeout);
       preferred_index_ = index;
+      store_problem_ = reply.value("store_problem", "");
       if (reply.at("leader").get<bool>()) return true;
     } catch (const HttpError&) {
       if (++failure_count == controllers_.size()) throw;
@@ -142,28 +143,31 @@ bool AdminClient::has_other_leader(std::size_t index) {
 
 json AdminClient::call_leader(const std::string& path, const std::optional<std::string>& body,
                               std::chrono::seconds timeout) {
-  std::optional<TimePoint> deadline;
+  const TimePoint deadline = Clock::now() + timeout + kElectionTimeout;
+  TimePoint election_deadline = Clock::now() + kElectionTimeout;
   while (true) {
     bool has_leader = false;
+    const bool is_last_attempt = Clock::now() >= election_deadline;
     try {
       has_leader = find_leader();
       // Without a leader, only a command is worth sending: a forced removal can restore a quorum.
-      if (!has_leader && !body) throw HttpError(kHttpTimeout, "no controller leads");
+      if (!has_leader && (!body || is_last_attempt)) {
+        throw HttpError(kHttpUnavailable,
+                        "no controller leads: " +
+                            (store_problem_.empty()
+                                 ? "the cluster is waiting for cards; see the controllers' logs"
+                                 : "the metadata store is unavailable: " + store_problem_));
+      }
       const std::size_t index = preferred_index_;
       return call_controller(controllers_[index], path, body,
                              has_leader ? timeout : kElectionTimeout,
                              [&] { return has_other_leader(index); });
     } catch (const HttpError& error) {
-      const bool is_leaderless = error.get_status() == kHttpTimeout && !has_leader;
-      if (error.get_status() != kHttpUnavailable && !is_leaderless) throw;
-      deadline = deadline.value_or(Clock::now() + kElectionTimeout);
-      if (Clock::now() >= *deadline) {
-        if (!is_leaderless) throw;
-        throw HttpError(kHttpUnavailable,
-                        "no controller leads: the cluster is waiting for cards or for its metadata "
-                        "store; see the controllers' logs");
-      }
+      const bool is_repeatable = error.get_status() == kHttpUnavailable ||
+                                 (error.get_status() == kHttpTimeout && !has_leader);
+      if (!is_repeatable || (is_last_attempt && !has_leader) || Clock::now() >= deadline) throw;
     }
+    if (has_leader) election_deadline = Clock::now() + kElectionTimeout;
     preferred_index_ = (preferred_index_ + 1) % controllers_.size();
     std::this_thread::sleep_for(kRetryInterval);
   }

@@ -53,6 +53,8 @@ class AdminClient {
 
   std::vector<NodeAddress> controllers_;
   std::size_t preferred_index_ = 0;
+  /// From the last controller that find_leader() reached.
+  std::string store_problem_;
   std::string token_;
   std::filesystem::path authority_file_;
 };

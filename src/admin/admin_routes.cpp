@@ -69,10 +69,12 @@ auto read_state(AdminBackend& backend, Reader read) {
 }
 
 json get_leadership(AdminBackend& backend, const Request& /*request*/) {
-  bool is_leader = false;
-  backend.read_controller(
-      [&](const Controller& controller) { is_leader = controller.is_leader(); });
-  return {{"leader", is_leader}};
+  json reply;
+  backend.read_controller([&](const Controller& controller) {
+    reply = {{"leader", controller.is_leader()},
+             {"store_problem", controller.describe_store_problem(Clock::now())}};
+  });
+  return reply;
 }
 
 json get_status(AdminBackend& backend, const Request& request) {

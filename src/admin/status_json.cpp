@@ -80,6 +80,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"policy_version", status.policy_version},
             {"rebalancing", status.is_rebalancing},
             {"store_available", status.is_store_available},
+            {"store_problem", status.store_problem},
             {"connection_count", status.connection_count},
             {"degraded_partition_count", status.degraded_partition_count},
             {"lost_partition_count", status.lost_partition_count},

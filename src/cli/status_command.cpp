@@ -54,8 +54,14 @@ void print_status(const json& status) {
       format_field(status, "same_host_partition_count"));
   std::vector<Row> rows = {{"ID", "ROLE", "STATE", "HOST", "PID", "OWNED", "REPLICAS", "PACKETS",
                             "BUSY_S", "MEMORY_MIB"}};
-  std::string notes =
-      status.value("store_available", true) ? "" : "the metadata store is unavailable\n";
+  std::string notes;
+  if (const std::string problem = status.value("store_problem", ""); !problem.empty()) {
+    notes = fmt::format("the metadata store {}: {}\n",
+                        status.value("store_available", true)
+                            ? "is using its reserved space"
+                            : "is unavailable, so no card can fail over",
+                        problem);
+  }
   for (const char* list_name : kMemberLists) {
     for (const json& member : status.at(list_name)) {
       rows.push_back(format_member(member));

@@ -46,6 +46,8 @@ class Controller::Implementation {
   const ClusterState& get_state() const { return state_; }
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
+  std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
+
   CardId find_highest_card_id(TimePoint now) const {
     CardId card_id = 0;
     for (const Member& member : state_.get_members()) {
@@ -183,7 +185,7 @@ class Controller::Implementation {
     proto::ControlMessage message;
     proto::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
     // A leader without a store lets the cards turn to another controller.
-    reply.set_is_leader(is_leader() && store_.is_available(now));
+    reply.set_is_leader(is_leader() && store_.permits_leadership(now));
     // This makes a new card fetch a snapshot, and only the leader knows whether one is on its way.
     // Without a leader the card must fetch from here, because it needs the log to elect one.
     reply.set_is_member(!state_.is_confirmed_dead(peer) && !has_other_leader());
@@ -401,6 +403,10 @@ const ClusterState& Controller::get_state() const { return implementation_->get_
 
 CardId Controller::find_highest_card_id(TimePoint now) const {
   return implementation_->find_highest_card_id(now);
+}
+
+std::string Controller::describe_store_problem(TimePoint now) const {
+  return implementation_->describe_store_problem(now);
 }
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }

@@ -103,6 +103,8 @@ class Controller : public StateMachine {
 
   const ClusterState& get_state() const;
   bool is_leader() const;
+  /// Returns "" for a healthy metadata store.
+  std::string describe_store_problem(TimePoint now) const;
   /// Returns the highest id of the members, and of the processes that wait to be admitted.
   CardId find_highest_card_id(TimePoint now) const;
 

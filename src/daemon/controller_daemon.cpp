@@ -7,14 +7,15 @@
 #include <map>
 
 #include "admin/admin_server.h"
+#include "admin/http_error.h"
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_state_sampler.h"
+#include "daemon/store_runner.h"
 #include "daemon/task_queue.h"
 #include "policy/policy.h"
-#include "store/metadata_store.h"
 
 namespace flowring {
 namespace {
@@ -22,21 +23,6 @@ namespace {
 /// The repeated reports of a failure would take 40% of a core that etcd may share, and no other
 /// entry can follow before the commit. So the controller reads no input for up to this long.
 constexpr Duration kMaxFailoverCommitWait = std::chrono::milliseconds(7);
-
-std::unique_ptr<MetadataStore> open_store(const ControllerOptions& options) {
-  if (options.metadata_store == "sqlite") {
-    return open_sqlite_store(std::filesystem::path(options.data_directory) / "metadata.db");
-  }
-  EtcdConfig config;
-  config.endpoints = options.etcd_endpoints;
-  config.key_prefix = options.etcd_key_prefix;
-  config.ca_file = options.etcd_ca_file;
-  config.certificate_file = options.etcd_certificate_file;
-  config.key_file = options.etcd_key_file;
-  config.allows_insecure_http = options.etcd_allow_insecure_http;
-  config.compacts_history = options.etcd_compact_history;
-  return open_etcd_store(config);
-}
 
 std::optional<std::string> read_policy_override(const ControllerOptions& options) {
   if (options.policy_file.empty()) return std::nullopt;
@@ -63,7 +49,7 @@ bool has_cluster_started(const ControllerOptions& options) {
   return std::filesystem::exists(path) && read_text_file(path) == format_start_record(options);
 }
 
-/// Joins a Controller, which only the polling thread touches, to the store's thread, the
+/// Joins a Controller, which only the polling thread touches, to the store's threads, the
 /// planner's thread and the HTTP threads.
 class ControllerDaemon final : public AdminBackend, private Controller::Listener {
  public:
@@ -72,11 +58,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
         bootstrap_files_{format_daemon_config(config), read_policy_override(config.controller)},
         runtime_(config),
         controller_(make_controller_config(), runtime_.get_sink(), *this),
-        next_card_id_(config.controller.first_allocated_id) {
-    std::filesystem::create_directories(config.controller.data_directory);
-    // etcd may start later than the controller, so the store's thread connects to it.
-    if (config.controller.metadata_store == "sqlite") store_ = open_store(config.controller);
-  }
+        next_card_id_(config.controller.first_allocated_id),
+        store_(config.controller) {}
 
   void run_until_stopped() {
     const std::filesystem::path data_directory = config_.controller.data_directory;
@@ -94,6 +77,10 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   }
 
   std::optional<AdminResult> run_command(AdminCommand command, Duration timeout) override {
+    if (const auto* load = std::get_if<LoadPolicyCommand>(&command)) {
+      const std::string refusal = store_.find_write_refusal(load->text.size());
+      if (!refusal.empty()) throw HttpError(kHttpConflict, refusal);
+    }
     const AdminCommandId id = ++last_command_id_;
     std::future<AdminResult> result = call_on_polling_thread([&] {
       std::future<AdminResult> future = pending_commands_[id].get_future();
@@ -190,18 +177,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   }
 
   StoreResult run_store_request(const StoreRequest& request) {
-    try {
-      if (!store_) store_ = open_store(config_.controller);
-    } catch (const StoreFormatError&) {
-      throw;
-    } catch (const StoreError& error) {
-      StoreResult result;
-      result.kind = request.kind;
-      result.outcome = StoreResult::Outcome::kUnknown;
-      result.error_message = error.what();
-      return result;
-    }
-    StoreResult result = execute_store_request(*store_, request);
+    StoreResult result = store_.run_request(request);
     if (request.kind == StoreRequest::Kind::kAppend &&
         result.outcome == StoreResult::Outcome::kSuccess) {
       spdlog::debug("committed ring_version={} size={}", request.version, request.bytes.size());
@@ -211,8 +187,10 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   void start_store_request(StoreRequest request) override {
     has_started_failover_ |= request.is_failover;
+    auto& thread =
+        request.kind == StoreRequest::Kind::kSaveSnapshot ? snapshot_thread_ : store_thread_;
     run_in_background(
-        store_thread_, [this, request = std::move(request)] { return run_store_request(request); },
+        thread, [this, request = std::move(request)] { return run_store_request(request); },
         [this](const StoreResult& result) {
           controller_.handle_store_result(result, Clock::now());
         });
@@ -253,10 +231,11 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   CardId next_card_id_;
   bool has_started_failover_ = false;
 
-  std::unique_ptr<MetadataStore> store_;  ///< `store_thread_` only.
+  StoreRunner store_;
 
   // The threads are last, so that they are joined before the other members are destroyed.
   boost::asio::thread_pool store_thread_{1};
+  boost::asio::thread_pool snapshot_thread_{1};
   boost::asio::thread_pool planner_thread_{1};
 };
 

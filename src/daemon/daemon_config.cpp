@@ -46,6 +46,7 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
     table.visit_value("etcd_ca_file", options.etcd_ca_file);
     table.visit_value("etcd_certificate_file", options.etcd_certificate_file);
     table.visit_value("etcd_key_file", options.etcd_key_file);
+    table.visit_value("etcd_database_file", options.etcd_database_file);
     table.visit_value("etcd_allow_insecure_http", options.etcd_allow_insecure_http);
     table.visit_value("etcd_compact_history", options.etcd_compact_history);
   }

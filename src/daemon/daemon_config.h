@@ -24,6 +24,7 @@ struct ControllerOptions {
   std::string etcd_ca_file;
   std::string etcd_certificate_file;
   std::string etcd_key_file;
+  std::string etcd_database_file;
   bool etcd_allow_insecure_http = false;
   bool etcd_compact_history = false;
   std::uint64_t start_generation = 1;

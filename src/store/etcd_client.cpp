@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
-#include <thread>
+#include <list>
 
 #include <curl/curl.h>
 #include <fmt/format.h>
@@ -17,6 +17,13 @@ namespace flowring::store_internal {
 namespace {
 
 using std::chrono::milliseconds;
+using namespace std::chrono_literals;
+
+constexpr long kHttpOk = 200;
+constexpr long kHttpBadRequest = 400;
+constexpr long kHttpUnauthorized = 401;
+constexpr long kHttpForbidden = 403;
+constexpr long kHttpNotFound = 404;
 
 /// The lowest transfer rate that a timeout allows for: 2 MB/s.
 constexpr std::size_t kMinBytesPerMillisecond = 2000;
@@ -81,27 +88,46 @@ std::size_t append_response(char* data, std::size_t size, std::size_t count, voi
   return size * count;
 }
 
+/// Returns the remedy for a response of an etcd that is configured for other clients, or "".
+std::string_view explain_rejection(long status, std::string_view body) {
+  if (status == kHttpNotFound) {
+    return "it has no JSON gateway: start etcd 3.4 or later with --enable-grpc-gateway=true, or "
+           "set enable-grpc-gateway in its configuration file";
+  }
+  if (status == kHttpUnauthorized || status == kHttpForbidden ||
+      body.find("user name is empty") != std::string_view::npos ||
+      body.find("CommonName of client") != std::string_view::npos) {
+    return "it requires user authentication, which Flowring does not support: use an etcd without "
+           "`etcdctl auth enable`, and restrict it with --client-cert-auth";
+  }
+  return {};
+}
+
 }  // namespace
 
-class EtcdClient::Connection {
+/// One request to one member. It runs from its construction until it ends or is destroyed.
+class EtcdClient::Attempt {
  public:
-  struct Attempt {
-    EtcdResponse response;
-    /// Empty on success.
-    std::string error_message;
-    bool is_retryable = true;
-  };
-
-  Connection(const std::string& endpoint, const EtcdConfig& config)
-      : endpoint_(endpoint.substr(0, endpoint.find_last_not_of('/') + 1)) {
+  /// `client` and `body` must outlive the attempt.
+  Attempt(const EtcdClient& client, std::size_t member_index, std::string_view path,
+          const std::string& body)
+      : transfers_(client.transfers_.get()), member_index_(member_index) {
+    const EtcdConfig& config = client.config_;
+    const std::string& endpoint = config.endpoints[member_index];
     FLOWRING_CHECK(handle_ && headers_);
+    set_option(CURLOPT_URL,
+               endpoint.substr(0, endpoint.find_last_not_of('/') + 1).append(path).c_str());
+    set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+    set_option(CURLOPT_POSTFIELDS, body.data());
     set_option(CURLOPT_HTTPHEADER, headers_.get());
     set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_PROXY, "");  // Cluster traffic must not follow the http_proxy variable.
     set_option(CURLOPT_TCP_KEEPALIVE, 1L);
     set_option(CURLOPT_WRITEFUNCTION, append_response);
+    set_option(CURLOPT_WRITEDATA, &response_body_);
     set_option(CURLOPT_ERRORBUFFER, error_buffer_.data());
+    set_option(CURLOPT_PRIVATE, this);
     // A failover often follows hours without a request, and must not wait for a TLS handshake.
     set_option(CURLOPT_MAXAGE_CONN, long{std::chrono::seconds(std::chrono::days(20)).count()});
     if (!config.ca_file.empty()) {
@@ -112,29 +138,52 @@ class EtcdClient::Connection {
       set_option(CURLOPT_SSLCERT, config.certificate_file.c_str());
       set_option(CURLOPT_SSLKEY, config.key_file.c_str());
     }
+    FLOWRING_CHECK(curl_multi_add_handle(transfers_, handle_.get()) == CURLM_OK);
+  }
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { curl_multi_remove_handle(transfers_, handle_.get()); }
+
+  /// Returns the next attempt of `client` that ends, or nullptr at `deadline`.
+  static Attempt* wait_for_any(const EtcdClient& client, TimePoint deadline) {
+    CURLM* const transfers = client.transfers_.get();
+    for (int unused_count = 0;;) {
+      FLOWRING_CHECK(curl_multi_perform(transfers, &unused_count) == CURLM_OK);
+      if (const CURLMsg* message = curl_multi_info_read(transfers, &unused_count)) {
+        Attempt* attempt = nullptr;
+        curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &attempt);
+        attempt->code_ = message->data.result;
+        return attempt;
+      }
+      const auto timeout = std::chrono::ceil<milliseconds>(deadline - Clock::now());
+      if (timeout <= milliseconds::zero()) {
+        return nullptr;
+      }
+      curl_multi_poll(transfers, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
+    }
   }
 
-  Attempt post_request(std::string_view path, const std::string& body, milliseconds timeout) {
-    Attempt attempt;
-    set_option(CURLOPT_URL, fmt::format("{}{}", endpoint_, path).c_str());
-    set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-    set_option(CURLOPT_POSTFIELDS, body.data());
-    set_option(CURLOPT_TIMEOUT_MS, long{timeout.count()});
-    set_option(CURLOPT_WRITEDATA, &attempt.response.body);
-    if (const CURLcode code = curl_easy_perform(handle_.get()); code != CURLE_OK) {
-      attempt.error_message =
-          fmt::format("{}: {}", endpoint_,
-                      error_buffer_[0] != '\0' ? error_buffer_.data() : curl_easy_strerror(code));
-      return attempt;
-    }
+  // The other methods require that the attempt has ended.
+  std::size_t get_member_index() const { return member_index_; }
+  bool has_status(long status) const {
+    return code_ == CURLE_OK && get_number(CURLINFO_RESPONSE_CODE) == status;
+  }
+
+  EtcdResponse take_response() {
     // libcurl repeats a request on a new connection if a reused one closes without a response.
-    attempt.response.may_be_duplicate = get_number(CURLINFO_NUM_CONNECTS) > 0;
-    if (const long status = get_number(CURLINFO_RESPONSE_CODE); status != 200) {
-      attempt.error_message = fmt::format("{}: HTTP status {}: {}", endpoint_, status,
-                                          attempt.response.body.substr(0, kMaxErrorBodyLength));
-      attempt.is_retryable = status != 400;
+    return {std::move(response_body_), get_number(CURLINFO_NUM_CONNECTS) > 0};
+  }
+
+  std::string describe_failure() const {
+    if (code_ != CURLE_OK) {
+      return error_buffer_[0] != '\0' ? error_buffer_.data() : curl_easy_strerror(code_);
     }
-    return attempt;
+    const long status = get_number(CURLINFO_RESPONSE_CODE);
+    const std::string_view explanation = explain_rejection(status, response_body_);
+    return fmt::format("HTTP status {}: {}", status,
+                       explanation.empty()
+                           ? std::string_view(response_body_).substr(0, kMaxErrorBodyLength)
+                           : explanation);
   }
 
  private:
@@ -149,7 +198,10 @@ class EtcdClient::Connection {
     return value;
   }
 
-  std::string endpoint_;
+  CURLM* transfers_;
+  std::size_t member_index_;
+  CURLcode code_ = CURLE_OK;
+  std::string response_body_;
   std::array<char, CURL_ERROR_SIZE> error_buffer_{};
   /// An empty Expect header saves the round trip of "100 Continue" before a large body.
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{
@@ -159,41 +211,58 @@ class EtcdClient::Connection {
 };
 
 EtcdClient::EtcdClient(const EtcdConfig& config)
-    : request_timeout_(config.request_timeout), retry_timeout_(config.retry_timeout) {
+    : config_(config), transfers_(curl_multi_init(), curl_multi_cleanup) {
+  FLOWRING_CHECK(transfers_ != nullptr);
   validate_config(config);
-  for (const std::string& endpoint : config.endpoints) {
-    connections_.push_back(std::make_unique<Connection>(endpoint, config));
-  }
 }
-
-EtcdClient::~EtcdClient() = default;
 
 EtcdResponse EtcdClient::post_request(std::string_view path, const std::string& body,
                                       std::size_t max_response_bytes) {
+  const std::size_t member_count = config_.endpoints.size();
   const milliseconds transfer_time((body.size() + max_response_bytes) / kMinBytesPerMillisecond);
-  const TimePoint deadline = Clock::now() + retry_timeout_ + transfer_time;
-  milliseconds timeout = request_timeout_ + transfer_time;
-  std::vector<std::string> errors(connections_.size());
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
-    const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - Clock::now());
-    Connection::Attempt attempt = connections_[current_index_]->post_request(
-        path, body, std::clamp(remaining_time, request_timeout_, timeout));
-    if (attempt.error_message.empty()) {
-      attempt.response.may_be_duplicate |= attempt_count > 1;
-      return std::move(attempt.response);
+  TimePoint next_attempt_time = Clock::now();
+  const TimePoint retry_deadline = next_attempt_time + config_.retry_timeout + transfer_time;
+  milliseconds interval = config_.request_timeout + transfer_time;
+  std::list<Attempt> attempts;
+  std::vector<std::string> errors(member_count);
+  for (std::size_t attempt_count = 0; !attempts.empty() || next_attempt_time < retry_deadline;) {
+    const bool allows_retry = next_attempt_time < retry_deadline;
+    Attempt* const attempt = Attempt::wait_for_any(
+        *this, allows_retry ? next_attempt_time : retry_deadline + config_.request_timeout);
+    if (attempt == nullptr && !allows_retry) {
+      break;
     }
-    errors[current_index_] = std::move(attempt.error_message);
-    current_index_ = (current_index_ + 1) % connections_.size();
-    if (!attempt.is_retryable || Clock::now() >= deadline) {
-      std::erase(errors, "");
-      throw StoreError(fmt::format("etcd request {} failed: {}", path, fmt::join(errors, "; ")));
+    if (attempt == nullptr) {
+      const std::size_t index = (current_index_ + attempt_count) % member_count;
+      attempts.emplace_back(*this, index, path, body);
+      if (errors[index].empty()) {
+        errors[index] = config_.endpoints[index] + ": no response";
+      }
+      next_attempt_time = Clock::now() + interval;
+      if (++attempt_count % member_count == 0 && attempts.size() > 1) {
+        interval *= 2;
+      }
+      continue;
     }
-    if (attempt_count % connections_.size() == 0) {
-      // A slow disk must not make every attempt time out.
-      timeout = std::max(timeout, std::min(2 * timeout, retry_timeout_));
-      std::this_thread::sleep_for(kRetryDelay);
+    const std::size_t index = attempt->get_member_index();
+    if (attempt->has_status(kHttpOk)) {
+      current_index_ = index;
+      EtcdResponse response = attempt->take_response();
+      response.may_be_duplicate |= attempt_count > 1;
+      return response;
     }
+    errors[index] = fmt::format("{}: {}", config_.endpoints[index], attempt->describe_failure());
+    if (attempt->has_status(kHttpBadRequest)) {
+      break;
+    }
+    if (attempt == &attempts.back()) {
+      next_attempt_time = Clock::now() + (attempt_count % member_count == 0 ? kRetryDelay : 0ms);
+    }
+    attempts.remove_if([&](const Attempt& other) { return &other == attempt; });
   }
+  current_index_ = (current_index_ + 1) % member_count;
+  std::erase(errors, "");
+  throw StoreError(fmt::format("etcd request {} failed: {}", path, fmt::join(errors, "; ")));
 }
 
 }  // namespace flowring::store_internal

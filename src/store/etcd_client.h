@@ -16,13 +16,13 @@ struct EtcdResponse {
   bool may_be_duplicate = false;
 };
 
-/// An HTTP client for the members of one etcd cluster. It keeps one connection per member, and uses
-/// the last member that answered until that one fails. Not thread-safe.
+/// An HTTP client for the members of one etcd cluster. It asks the last member that answered, and
+/// after each `request_timeout` also the next one. The earlier attempts stay open, so a slow disk
+/// delays a request but does not fail it. Not thread-safe.
 class EtcdClient {
  public:
   /// Connects lazily. Throws std::invalid_argument for an invalid `config`.
   explicit EtcdClient(const EtcdConfig& config);
-  ~EtcdClient();
 
   /// Posts `body`, which must be safe to repeat, until a member answers with status 200.
   /// `max_response_bytes` extends the timeout. Throws StoreError with each member's last error.
@@ -30,11 +30,11 @@ class EtcdClient {
                             std::size_t max_response_bytes = 0);
 
  private:
-  class Connection;
+  class Attempt;
 
-  std::chrono::milliseconds request_timeout_;
-  std::chrono::milliseconds retry_timeout_;
-  std::vector<std::unique_ptr<Connection>> connections_;
+  EtcdConfig config_;
+  /// libcurl's multi handle, which keeps the idle connections.
+  std::shared_ptr<void> transfers_;
   std::size_t current_index_ = 0;
 };
 

@@ -1,6 +1,6 @@
 // Keys, below EtcdConfig::key_prefix. Numbers have 20 digits, so byte order is numeric order.
 //
-//   format                                kStoreFormatVersion
+//   format                                kFormatVersion
 //   last-index, snapshot-index            a number; absent means 0
 //   entries/INDEX, snapshot               a record: WRITE_ID, the size, and the bytes if they are
 //   few entry-chunks/INDEX/WRITE_ID/OFFSET    the bytes of a larger entry
@@ -24,6 +24,7 @@ namespace flowring {
 namespace store_internal {
 namespace {
 
+constexpr int kFormatVersion = 1;
 constexpr std::string_view kTransactionPath = "/v3/kv/txn";
 constexpr std::string_view kFormat = "format";
 constexpr std::string_view kLastIndex = "last-index";
@@ -34,8 +35,9 @@ constexpr std::string_view kEntryChunks = "entry-chunks/";
 constexpr std::string_view kSnapshotChunks = "snapshot-chunks/";
 
 constexpr std::size_t kNumberLength = 20;
-/// These sizes keep a request below etcd's limit of 1.5 MiB, and a response below 4 MiB.
-constexpr std::size_t kChunkBytes = std::size_t{512} << 10U;
+/// Another instance's append can wait for one chunk.
+constexpr std::size_t kChunkBytes = std::size_t{128} << 10U;
+/// These sizes keep a response below etcd's limit of 4 MiB.
 constexpr std::size_t kMaxInlineBytes = std::size_t{32} << 10U;
 constexpr std::size_t kEntriesPerPage = 100;
 /// A read restarts if a concurrent snapshot deletes what it is reading.
@@ -92,7 +94,7 @@ class EtcdStore final : public MetadataStore {
     const TransactionResult result = run_transaction(make_format_transaction());
     if (!result.is_condition_true) {
       validate_format_version(parse_number<int>(result.find_value(key).value_or("")),
-                              fmt::format("etcd key prefix {}", key_prefix_));
+                              kFormatVersion, fmt::format("etcd key prefix {}", key_prefix_));
     }
   }
 
@@ -149,7 +151,7 @@ class EtcdStore final : public MetadataStore {
   Json make_format_transaction() const {
     const std::string key = make_key(kFormat);
     return make_transaction({make_absence_condition(key)},
-                            {make_put(key, std::to_string(kStoreFormatVersion))}, {make_get(key)});
+                            {make_put(key, std::to_string(kFormatVersion))}, {make_get(key)});
   }
 
   /// Sets the number `name` to `index` and runs `operations`, unless it is at least `index`. The

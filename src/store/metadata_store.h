@@ -16,9 +16,6 @@ namespace flowring {
 /// The index of a cluster log entry. The first entry has index 1.
 using LogIndex = std::uint64_t;
 
-/// The newest storage format that this build reads, and the one that it writes.
-inline constexpr int kStoreFormatVersion = 1;
-
 /// The size limit of an entry or a snapshot. A larger one throws std::invalid_argument.
 inline constexpr std::size_t kMaxStoreValueBytes = std::size_t{64} << 20U;
 
@@ -83,7 +80,8 @@ class MetadataStore {
 
   /// Atomically replaces the entries up to and including `index` with a snapshot. Returns false and
   /// changes nothing if `index` is already compacted. An `index` beyond the last one becomes the
-  /// last index, which restores a store that has lost data. Throws StoreError.
+  /// last index, which restores a store that has lost data. It writes in chunks, and an append
+  /// through another instance waits for at most one of them. Throws StoreError.
   virtual bool save_snapshot(LogIndex index, std::string_view bytes) = 0;
 
   /// Returns the latest snapshot, if there is one. Throws StoreError.
@@ -99,7 +97,8 @@ struct EtcdConfig {
   std::vector<std::string> endpoints;
   /// Separates the clusters that share one etcd.
   std::string key_prefix = "/flowring/";
-  /// The timeout of one small request to one endpoint. It doubles after each full round.
+  /// How long a small request waits before it also goes to the next endpoint. It doubles after
+  /// each round without a response.
   std::chrono::milliseconds request_timeout{50};
   /// How long a request is retried, on each endpoint in turn, before it fails.
   std::chrono::milliseconds retry_timeout{5000};

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <mutex>
+
 #include "store/metadata_store.h"
 #include "store/validation.h"
 
@@ -11,15 +13,35 @@ namespace {
 using store_internal::validate_value;
 
 constexpr int kApplicationId = 0x464c5257;  // "FLRW"
+constexpr int kFormatVersion = 2;
 constexpr int kBusyTimeoutMs = 5000;
+constexpr std::size_t kSnapshotChunkBytes = std::size_t{128} << 10U;
+/// The database file grows in steps of this size, so most checkpoints need no new disk space.
+constexpr int kFileGrowthBytes = 4 << 20;
 
-constexpr const char* kSchema = R"(
+constexpr const char* kVersion1Schema = R"(
   CREATE TABLE entries (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
   CREATE TABLE snapshot (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
   CREATE VIEW bounds AS
     SELECT snapshot_index, COALESCE((SELECT MAX(log_index) FROM entries), snapshot_index) last_index
     FROM (SELECT COALESCE(MAX(log_index), 0) snapshot_index FROM snapshot);
 )";
+
+/// A snapshot is the chunks with its `write_id`, followed by its own `bytes`.
+constexpr const char* kVersion2Migration = R"(
+  CREATE TABLE snapshot_chunks (log_index INTEGER, write_id INTEGER, bytes BLOB NOT NULL);
+  ALTER TABLE snapshot ADD COLUMN write_id INTEGER;
+  PRAGMA user_version = 2;
+)";
+
+/// Makes the writers of this process take turns. SQLite's busy handler only polls, so an append
+/// could miss every gap between the chunks of a snapshot.
+std::unique_lock<std::mutex> acquire_write_lock() {
+  static std::mutex queue_mutex;
+  static std::mutex write_mutex;
+  const std::lock_guard queue_lock(queue_mutex);
+  return std::unique_lock(write_mutex);
+}
 
 /// Runs `operation`, and rethrows SQLite's errors as those of the store.
 template <typename Operation>
@@ -47,12 +69,19 @@ class SqliteStore final : public MetadataStore {
     database_.exec("PRAGMA synchronous = EXTRA");
     initialize_schema();
     database_.exec("PRAGMA journal_mode = WAL");
+    // Some builds would write zeros over all that a snapshot deletes, while an append waits.
+    database_.exec("PRAGMA secure_delete = OFF");
+    int growth_bytes = kFileGrowthBytes;
+    sqlite3_int64 min_file_size = kFileGrowthBytes;
+    sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_CHUNK_SIZE, &growth_bytes);
+    sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_SIZE_HINT, &min_file_size);
   }
 
   AppendResult append_entry(LogIndex index, std::string_view bytes) override {
     validate_value(index, bytes);
     try {
       const bool is_inserted = translate_errors(database_.getFilename(), [&] {
+        const std::unique_lock lock = acquire_write_lock();
         return insert_value(
             "INSERT INTO entries SELECT ?1, ?2 FROM bounds WHERE ?1 = last_index + 1", index,
             bytes);
@@ -84,16 +113,17 @@ class SqliteStore final : public MetadataStore {
   bool save_snapshot(LogIndex index, std::string_view bytes) override {
     validate_value(index, bytes);
     return translate_errors(database_.getFilename(), [&] {
-      SQLite::Transaction transaction(database_, SQLite::TransactionBehavior::IMMEDIATE);
-      if (!insert_value("INSERT INTO snapshot SELECT ?1, ?2 FROM bounds WHERE ?1 > snapshot_index",
-                        index, bytes)) {
-        return false;
+      const std::int64_t write_id = database_.execAndGet("SELECT random()").getInt64();
+      const std::string statement =
+          fmt::format("INSERT INTO snapshot_chunks VALUES (?1, {}, ?2)", write_id);
+      for (; bytes.size() > kSnapshotChunkBytes; bytes.remove_prefix(kSnapshotChunkBytes)) {
+        std::unique_lock lock = acquire_write_lock();
+        insert_value(statement, index, bytes.substr(0, kSnapshotChunkBytes));
+        lock.unlock();
+        // An automatic checkpoint would run under the lock, or in an append.
+        database_.exec("PRAGMA wal_checkpoint(PASSIVE)");
       }
-      database_.exec(
-          "DELETE FROM snapshot WHERE log_index < (SELECT snapshot_index FROM bounds);"
-          "DELETE FROM entries WHERE log_index <= (SELECT snapshot_index FROM bounds)");
-      transaction.commit();
-      return true;
+      return publish_snapshot(index, write_id, bytes);
     });
   }
 
@@ -102,23 +132,46 @@ class SqliteStore final : public MetadataStore {
   }
 
  private:
-  /// Creates the schema in an empty database. Leaves any other database unchanged.
+  /// Creates or migrates the schema. Leaves any other application's database unchanged.
   void initialize_schema() {
+    const std::unique_lock lock = acquire_write_lock();
     SQLite::Transaction transaction(database_, SQLite::TransactionBehavior::IMMEDIATE);
     if (database_.execAndGet("SELECT COUNT(*) FROM sqlite_schema").getInt() == 0) {
-      database_.exec(kSchema);
-      database_.exec(fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}",
-                                 kApplicationId, kStoreFormatVersion));
+      database_.exec(kVersion1Schema);
+      database_.exec(
+          fmt::format("PRAGMA application_id = {}; PRAGMA user_version = 1", kApplicationId));
     }
     const bool is_store = database_.execAndGet("PRAGMA application_id").getInt() == kApplicationId;
-    store_internal::validate_format_version(
-        is_store ? database_.execAndGet("PRAGMA user_version").getInt() : 0,
-        database_.getFilename());
+    const int format_version = is_store ? database_.execAndGet("PRAGMA user_version").getInt() : 0;
+    store_internal::validate_format_version(format_version, kFormatVersion,
+                                            database_.getFilename());
+    if (format_version == 1) {
+      database_.exec(kVersion2Migration);
+    }
     transaction.commit();
   }
 
+  bool publish_snapshot(LogIndex index, std::int64_t write_id, std::string_view last_bytes) {
+    const std::unique_lock lock = acquire_write_lock();
+    SQLite::Transaction transaction(database_, SQLite::TransactionBehavior::IMMEDIATE);
+    if (!insert_value(
+            fmt::format(
+                "INSERT INTO snapshot SELECT ?1, ?2, {} FROM bounds WHERE ?1 > snapshot_index",
+                write_id),
+            index, last_bytes)) {
+      return false;
+    }
+    // This also collects the chunks of writes that can no longer be published.
+    database_.exec(fmt::format(
+        "DELETE FROM snapshot WHERE log_index < {0}; DELETE FROM entries WHERE log_index <= {0};"
+        "DELETE FROM snapshot_chunks WHERE log_index <= {0} AND write_id != {1}",
+        index, write_id));
+    transaction.commit();
+    return true;
+  }
+
   /// Runs `statement_text` with ?1 = `index` and ?2 = `bytes`. Returns whether it inserted a row.
-  bool insert_value(const char* statement_text, LogIndex index, std::string_view bytes) {
+  bool insert_value(const std::string& statement_text, LogIndex index, std::string_view bytes) {
     SQLite::Statement statement(database_, statement_text);
     statement.bind(1, static_cast<std::int64_t>(index));
     // SQLite binds a null pointer as NULL, not as an empty blob.
@@ -128,9 +181,22 @@ class SqliteStore final : public MetadataStore {
 
   std::optional<StoredValue> select_snapshot(LogIndex min_index) {
     SQLite::Statement query(database_,
-                            "SELECT log_index, bytes FROM snapshot WHERE log_index >= ?");
+                            "SELECT log_index, bytes, write_id FROM snapshot WHERE log_index >= ?");
     query.bind(1, static_cast<std::int64_t>(min_index));
-    return query.executeStep() ? std::optional(read_row(query)) : std::nullopt;
+    if (!query.executeStep()) {
+      return std::nullopt;
+    }
+    // `query` is unfinished, so it holds a read transaction.
+    SQLite::Statement chunks(database_,
+                             "SELECT bytes FROM snapshot_chunks WHERE write_id = ? ORDER BY rowid");
+    chunks.bind(1, query.getColumn(2).getInt64());
+    std::string first_bytes;
+    while (chunks.executeStep()) {
+      first_bytes += chunks.getColumn(0).getString();
+    }
+    StoredValue snapshot = read_row(query);
+    snapshot.bytes.insert(0, first_bytes);
+    return snapshot;
   }
 
   SQLite::Database database_;

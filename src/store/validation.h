@@ -30,14 +30,15 @@ inline void validate_value(LogIndex index, std::string_view bytes) {
   }
 }
 
-inline void validate_format_version(int format_version, std::string_view store_name) {
+inline void validate_format_version(int format_version, int max_format_version,
+                                    std::string_view store_name) {
   if (format_version < 1) {
     throw StoreFormatError(fmt::format("{} is not a Flowring metadata store", store_name));
   }
-  if (format_version > kStoreFormatVersion) {
+  if (format_version > max_format_version) {
     throw StoreFormatError(fmt::format(
         "{} has format version {}, but this build supports versions up to {}; upgrade Flowring",
-        store_name, format_version, kStoreFormatVersion));
+        store_name, format_version, max_format_version));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/text_file.h"
+#include "cli/launcher/etcd.h"
 #include "client/client_config.h"
 
 namespace flowring {
@@ -73,6 +74,7 @@ void start_controller(Launch& launch, const HostState& state, std::size_t index,
   DaemonConfig config = launch.make_config(MemberRole::kController, id);
   config.address = state.controllers.at(index);
   config.controller = options;
+  config.controller.etcd_database_file = "../" + get_etcd_process_name(index) + "/member/snap/db";
   launch.start_daemon(config);
 }
 

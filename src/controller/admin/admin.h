@@ -101,6 +101,8 @@ struct ClusterStatus {
   RingVersion policy_version = 0;
   bool is_rebalancing = false;
   bool is_store_available = true;
+  /// Why the store is unavailable, or soon will be. Empty for a healthy one.
+  std::string store_problem;
   std::uint64_t connection_count = 0;
   std::uint32_t degraded_partition_count = 0;
   std::uint64_t lost_partition_count = 0;

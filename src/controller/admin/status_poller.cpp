@@ -78,25 +78,49 @@ void StatusPoller::start_poll(TimePoint now) {
   channel_.send_message(nodes, message);
 }
 
+MemberTable StatusPoller::collect_known_members(TimePoint now) const {
+  const ClusterState& state = context_.state;
+  MemberTable members = state.get_member_table();
+  if (store_.is_available(now)) {
+    return members;
+  }
+  for (Member member : state.get_members()) {
+    const PeerRecord& record = context_.peers.get_record(member.node_id);
+    if (record.has_exited && member.state != MemberState::kDead) {
+      member.state = MemberState::kDead;
+      member.failure_reason = "its process exited; the failover is not committed";
+    } else if (member.is_reachable() && !statistics_by_node_.contains(member.node_id) &&
+               !record.is_heard_within(state.get_settings().heartbeat_timeout, now)) {
+      member.is_suspected = true;
+      member.failure_reason = "it is silent; the failover is not committed";
+    }
+    members.update_member(std::move(member));
+  }
+  return members;
+}
+
 ClusterStatus StatusPoller::make_status(TimePoint now) const {
   const ClusterState& state = context_.state;
   ClusterStatus status;
   status.poll_time = deadline_ - context_.config.status_timeout;
   status.is_store_available = store_.is_available(now);
+  status.store_problem = store_.describe_problem(now);
   status.is_rebalancing = !context_.is_started() || context_.rebalancer.is_rebalancing();
   std::map<CardId, Member> members;
   if (context_.is_started()) {
     status.ring_version = state.get_version();
     status.policy_version = state.get_active_policy().version;
     status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
+    const MemberTable known_members = collect_known_members(now);
     // The rebalancer's summary can lag one entry behind the members listed below.
-    status.degraded_partition_count = count_degraded_partitions(state);
+    status.degraded_partition_count =
+        count_degraded_partitions(state.get_assignments(), known_members);
     status.is_rebalancing |= status.degraded_partition_count >
                              context_.rebalancer.get_summary().degraded_partition_count;
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
     status.same_host_partition_count = count_same_host_partitions(state);
-    for (const Member& member : state.get_members()) {
+    for (const Member& member : known_members.get_members()) {
       members[member.card_id] = member;
     }
   }

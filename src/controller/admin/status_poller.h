@@ -31,6 +31,8 @@ class StatusPoller {
 
  private:
   void start_poll(TimePoint now);
+  /// Returns the log's members, with the failures that an unavailable store has not committed.
+  MemberTable collect_known_members(TimePoint now) const;
   ClusterStatus make_status(TimePoint now) const;
   MemberStatus make_member_status(const Member& member, TimePoint now) const;
   std::string get_state_name(const Member& member, TimePoint now) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct StoreResult {
   StoreRequest::Kind kind{};
   Outcome outcome = Outcome::kSuccess;
   std::string error_message;
+  /// Present if the disk was checked. Not empty if it is full, so that commits use the reserve.
+  std::optional<std::string> space_shortage;
 
   // The result of kRead.
   std::string snapshot;  ///< Empty if `entries` start at the requested version.

@@ -1,5 +1,6 @@
 #include "controller/log/store_session.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/core.h>
@@ -15,6 +16,18 @@ bool StoreSession::is_available(TimePoint now) const {
          now - *unanswered_time_ < 3 * state_.get_settings().heartbeat_interval;
 }
 
+bool StoreSession::permits_leadership(TimePoint now) const {
+  return is_available(error_message_ ? now : now - 4 * append_latency_);
+}
+
+std::string StoreSession::describe_problem(TimePoint now) const {
+  if (is_available(now)) {
+    return space_shortage_;
+  }
+  return error_message_.value_or(
+      fmt::format("a request has had no response for {:.1f} s", to_seconds(now - request_time_)));
+}
+
 void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimePoint now) {
   FLOWRING_CHECK(is_ready());
   appended_entry_ = entry_bytes;
@@ -23,6 +36,7 @@ void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimeP
 
 void StoreSession::start_request(StoreRequest request, TimePoint now) {
   request_version_ = request.version = state_.get_version() + 1;
+  request_time_ = now;
   unanswered_time_ = unanswered_time_.value_or(now);
   listener_.start_store_request(std::move(request));
 }
@@ -44,7 +58,15 @@ void StoreSession::save_snapshot(TimePoint now) {
       {StoreRequest::Kind::kSaveSnapshot, snapshot_version_, state_.serialize_snapshot()});
 }
 
+void StoreSession::record_space_shortage(const StoreResult& result) {
+  if (result.space_shortage && std::exchange(space_shortage_, *result.space_shortage).empty() &&
+      !space_shortage_.empty()) {
+    listener_.handle_event({Severity::kError, space_shortage_});
+  }
+}
+
 void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
+  record_space_shortage(result);
   if (result.kind == StoreRequest::Kind::kSaveSnapshot) {
     is_saving_snapshot_ = false;
     if (result.outcome == StoreResult::Outcome::kSuccess) {
@@ -56,9 +78,14 @@ void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
     return;
   }
   const RingVersion request_version = std::exchange(request_version_, std::nullopt).value();
+  const bool is_append = result.kind == StoreRequest::Kind::kAppend;
   if (result.outcome == StoreResult::Outcome::kUnknown) {
+    is_resolving_append_ |= is_append;
     handle_failure(result.error_message, now);
     return;
+  }
+  if (is_append) {
+    append_latency_ = std::max(now - request_time_, append_latency_ / 2);
   }
 
   const RingVersion old_version = state_.get_version();
@@ -78,8 +105,11 @@ void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
     replicator_.publish_last_entry(now);
   }
   read_time_ = needs_read_ ? now : now + state_.get_settings().heartbeat_timeout;
+  if (std::exchange(is_resolving_append_, false) && state_.get_version() < request_version) {
+    return;
+  }
   unanswered_time_.reset();
-  if (std::exchange(has_reported_failure_, false)) {
+  if (std::exchange(error_message_, std::nullopt)) {
     listener_.handle_event({Severity::kInfo, "the metadata store is available again"});
   }
 }
@@ -104,7 +134,7 @@ void StoreSession::apply_read_result(const StoreResult& result, RingVersion requ
 void StoreSession::handle_failure(const std::string& error_message, TimePoint now) {
   needs_read_ = true;
   read_time_ = now;
-  if (std::exchange(has_reported_failure_, true)) {
+  if (std::exchange(error_message_, error_message)) {
     read_time_ += state_.get_settings().suspicion_timeout;
   } else {
     listener_.handle_event({Severity::kError, "metadata store request failed: " + error_message});

@@ -25,6 +25,11 @@ class StoreSession {
   bool has_read_store() const { return has_read_store_; }
   /// False once requests have failed, or gone unanswered, for several heartbeat intervals.
   bool is_available(TimePoint now) const;
+  /// As is_available(), but it allows for a store that is known to be slow, since that one would be
+  /// as slow for another leader.
+  bool permits_leadership(TimePoint now) const;
+  /// Returns why the store is unavailable, or soon will be. Returns "" for a healthy store.
+  std::string describe_problem(TimePoint now) const;
   /// The last read ended before this controller's state: the store may have lost committed entries.
   bool is_store_behind() const { return is_store_behind_; }
 
@@ -40,6 +45,7 @@ class StoreSession {
   void start_request(StoreRequest request, TimePoint now);
   void apply_read_result(const StoreResult& result, RingVersion request_version, TimePoint now);
   void handle_failure(const std::string& error_message, TimePoint now);
+  void record_space_shortage(const StoreResult& result);
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
   const ControllerConfig& config_;
@@ -54,9 +60,16 @@ class StoreSession {
   bool has_read_store_ = false;
   bool is_store_behind_ = false;
   TimePoint read_time_ = TimePoint::min();
+  TimePoint request_time_;
   /// The start of the first request since the last definite result.
   std::optional<TimePoint> unanswered_time_;
-  bool has_reported_failure_ = false;
+  /// Present from a failed request until the store works again.
+  std::optional<std::string> error_message_;
+  /// The read that follows a failed append does not show that the store accepts writes.
+  bool is_resolving_append_ = false;
+  /// A peak that halves with each faster append.
+  Duration append_latency_{};
+  std::string space_shortage_;
 
   bool is_saving_snapshot_ = false;
   RingVersion snapshot_version_ = 0;

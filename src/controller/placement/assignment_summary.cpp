@@ -33,18 +33,19 @@ void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t cou
   add_copy(owner);
 }
 
-bool is_degraded(const Assignment& assignment, const ClusterState& state) {
+bool is_degraded(const Assignment& assignment, const MemberTable& members) {
   const auto is_usable = [&](const Copy& copy) {
-    return copy.is_complete && state.is_reachable(copy.holder);
+    return copy.is_complete && members.is_reachable(copy.holder);
   };
   return std::count_if(assignment.replicas.begin(), assignment.replicas.end(), is_usable) <
          (is_usable(assignment.owner) ? 1 : 2);
 }
 
-std::uint32_t count_degraded_partitions(const ClusterState& state) {
+std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
+                                        const MemberTable& members) {
   std::uint32_t count = 0;
-  for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
-    count += is_degraded(assignment, state) ? range.end - range.begin : 0;
+  for (const auto& [range, assignment] : assignments.get_runs()) {
+    count += is_degraded(assignment, members) ? range.end - range.begin : 0;
   }
   return count;
 }

@@ -36,8 +36,9 @@ struct AssignmentSummary {
 };
 
 /// Returns true unless two complete copies are on reachable cards.
-bool is_degraded(const Assignment& assignment, const ClusterState& state);
-std::uint32_t count_degraded_partitions(const ClusterState& state);
+bool is_degraded(const Assignment& assignment, const MemberTable& members);
+std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
+                                        const MemberTable& members);
 
 /// Counts the partitions whose live copies are all on one host.
 std::uint32_t count_same_host_partitions(const ClusterState& state);

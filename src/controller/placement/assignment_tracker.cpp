@@ -59,7 +59,8 @@ void AssignmentTracker::classify_partitions(PartitionRange changed_range,
     const auto classify_run = [&](PartitionRange range, const Assignment& assignment) {
       const std::size_t count = range.end - range.begin;
       moving_partitions_.set(range.begin, count, !is_at_target(assignment, target));
-      degraded_partitions_.set(range.begin, count, is_degraded(assignment, state_));
+      degraded_partitions_.set(range.begin, count,
+                               is_degraded(assignment, state_.get_member_table()));
       unrepaired_partitions_.set(range.begin, count,
                                  needs_repair(assignment, state_.get_member_table()));
     };

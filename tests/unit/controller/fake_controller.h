@@ -17,6 +17,8 @@ struct FakeStore {
   std::deque<std::string> entries;
   /// Consumed by the next appends.
   std::deque<AppendFault> append_faults;
+  /// Added to the duration of each write.
+  Duration write_delay{};
 
   RingVersion get_last_version() const { return snapshot_version + entries.size(); }
   StoreResult execute_request(const StoreRequest& request);

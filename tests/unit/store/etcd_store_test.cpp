@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <httplib.h>
+
+#include <thread>
+
 #include "store/etcd_client.h"
 #include "store/etcd_messages.h"
 #include "store_fixtures.h"
@@ -137,6 +141,42 @@ TEST(EtcdStoreTest, AuthenticatesBothSidesWithTls) {
               ThrowsMessage<StoreError>(HasSubstr("certificate")));
   config.certificate_file = config.key_file = "";
   EXPECT_THROW(open_etcd_store(config), StoreError);
+}
+
+TEST(EtcdStoreTest, error_names_a_missing_gateway) {
+  const EtcdCluster cluster(1, {"--enable-grpc-gateway=false"});
+  EtcdConfig config = cluster.get_config();
+  while (!httplib::Client(config.endpoints[0]).Get("/version")) {
+    std::this_thread::sleep_for(milliseconds(10));
+  }
+  config.retry_timeout = milliseconds(1);
+  config.request_timeout = milliseconds(30000);
+  EXPECT_THAT([&] { open_etcd_store(config); },
+              ThrowsMessage<StoreError>(HasSubstr("--enable-grpc-gateway=true")));
+}
+
+TEST(EtcdStoreTest, error_names_user_authentication) {
+  const EtcdCluster cluster(1, {"--bcrypt-cost=4"});
+  EtcdConfig config = cluster.get_config();
+  config.request_timeout = milliseconds(30000);  // These requests must not be repeated.
+  EtcdClient client(config);
+  client.post_request("/v3/auth/user/add", R"({"name": "root", "password": "test"})");
+  client.post_request("/v3/auth/user/grant", R"({"user": "root", "role": "root"})");
+  client.post_request("/v3/auth/enable", "{}");
+  EXPECT_THAT([&] { open_etcd_store(config); },
+              ThrowsMessage<StoreError>(HasSubstr("requires user authentication")));
+}
+
+TEST(EtcdClientTest, accepts_a_response_that_is_slower_than_every_retry_interval) {
+  httplib::Server server;
+  server.Post("/", [](const httplib::Request& /*request*/, httplib::Response& response) {
+    std::this_thread::sleep_for(milliseconds(1500));
+    response.body = "committed";
+  });
+  const std::string url = fmt::format("http://127.0.0.1:{}", server.bind_to_any_port("127.0.0.1"));
+  const std::jthread listener([&] { server.listen_after_bind(); });
+  EXPECT_NO_THROW(EtcdClient({.endpoints = {url, url, url}}).post_request("/", "{}"));
+  server.stop();
 }
 
 // Constructing an EtcdClient opens no connection.

@@ -1,4 +1,5 @@
 #include <fstream>
+#include <future>
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <gmock/gmock.h>
@@ -61,6 +62,39 @@ TEST_F(SqliteStoreTest, FailedWriteIsAnUnknownOutcome) {
   const AppendResult result = store->append_entry(1, "entry");
   EXPECT_EQ(result.outcome, AppendOutcome::kUnknown);
   EXPECT_THAT(result.error_message, HasSubstr("injected"));
+}
+
+TEST_F(SqliteStoreTest, migrates_a_store_of_format_version_1) {
+  execute_sql(R"(
+    PRAGMA application_id = 0x464c5257; PRAGMA user_version = 1;
+    CREATE TABLE entries (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
+    CREATE TABLE snapshot (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
+    CREATE VIEW bounds AS SELECT snapshot_index,
+      COALESCE((SELECT MAX(log_index) FROM entries), snapshot_index) last_index
+      FROM (SELECT COALESCE(MAX(log_index), 0) snapshot_index FROM snapshot);
+    INSERT INTO snapshot VALUES (7, 'state'); INSERT INTO entries VALUES (8, 'entry'))");
+  const auto store = open_sqlite_store(path_);
+  const LogSuffix suffix = store->read_log(1);
+  EXPECT_EQ(suffix.snapshot, (StoredValue{7, "state"}));
+  EXPECT_THAT(suffix.entries, testing::ElementsAre(StoredValue{8, "entry"}));
+  EXPECT_TRUE(store->save_snapshot(8, make_bytes(1'000'000)));
+  EXPECT_TRUE(store->load_snapshot() == (StoredValue{8, make_bytes(1'000'000)}));
+}
+
+TEST_F(SqliteStoreTest, append_commits_in_the_middle_of_a_large_snapshot) {
+  const auto store = open_sqlite_store(path_);
+  store->append_entry(1, "entry");
+  const std::uintmax_t initial_size = std::filesystem::file_size(path_ + "-wal");
+  std::future<bool> is_saved = std::async(std::launch::async, [&] {
+    return open_sqlite_store(path_)->save_snapshot(1, make_bytes(kMaxStoreValueBytes));
+  });
+  while (std::filesystem::file_size(path_ + "-wal") < initial_size + 100'000) {
+    std::this_thread::yield();
+  }
+  EXPECT_EQ(store->append_entry(2, "failover").outcome, AppendOutcome::kCommitted);
+  EXPECT_FALSE(store->load_snapshot().has_value());
+  EXPECT_TRUE(is_saved.get());
+  EXPECT_THAT(store->read_log(1).entries, testing::ElementsAre(StoredValue{2, "failover"}));
 }
 
 TEST_F(SqliteStoreTest, CommitsSurviveAKilledProcess) {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "controller/log/store_request.h"
+#include "daemon/daemon_config.h"
+#include "store/metadata_store.h"
+
+namespace flowring {
+
+/// Runs a controller's store requests, and keeps disk space in reserve for them. Snapshots have
+/// their own connection, so one thread may run those while another runs all other requests.
+class StoreRunner {
+ public:
+  /// `options` must outlive the runner. Throws StoreError if it cannot open an SQLite store. etcd
+  /// may start later than the controller, so the requests connect to it.
+  explicit StoreRunner(const ControllerOptions& options);
+
+  /// Blocks. Throws StoreFormatError, and returns any other failure.
+  StoreResult run_request(const StoreRequest& request);
+
+  /// Returns why a value of `byte_count` bytes would take the space of later failovers, or "".
+  /// Thread-safe.
+  std::string find_write_refusal(std::size_t byte_count) const;
+
+ private:
+  std::unique_ptr<MetadataStore> open_store(bool is_for_snapshots) const;
+  std::string find_space_shortage(std::size_t byte_count) const;
+  void reserve_space() const;
+
+  const ControllerOptions& options_;
+  /// The file that grows with each commit. Empty if it is on another host.
+  std::filesystem::path growing_file_;
+  std::unique_ptr<MetadataStore> log_store_;
+  std::unique_ptr<MetadataStore> snapshot_store_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,52 @@
+"""A cluster directory on a full file system."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from cluster import Cluster, finish_traffic, wait_until
+
+
+@pytest.fixture
+def small_disk_cluster(tmp_path):
+    """Returns a Cluster, not yet started, whose directory is a tmpfs in a private namespace."""
+    script = 'mount -t tmpfs -o size=600m,mode=700 none "$0" && echo ready && exec cat'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, tmp_path / "disk"]
+    (tmp_path / "disk").mkdir()
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("requires a mount namespace")
+        prefix = "nsenter", f"--target={holder.pid}", "--user", "--mount", "--preserve-credentials"
+        cluster = Cluster(tmp_path / "disk", prefix)
+        yield cluster
+        cluster.close()
+
+
+def fill_disk(cluster):
+    command = *cluster.command_prefix, "dd", "if=/dev/zero", f"of={cluster.directory}/filler"
+    result = subprocess.run([*command, "bs=1M", "count=601"], capture_output=True, text=True)
+    assert "No space left" in result.stderr
+    wait_until(lambda: "is full" in cluster.get_status()["store_problem"])
+
+
+@pytest.mark.parametrize("store", ["sqlite", "etcd"])
+def test_card_fails_over_on_a_full_disk(small_disk_cluster, tmp_path, store):
+    cluster = small_disk_cluster
+    cluster.run_up("--metadata-store", store, "--set", "max_hold_ms=9000",
+                   "fragment_record_timeout_ms=18000")
+    fill_disk(cluster)
+    policy_path = tmp_path / "policy.nft"
+    policy = cluster.run("policy", "show").stdout
+    policy_path.write_text("# comment\n" * 90_000 + policy)
+    assert "is full" in cluster.run_failing("policy", "load", policy_path)
+    policy_path.write_text("# comment\n" * 10_000 + policy)
+    cluster.run("policy", "load", policy_path)
+
+    generator = cluster.start_traffic(1)
+    os.kill(cluster.get_member(1)["pid"], signal.SIGKILL)
+    finish_traffic(generator)
+    status = cluster.wait_until_balanced()
+    assert status["store_available"] and status["service_cards"][0]["state"] == "dead"
+    assert "is using its reserved space" in cluster.run("status").stdout
