@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import re
 import secrets
 import signal
 import subprocess
@@ -62,11 +63,13 @@ def create_parser() -> argparse.ArgumentParser:
                  help="card changes, each during one more flood; restart follows kill")
     add_argument("--variant-duration", dest="variant_duration_s", type=float,
                  help="seconds of each other kind and fault, and up to 15 before each flood")
-    add_argument = parser.add_argument_group("T6, T7 and soak").add_argument
+    add_argument = parser.add_argument_group("T6, T7, single-faults and soak").add_argument
     add_argument("--store", choices=("sqlite", "etcd"), default="sqlite")
     add_argument("--transport", choices=("auto", "udp"), default="auto")
     add_argument("--hosts", dest="host_count", type=int,
                  help="run in this many network namespaces, and add network faults; requires root")
+    add_argument("--only", dest="event_pattern", type=re.compile, default="", metavar="REGEX",
+                 help="of single-faults: selects the faults by their printed names")
     add_argument = parser.add_argument_group("T6 and T7").add_argument
     add_argument("--layout", dest="layout_name", choices=LAYOUTS,
                  help="default: chassis for T6, dedicated for T7")

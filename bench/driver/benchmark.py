@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import shlex
 import subprocess
 from collections.abc import Callable, Sequence
@@ -41,6 +42,7 @@ class Options:
     store: str
     transport: str
     host_count: int | None
+    event_pattern: re.Pattern[str]
     event_count: int
     roles: Sequence[str]
     failure_kinds: Sequence[str] | None

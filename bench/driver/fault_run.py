@@ -5,7 +5,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from faults.deployment import Deployment, DeploymentPlan, start_deployment
@@ -15,18 +15,31 @@ from .benchmark import Benchmark
 
 
 @contextmanager
-def start_loaded_cluster(benchmark: Benchmark, generate_arguments: Sequence[str],
-                         history_sample: int | None = None) -> Iterator[tuple[Deployment, Traffic]]:
+def start_benchmark_cluster(benchmark: Benchmark) -> Iterator[Deployment]:
     """Keeps the logs and the history if the context is left by an error."""
     options, layout = benchmark.options, benchmark.layout
     plan = DeploymentPlan(
         layout.service_card_count, layout.interface_card_count, options.host_count, options.store,
         options.transport, [f"--capacity={layout.capacity}", *shlex.split(options.up_arguments)])
-    arguments = [f"--connections={layout.connection_count}", f"--seed={options.seed}",
-                 *generate_arguments, *shlex.split(options.generate_arguments)]
     directory = Path(tempfile.mkdtemp(prefix="flowring-faults-"))
     print(f"seed={options.seed}, directory={directory}", file=sys.stderr)
     with start_deployment(options.build_directory / "flowring", directory, plan) as deployment:
-        with start_traffic(deployment, arguments, history_sample) as traffic:
-            yield deployment, traffic
+        yield deployment
     shutil.rmtree(directory)
+
+
+def start_benchmark_traffic(benchmark: Benchmark, deployment: Deployment,
+                            generate_arguments: Sequence[str],
+                            history_sample: int | None = None) -> AbstractContextManager[Traffic]:
+    options = benchmark.options
+    arguments = [f"--connections={benchmark.layout.connection_count}", f"--seed={options.seed}",
+                 *generate_arguments, *shlex.split(options.generate_arguments)]
+    return start_traffic(deployment, arguments, history_sample)
+
+
+@contextmanager
+def start_loaded_cluster(benchmark: Benchmark, generate_arguments: Sequence[str],
+                         history_sample: int | None = None) -> Iterator[tuple[Deployment, Traffic]]:
+    with start_benchmark_cluster(benchmark) as deployment, start_benchmark_traffic(
+            benchmark, deployment, generate_arguments, history_sample) as traffic:
+        yield deployment, traffic

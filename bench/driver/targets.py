@@ -7,6 +7,7 @@ from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
 from .maintenance import measure_maintenance
 from .measurement import Measurement
+from .single_faults import measure_single_faults
 from .soak import run_soak
 
 MAX_RATE_OF_THREE_WORKERS = 150e6
@@ -94,6 +95,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "overload": overload.measure_overload,
     "maintenance": measure_maintenance,
     "workloads": workloads.measure_workloads,
+    "single-faults": measure_single_faults,
     "soak": run_soak,
     "redis": redis_peer.measure_redis,
 }

@@ -1,10 +1,18 @@
 """Private network namespaces on one Linux bridge, and packet filters in them. Requires root."""
 
+import json
 import re
+import sys
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 from driver.bridge_topology import Namespace
+
+
+def get_switch_port(ip_address: str) -> str:
+    return f"port{ip_address.rpartition('.')[2]}"
 
 
 class Network:
@@ -41,13 +49,41 @@ class Network:
     @contextmanager
     def limit_bandwidth(self, ip_address: str, rate: str) -> Iterator[None]:
         """Limits what the host receives to `rate`, such as 1mbit."""
-        device = f"port{ip_address.rpartition('.')[2]}"
+        device = get_switch_port(ip_address)
         self._switch.run("tc", "qdisc", "add", "dev", device, "root", "tbf", "rate", rate,
                          "burst", "4k", "latency", "200ms")
         try:
             yield
         finally:
             self._switch.run("tc", "qdisc", "delete", "dev", device, "root")
+
+    @contextmanager
+    def add_delay(self, ip_address: str, delay_s: float) -> Iterator[None]:
+        """Delays what the host receives."""
+        device = get_switch_port(ip_address)
+        self._switch.configure("link add delayed up type veth peer undelayed",
+                               "link set undelayed up")
+        process = self._switch.start(sys.executable, Path(__file__).with_name("delay_line.py"),
+                                     "delayed", device, delay_s)
+        assert process.stdout and process.stdout.readline()
+        self._switch.configure(f"link set {device} nomaster", "link set undelayed master br0")
+        try:
+            yield
+        finally:
+            self._switch.configure("link set undelayed nomaster", f"link set {device} master br0")
+            process.kill()
+            self._switch.configure("link delete delayed")
+
+    def measure_inbound_rate(self, ip_address: str, duration_s: float = 0.5) -> float:
+        """Returns the bytes a second that the host receives."""
+
+        def count_bytes() -> int:
+            text = self._switch.run("ip", "-j", "-s", "link", "show", get_switch_port(ip_address))
+            return int(json.loads(text.stdout)[0]["stats64"]["tx"]["bytes"])
+
+        first_count = count_bytes()
+        time.sleep(duration_s)
+        return (count_bytes() - first_count) / duration_s
 
     def count_dropped_packets(self) -> int:
         return sum(map(int, re.findall(r"packets (\d+)", self._run_nft("list table ip faults"))))
