@@ -36,6 +36,10 @@ class DelayWindow {
   std::size_t get_size() const { return size_; }
   /// Returns whether the window has yet to recover from a reduction.
   bool is_reduced() const { return size_ < limits_->initial_size; }
+  /// Returns whether the delay is over the target although the window can shrink no further.
+  bool is_exhausted() const {
+    return size_ == limits_->min_size && excess_time_ != TimePoint::max();
+  }
 
   /// `in_flight_size` includes `acknowledged_size`.
   void record_acknowledgement(Duration queueing_delay, std::size_t acknowledged_size,

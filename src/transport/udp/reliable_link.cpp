@@ -133,8 +133,7 @@ void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
         static_cast<std::int32_t>(to_timestamp_us(now) - header.echoed_timestamp_us);
     const Duration sample = std::max(sample_us, 1) * 1us;
     update_round_trip_time(sample);
-    base_round_trip_ = {
-        std::min(sample, base_round_trip_.delay + (now - base_round_trip_.time) / 1000), now};
+    base_round_trip_.record_sample(sample, delay_window_.is_exhausted(), now);
     if (const std::size_t data_size = sizes[to_index(Channel::kData)]) {
       record_data_acknowledgement(sample, data_size, now);
     }
@@ -152,7 +151,7 @@ void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
 
 void ReliableLink::record_data_acknowledgement(Duration round_trip, std::size_t size,
                                                TimePoint now) {
-  const Duration path_delay = round_trip - base_round_trip_.delay;
+  const Duration path_delay = round_trip - base_round_trip_.get_value();
   delay_window_.record_acknowledgement(path_delay, size, get_in_flight_size() + size, now);
   const std::size_t window_count =
       send_streams_[to_index(Channel::kData)].get_unsent_size() / get_window_size(Channel::kData);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "transport/udp/base_round_trip.h"
 #include "transport/udp/delay_window.h"
 #include "transport/udp/stream.h"
 
@@ -126,8 +127,7 @@ class ReliableLink {
   std::size_t congestion_window_;
   DelayWindow delay_window_;
   DelaySample queueing_delay_;
-  /// The minimum round trip. It rises by 1 ms per second, so that it follows a change of route.
-  DelaySample base_round_trip_{std::chrono::hours(1)};
+  BaseRoundTrip base_round_trip_;
   std::optional<Duration> batch_interval_;
   std::optional<Duration> round_trip_time_;
   Duration round_trip_variation_{};

@@ -218,6 +218,18 @@ TEST(ReliableLinkTest, data_leaves_no_long_queue_ahead_of_control_messages) {
   EXPECT_LT(network.get_latency(1) / 1ms, 60);  // Twice the target delay.
 }
 
+TEST(ReliableLinkTest, longer_path_stops_counting_as_a_queue_within_seconds) {
+  SimulatedNetwork network({.time_per_byte = 20ns}, 0);
+  measure_goodput(network);
+  network.conditions.one_way_delay = 50ms;
+  for (int step = 0; step < 25; ++step) {
+    network.delivered_size = 0;
+    measure_goodput(network);
+  }
+  RecordProperty("bytes_in_200_ms", std::to_string(network.delivered_size));
+  EXPECT_GT(network.delivered_size, kStreamWindowSize);
+}
+
 TEST(ReliableLinkTest, one_frame_carries_both_channels) {
   SimulatedNetwork network({}, 0);
   network.make_message = make_small_message;
