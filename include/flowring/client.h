@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
@@ -15,7 +16,7 @@ namespace flowring {
 struct ParsedPacket;
 
 struct ClientOptions {
-  /// How long the constructor waits for an interface card to answer.
+  /// How long the constructor and register_device_path() wait for an interface card to answer.
   std::chrono::milliseconds connect_timeout{5000};
   /// Once this many packets await a verdict, submit() takes no more.
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
@@ -37,6 +38,16 @@ struct RawFrame {
   bool is_routed = false;
 };
 
+/// What the policy's `iifname` and `iifgroup`, or `oifname` and `oifgroup`, see.
+struct DeviceIdentity {
+  static constexpr std::uint32_t kNoGroup = UINT32_MAX;
+
+  /// At most 15 bytes. An empty name equals none in a rule.
+  std::string_view name;
+  /// At most 2^31 - 1, or kNoGroup.
+  std::uint32_t group = kNoGroup;
+};
+
 /// Submits packets to a cluster and receives their verdicts. It starts no thread and is not
 /// thread-safe: use one Client per thread, and call poll() or wait() while packets are pending.
 ///
@@ -56,6 +67,16 @@ class Client {
   /// Returns the current number of interface cards, at least 1. An `ingress_index` selects one,
   /// modulo 1,024 and then modulo this number, so every value is valid.
   std::size_t get_ingress_count() const;
+
+  /// Names the devices through which packets arrive and would leave, and returns an index for
+  /// select_device_path(). Blocks for up to `connect_timeout`; a path that is new to the cluster
+  /// needs a controller. Throws std::invalid_argument for an invalid device, and std::runtime_error
+  /// at the timeout or if the cluster has its maximum number of paths.
+  std::size_t register_device_path(const DeviceIdentity& input, const DeviceIdentity& output);
+
+  /// Sets the path of the packets of later submit() calls. The initial index, 0, names no device.
+  /// Throws std::invalid_argument if this client has not registered `path_index`.
+  void select_device_path(std::size_t path_index);
 
   /// Copies a prefix of `descriptors` and returns its length; descriptor i gets the id
   /// `first_packet_id` + i. A short count is back-pressure: call poll(), then submit the rest.

@@ -65,6 +65,13 @@ typedef struct {
   int is_routed; /* Non-zero: a packet whose hop limit is 0 or 1 is invalid. */
 } flowring_frame;
 
+#define FLOWRING_NO_GROUP UINT32_MAX
+
+typedef struct {
+  const char* name; /* May be NULL. */
+  uint32_t group;   /* May be FLOWRING_NO_GROUP. */
+} flowring_device;
+
 typedef struct {
   uint64_t packet_id;
   uint8_t verdict;
@@ -79,6 +86,12 @@ void flowring_close_client(flowring_client* client);
 
 size_t flowring_get_ingress_count(const flowring_client* client);
 size_t flowring_get_pending_count(const flowring_client* client);
+
+/* Returns an index for flowring_select_device_path(), or -1. */
+ptrdiff_t flowring_register_device_path(flowring_client* client, flowring_device input,
+                                        flowring_device output);
+/* Sets the devices of the packets that are submitted later. Returns 0 or -1. */
+int flowring_select_device_path(flowring_client* client, size_t path_index);
 
 /* These return the number of packets taken, which is short under back-pressure, or -1. */
 ptrdiff_t flowring_submit_ipv4(flowring_client* client, size_t ingress_index,

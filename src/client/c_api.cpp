@@ -77,6 +77,22 @@ size_t flowring_get_pending_count(const flowring_client* client) {
   return client->get_pending_count();
 }
 
+ptrdiff_t flowring_register_device_path(flowring_client* client, flowring_device input,
+                                        flowring_device output) {
+  const auto convert_device = [](flowring_device device) {
+    return flowring::DeviceIdentity{device.name != nullptr ? device.name : "", device.group};
+  };
+  return flowring::catch_exceptions(
+      [&] { return client->register_device_path(convert_device(input), convert_device(output)); });
+}
+
+int flowring_select_device_path(flowring_client* client, size_t path_index) {
+  return flowring::catch_exceptions<int>([&] {
+    client->select_device_path(path_index);
+    return 0;
+  });
+}
+
 ptrdiff_t flowring_submit_ipv4(flowring_client* client, size_t ingress_index,
                                const flowring_ipv4_descriptor* descriptors, size_t count,
                                uint64_t first_packet_id) {

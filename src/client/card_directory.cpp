@@ -1,7 +1,10 @@
 #include "client/card_directory.h"
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
+
+#include <fmt/core.h>
 
 namespace flowring {
 namespace {
@@ -68,6 +71,46 @@ TimePoint CardDirectory::send_session_requests(TimePoint now) {
   return next_discovery_time_;
 }
 
+std::uint16_t CardDirectory::add_device_path(const DevicePath& path) {
+  const std::size_t path_index =
+      std::ranges::find(device_paths_, path, &DevicePathEntry::path) - device_paths_.begin();
+  if (path_index > kMaxDevicePathId) {
+    throw std::runtime_error(
+        fmt::format("a client can name at most {} device paths", kMaxDevicePathId));
+  }
+  if (path_index == device_paths_.size()) {
+    device_paths_.push_back({path, DevicePathStatus::kPending});
+    next_path_request_time_ = TimePoint::min();
+  }
+  return static_cast<std::uint16_t>(path_index);
+}
+
+void CardDirectory::send_device_path_requests(TimePoint now) {
+  next_path_request_time_ = TimePoint::max();
+  for (const auto& [node_id, session] : sessions_) {
+    for (std::uint32_t index = 0; index < device_paths_.size(); ++index) {
+      if (!session->has_exited() && !session->find_device_path_id(index)) {
+        const DevicePathMessage request{
+            {.type = MessageType::kDevicePathRequest}, device_paths_[index].path, index};
+        sink_.send_message(node_id, Channel::kData, {to_bytes(request)});
+        next_path_request_time_ = now + kRetryInterval;
+      }
+    }
+  }
+}
+
+bool CardDirectory::handle_device_path_reply(CardSession& session, const DevicePathMessage& reply) {
+  if (reply.path_index == 0 || reply.path_index >= device_paths_.size()) {
+    return false;
+  }
+  device_paths_[reply.path_index].status =
+      reply.id != 0 ? DevicePathStatus::kRegistered : DevicePathStatus::kRefused;
+  if (reply.id != 0) {
+    session.set_device_path_id(reply.path_index, reply.id);
+  }
+  return true;
+}
+
 void CardDirectory::handle_view(CardSession& session, const SessionHeader& header,
                                 const ClusterView& view, TimePoint now) {
   if (!session.apply_header(header, now)) {
@@ -105,6 +148,7 @@ CardSession& CardDirectory::add_session(NodeId node_id) {
   if (session == nullptr) {
     session = std::make_unique<CardSession>(node_id, sink_, view_, fences_);
     restart_session(*session);
+    next_path_request_time_ = TimePoint::min();
   }
   return *session;
 }

@@ -10,6 +10,8 @@
 
 namespace flowring {
 
+enum class DevicePathStatus : std::uint8_t { kPending, kRegistered, kRefused };
+
 /// Discovers the interface cards, keeps a session with each, and selects one for each ingress.
 class CardDirectory {
  public:
@@ -40,6 +42,16 @@ class CardDirectory {
     return found == sessions_.end() ? nullptr : found->second.get();
   }
 
+  /// Returns this client's index of `path`, which is 0 for kUnnamedDevicePath, and starts to ask
+  /// each card for its id.
+  std::uint16_t add_device_path(const DevicePath& path);
+  std::size_t get_device_path_count() const { return device_paths_.size(); }
+  DevicePathStatus get_device_path_status(std::size_t path_index) const {
+    return device_paths_[path_index].status;
+  }
+  /// Returns false if `reply` answers no request.
+  bool handle_device_path_reply(CardSession& session, const DevicePathMessage& reply);
+
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
                    TimePoint now);
   void handle_peer_event(const PeerEvent& event, TimePoint now);
@@ -47,13 +59,26 @@ class CardDirectory {
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
   void process_tick(Duration elapsed, TimePoint now);
 
-  /// Sends discovery requests and kClientHello. Returns the latest time for the next call.
+  /// Sends discovery requests, kClientHello and kDevicePathRequest. Returns the latest time for the
+  /// next call.
   TimePoint open_sessions(TimePoint now) {
-    return needs_hello_ || needs_discovery_ ? send_session_requests(now) : TimePoint::max();
+    const TimePoint next_time =
+        needs_hello_ || needs_discovery_ ? send_session_requests(now) : TimePoint::max();
+    if (now >= next_path_request_time_) [[unlikely]] {
+      send_device_path_requests(now);
+    }
+    return std::min(next_time, next_path_request_time_);
   }
 
  private:
+  struct DevicePathEntry {
+    DevicePath path;
+    /// As of the last reply.
+    DevicePathStatus status;
+  };
+
   TimePoint send_session_requests(TimePoint now);
+  void send_device_path_requests(TimePoint now);
   CardSession& add_session(NodeId node_id);
   void restart_session(CardSession& session);
   void abandon_session(const CardSession& session, TimePoint now);
@@ -78,6 +103,8 @@ class CardDirectory {
   bool needs_hello_ = false;
   bool needs_discovery_ = true;
   TimePoint next_discovery_time_ = TimePoint::min();
+  std::vector<DevicePathEntry> device_paths_{{kUnnamedDevicePath, DevicePathStatus::kRegistered}};
+  TimePoint next_path_request_time_ = TimePoint::max();
 };
 
 }  // namespace flowring

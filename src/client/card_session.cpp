@@ -28,17 +28,23 @@ bool CardSession::send_hello() {
 [[gnu::flatten]] std::size_t CardSession::send_batches(std::span<const std::uint32_t> batch_indexes,
                                                        std::span<PacketBatch> batches,
                                                        TimePoint now) {
-  const std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
+  std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
   const std::int64_t deadline_ns =
       clock_.compute_deadline(now + view_.suspicion_timeout + state_.deadline_extension, now);
   for (std::uint32_t index = 0; index < batch_count; ++index) {
     const PacketBatch& batch = batches[batch_indexes[index]];
+    const std::optional<DevicePathId> device_path_id = find_device_path_id(batch.device_path_index);
+    if (!device_path_id) [[unlikely]] {
+      batch_count = index;
+      break;
+    }
     headers_[index] = {.header = {.type = MessageType::kClientPackets},
                        .session_id = state_.session_id,
                        .batch_sequence = state_.next_batch_sequence + index,
                        .deadline_ns = deadline_ns,
                        .count = batch.count,
+                       .device_path_id = *device_path_id,
                        .batch_id = batch_indexes[index]};
     headers_[index].header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
   }
@@ -51,7 +57,7 @@ bool CardSession::send_hello() {
                                : batches[batch_indexes[index]].get_descriptor_bytes();
   };
   state_.is_blocked =
-      !fences_.forward_fences(sink_, node_id_, 0, now) ||
+      batch_count == 0 || !fences_.forward_fences(sink_, node_id_, 0, now) ||
       !send_parts(sink_, node_id_, get_part, std::make_index_sequence<2 * kMaxBatchCount>());
   if (state_.is_blocked) {
     return 0;

@@ -39,8 +39,17 @@ class CardSession {
   /// Sends kClientHello if it is due. Returns false if the sink refused it.
   bool send_hello();
 
+  /// Returns the card's id of the client's path `path_index`, or nullopt before its reply.
+  std::optional<DevicePathId> find_device_path_id(std::size_t path_index) const {
+    return path_index < device_path_ids_.size() ? device_path_ids_[path_index] : std::nullopt;
+  }
+  void set_device_path_id(std::size_t path_index, DevicePathId id) {
+    device_path_ids_.resize(std::max(device_path_ids_.size(), path_index + 1));
+    device_path_ids_[path_index] = id;
+  }
+
   /// Sends the first few of `batch_indexes` in one message. Returns their count, or 0 if the sink
-  /// refused it. A batch's index is its id.
+  /// refused it or the first batch's device path has no id. A batch's index is its id.
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,
                            std::span<PacketBatch> batches, TimePoint now);
 
@@ -81,6 +90,8 @@ class CardSession {
   ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
   State state_;
   PeerClock clock_;
+  /// By path index.
+  std::vector<std::optional<DevicePathId>> device_path_ids_{DevicePathId{0}};
   /// Used only by send_batches(), which would otherwise initialize all of them.
   std::array<ClientHeader, kMaxBatchCount> headers_;
 };

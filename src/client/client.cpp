@@ -34,7 +34,8 @@ class Client::Implementation {
  public:
   Implementation(const std::filesystem::path& cluster_directory, const ClientConfig& config,
                  const ClientOptions& options)
-      : transport(make_client_transport_config(cluster_directory, config)),
+      : connect_timeout(options.connect_timeout),
+        transport(make_client_transport_config(cluster_directory, config)),
         core({config.interface_cards, options.max_pending_packet_count,
               options.prefers_local_cards ? config.host : ""},
              transport),
@@ -67,6 +68,7 @@ class Client::Implementation {
     wait_until(compute_deadline(timeout), [&] { return core.get_result_count() != 0; });
   }
 
+  std::chrono::milliseconds connect_timeout;
   Transport transport;
   ClientCore core;
   DutyCycle duty_cycle;
@@ -101,6 +103,32 @@ std::size_t Client::get_ingress_count() const { return implementation_->core.get
 std::size_t Client::get_pending_count() const { return implementation_->core.get_pending_count(); }
 
 std::uint64_t Client::get_resent_count() const { return implementation_->core.get_resent_count(); }
+
+std::size_t Client::register_device_path(const DeviceIdentity& input,
+                                         const DeviceIdentity& output) {
+  static_assert(DeviceIdentity::kNoGroup == kNoDeviceGroup);
+  ClientCore& core = implementation_->core;
+  const std::size_t path_index = core.add_device_path(
+      {make_device(input.name, input.group), make_device(output.name, output.group)});
+  implementation_->wait_until(compute_deadline(implementation_->connect_timeout), [&] {
+    return core.get_device_path_status(path_index) != DevicePathStatus::kPending;
+  });
+  const DevicePathStatus status = core.get_device_path_status(path_index);
+  if (status == DevicePathStatus::kRegistered) {
+    return path_index;
+  }
+  throw std::runtime_error(fmt::format(
+      "cannot register the path from device '{}' to '{}': {}", input.name, output.name,
+      status == DevicePathStatus::kRefused
+          ? fmt::format("the cluster has had {} other paths since it started, which is the maximum",
+                        kMaxDevicePathId)
+          : fmt::format("no controller committed it within {} ms",
+                        implementation_->connect_timeout.count())));
+}
+
+void Client::select_device_path(std::size_t path_index) {
+  implementation_->core.select_device_path(path_index);
+}
 
 std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                            std::uint64_t first_packet_id) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <stdexcept>
+
+#include <fmt/core.h>
 
 #include "base/prefetch.h"
 
@@ -10,6 +13,13 @@ namespace flowring {
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
     : max_pending_count_(config.max_pending_packet_count),
       directory_(config.seed_addresses, config.preferred_host, sink, *this) {}
+
+void ClientCore::select_device_path(std::size_t path_index) {
+  if (path_index >= directory_.get_device_path_count()) [[unlikely]] {
+    throw std::invalid_argument(fmt::format("path_index={} is not registered", path_index));
+  }
+  selected_path_index_ = static_cast<std::uint16_t>(path_index);
+}
 
 /// Each multi-step packet has a free batch reserved for its next step.
 bool ClientCore::has_room() const {
@@ -25,6 +35,7 @@ inline void ClientCore::add_result_group(const ResultGroup& group) {
 /// Appends as many of `descriptors` as fit in one batch, and returns their count.
 template <typename Address>
 inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
+                                                  std::uint16_t device_path_index,
                                                   std::span<const Descriptor<Address>> descriptors,
                                                   std::uint64_t first_packet_id, bool is_step) {
   constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
@@ -33,8 +44,9 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
     ingresses_.resize(ingress_index + 1);
   }
   std::uint32_t& batch_index = ingresses_[ingress_index].open_batches[kIsIpv6 ? 1 : 0];
-  if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity) {
-    batch_index = open_batch(ingress_index, kIsIpv6);
+  if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity ||
+      pool_.get_batch(batch_index).device_path_index != device_path_index) {
+    batch_index = open_batch(ingress_index, device_path_index, kIsIpv6);
   }
 
   PacketBatch& batch = pool_.get_batch(batch_index);
@@ -56,7 +68,8 @@ std::size_t ClientCore::submit(std::size_t ingress_index,
   const std::size_t count = std::min(descriptors.size(), max_pending_count_ - pending_count_);
   std::size_t offset = 0;
   while (offset < count && has_room()) {
-    offset += append_descriptors(ingress_index, descriptors.subspan(offset, count - offset),
+    offset += append_descriptors(ingress_index, selected_path_index_,
+                                 descriptors.subspan(offset, count - offset),
                                  first_packet_id + offset, false);
   }
   pending_count_ += offset;
@@ -72,11 +85,12 @@ template <typename Address>
 void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                               std::uint64_t packet_id) {
   if (steps.has_follow_up()) [[unlikely]] {
-    multi_step_packets_.emplace(next_step_key_, MultiStepPacket{steps, packet_id, ingress_index});
+    multi_step_packets_.emplace(
+        next_step_key_, MultiStepPacket{steps, packet_id, ingress_index, selected_path_index_});
     packet_id = next_step_key_++;
   }
-  append_descriptors(ingress_index, std::span(&steps.get_descriptor(), 1), packet_id,
-                     steps.has_follow_up());
+  append_descriptors(ingress_index, selected_path_index_, std::span(&steps.get_descriptor(), 1),
+                     packet_id, steps.has_follow_up());
 }
 
 [[gnu::flatten]] bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
@@ -95,11 +109,14 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
   return true;
 }
 
-[[gnu::noinline]] std::uint32_t ClientCore::open_batch(std::size_t ingress_index, bool is_ipv6) {
+[[gnu::noinline]] std::uint32_t ClientCore::open_batch(std::size_t ingress_index,
+                                                       std::uint16_t device_path_index,
+                                                       bool is_ipv6) {
   const std::uint32_t batch_index = pool_.allocate_batch();
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.submission_time = ++polling_time_;
   batch.ingress_index = static_cast<std::uint16_t>(ingress_index);
+  batch.device_path_index = device_path_index;
   batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
   enqueue_batch(batch_index);
   return batch_index;
@@ -181,6 +198,10 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
     }
     return view.has_value();
   }
+  if (header->header.type == MessageType::kDevicePathReply) [[unlikely]] {
+    const auto* reply = ByteReader(message.bytes).read_value<DevicePathMessage>();
+    return reply != nullptr && directory_.handle_device_path_reply(*session, *reply);
+  }
   const auto groups = reader.read_array<VerdictGroup>(header->count);
   if (header->header.type != MessageType::kClientVerdicts || reader.is_truncated()) {
     return false;
@@ -250,7 +271,7 @@ void ClientCore::advance_steps() {
     const auto advance_packet = [&](auto& steps) {
       const std::optional<Verdict> verdict = steps.apply_verdict(result.verdict);
       if (!verdict.has_value()) {
-        append_descriptors(packet.ingress_index,
+        append_descriptors(packet.ingress_index, packet.device_path_index,
                            std::span(&std::as_const(steps).get_descriptor(), 1), result.packet_id,
                            true);
       }

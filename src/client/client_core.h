@@ -44,6 +44,13 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   std::uint64_t get_resent_count() const { return resent_count_; }
   std::uint64_t get_malformed_count() const { return malformed_count_; }
 
+  /// See CardDirectory. The packets of a path stay queued until their card has its id.
+  std::uint16_t add_device_path(const DevicePath& path) { return directory_.add_device_path(path); }
+  DevicePathStatus get_device_path_status(std::size_t path_index) const {
+    return directory_.get_device_path_status(path_index);
+  }
+  void select_device_path(std::size_t path_index);
+
   /// Submitted packets are sent by the next process_timeouts().
   template <typename Address>
   std::size_t submit(std::size_t ingress_index, std::span<const Descriptor<Address>> descriptors,
@@ -83,6 +90,7 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
     std::variant<Ipv4PacketSteps, Ipv6PacketSteps> steps;
     std::uint64_t packet_id;
     std::size_t ingress_index;
+    std::uint16_t device_path_index;
   };
 
   // client_core.cpp: submission and verdicts.
@@ -91,10 +99,11 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
   template <typename Address>
-  std::size_t append_descriptors(std::size_t ingress_index,
+  std::size_t append_descriptors(std::size_t ingress_index, std::uint16_t device_path_index,
                                  std::span<const Descriptor<Address>> descriptors,
                                  std::uint64_t first_packet_id, bool is_step);
-  std::uint32_t open_batch(std::size_t ingress_index, bool is_ipv6);
+  std::uint32_t open_batch(std::size_t ingress_index, std::uint16_t device_path_index,
+                           bool is_ipv6);
   void enqueue_batch(std::uint32_t batch_index);
   bool send_batches(std::size_t ingress_index, TimePoint now);
   bool handle_message(const InboundMessage& message, TimePoint now);
@@ -114,6 +123,7 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
 
   std::size_t max_pending_count_;
   std::size_t pending_count_ = 0;
+  std::uint16_t selected_path_index_ = 0;
   BatchPool<PacketBatch> pool_;
   CardDirectory directory_;
   std::vector<Ingress> ingresses_;

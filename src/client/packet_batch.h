@@ -11,7 +11,7 @@ namespace flowring {
 
 class CardSession;
 
-/// Descriptors of one ingress and address family that travel together.
+/// Descriptors of one ingress, address family and device path that travel together.
 struct alignas(64) PacketBatch : StoredBatch {
   ByteSpan get_descriptor_bytes() const {
     return {storage.get(), std::size_t{count} * packet_size};
@@ -58,6 +58,8 @@ struct alignas(64) PacketBatch : StoredBatch {
   Duration submission_time{};
   std::uint32_t batch_sequence = 0;
   std::uint16_t ingress_index = 0;
+  /// See CardDirectory::add_device_path().
+  std::uint16_t device_path_index = 0;
 };
 
 }  // namespace flowring

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/device_path.h"
+#include "base/device_path_id.h"
 #include "base/prefetch.h"
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
@@ -31,7 +33,9 @@ struct ClientHeader {
   std::uint32_t batch_sequence = 0;
   /// On the card's clock. The card rejects a batch that arrives later.
   std::int64_t deadline_ns = 0;
-  std::uint32_t count = 0;
+  std::uint16_t count = 0;
+  /// Of all descriptors. It is 0, or comes from a kDevicePathReply of this card.
+  DevicePathId device_path_id = 0;
   /// Opaque to the card, which returns it with the verdicts.
   std::uint32_t batch_id = 0;
 };
@@ -94,6 +98,20 @@ struct VerdictGroup {
 };
 
 static_assert(sizeof(VerdictGroup) == 16);
+
+/// kDevicePathRequest: the client repeats it until the card, once its log has `path`, returns it as
+/// kDevicePathReply. The reply holds for all sessions with that card.
+struct DevicePathMessage {
+  MessageHeader header;
+  DevicePath path;
+  /// Opaque to the card.
+  std::uint32_t path_index = 0;
+  /// In a reply. 0 means that the cluster has no free id.
+  DevicePathId id = 0;
+  std::uint16_t reserved = 0;
+};
+
+static_assert(sizeof(DevicePathMessage) == 56);
 
 /// What a client needs to know of the cluster log.
 struct ClusterView {

@@ -29,6 +29,8 @@ enum class MessageType : std::uint8_t {
   kClusterView,
   kClientPackets,
   kClientVerdicts,
+  kDevicePathRequest,
+  kDevicePathReply,
 
   // Between an interface card and a service card (wire/request_messages.h).
   kRequests = 32,

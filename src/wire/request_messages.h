@@ -24,6 +24,9 @@ inline constexpr Verdict kLateReply{0xF3};
 struct RequestsHeader {
   /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
   static constexpr std::uint8_t kBacklogFlag = 1;
+  /// A bit of `header.flags`: the DevicePathId of each request follows the requests. Otherwise all
+  /// are 0.
+  static constexpr std::uint8_t kDevicePathsFlag = 2;
 
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.

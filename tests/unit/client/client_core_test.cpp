@@ -84,6 +84,10 @@ class ClientCoreTest : public testing::Test {
         continue;
       }
       const ClientHeader& header = *ByteReader(message).read_value<ClientHeader>();
+      if (header.header.type == MessageType::kDevicePathRequest) {
+        path_requests[card] = *ByteReader(message).read_value<DevicePathMessage>();
+        continue;
+      }
       if (header.header.type == MessageType::kClientHello) {
         sessions[card] = {{}, header.session_id};
         send_view(card);
@@ -97,6 +101,7 @@ class ClientCoreTest : public testing::Test {
             EXPECT_TRUE(fenced_cards.contains(card));
           }
           packets.emplace_back(descriptor).reserved = position++;
+          received_path_ids.push_back(batch->device_path_id);
         }
       }
     }
@@ -114,6 +119,13 @@ class ClientCoreTest : public testing::Test {
                     std::as_bytes(std::span(values)));
   }
 
+  void answer_path_request(NodeId card, DevicePathId id) {
+    DevicePathMessage reply = path_requests.at(card);
+    reply.header.type = MessageType::kDevicePathReply;
+    reply.id = id;
+    core.handle_messages({{{card, Channel::kData, join_parts({to_bytes(reply)})}}}, now);
+  }
+
   void send_keep_alives(NodeId card, Duration duration) {
     for (const TimePoint end = now + duration; now < end; run_for(5ms)) {
       answer_packets(card, {}, kAccept);
@@ -127,6 +139,8 @@ class ClientCoreTest : public testing::Test {
   RingVersion ring_version = 0;
   ClusterView view{24ms, 1s, {{kCardA, {"a", "::1", 1}}, {kCardB, {"b", "127.0.0.1", 2}}}};
   std::map<NodeId, SessionHeader> sessions;
+  std::map<NodeId, DevicePathMessage> path_requests;
+  std::vector<DevicePathId> received_path_ids;
   std::map<std::uint64_t, Verdict> results;
   RecordingSink sink;
   /// By receiver: the card that its last fence named.
@@ -382,6 +396,31 @@ TEST_F(ClientCoreTest, slow_packets_survive_compaction_and_failover) {
   for (const auto& [packet_id, verdict] : results) {
     ASSERT_EQ(verdict, packet_id % 26 == 0 ? kDrop : kAccept) << packet_id;
   }
+}
+
+TEST_F(ClientCoreTest, packets_wait_in_order_for_the_id_of_their_device_path) {
+  const std::size_t path_index = core.add_device_path({make_device("lan", 1), {}});
+  for (std::uint32_t packet_id = 0; packet_id < 3; ++packet_id) {
+    core.select_device_path(packet_id == 1 ? path_index : 0);
+    submit_packet(0, packet_id);
+  }
+  EXPECT_THAT(receive_packets(kCardA), ElementsAre(IsAttempt(0, false)));
+  answer_path_request(kCardA, 7);
+  EXPECT_THAT(receive_packets(kCardA), ElementsAre(IsAttempt(1, false), IsAttempt(2, false)));
+  EXPECT_THAT(received_path_ids, ElementsAre(0, 7, 0));
+  EXPECT_THROW(core.select_device_path(path_index + 1), std::invalid_argument);
+}
+
+TEST_F(ClientCoreTest, packet_whose_device_path_gets_no_id_is_refused_unsent) {
+  core.select_device_path(core.add_device_path({make_device("lan", 1), {}}));
+  submit_packet(0, 0);
+  receive_packets(kCardA);
+  answer_path_request(kCardA, 0);
+  EXPECT_EQ(core.get_device_path_status(1), DevicePathStatus::kRefused);
+  run_for(2s);
+  EXPECT_THAT(receive_packets(kCardA), IsEmpty());
+  EXPECT_THAT(receive_packets(kCardB), IsEmpty());
+  EXPECT_THAT(results, ElementsAre(Pair(0, make_verdict(Action::kRefused, Reason::kUnavailable))));
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace flowring {
+
+/// The index of a DevicePath in the cluster's list. 0 is the path of a client that names no device.
+using DevicePathId = std::uint16_t;
+
+/// Limited by the bits that Entry has for an id.
+inline constexpr DevicePathId kMaxDevicePathId = 31;
+
+}  // namespace flowring
