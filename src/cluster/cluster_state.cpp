@@ -1,5 +1,6 @@
 #include "cluster/cluster_state.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/core.h>
@@ -51,6 +52,9 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
   if (entry.has_ring_change()) {
     tokens = decode_ring_change(entry.ring_change(), is_start ? tokens : tokens_);
   }
+  std::vector<DevicePath> added_paths;
+  std::ranges::transform(entry.added_device_paths(), std::back_inserter(added_paths),
+                         decode_device_path);
   if (!entry.settings().empty()) {
     settings_ = decode_settings(entry.settings());
   }
@@ -84,6 +88,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
     ring_input_hash_ = entry.ring_change().input_hash();
   }
   apply_policy_change(entry);
+  device_paths_.insert(device_paths_.end(), added_paths.begin(), added_paths.end());
   return change;
 }
 
@@ -108,6 +113,7 @@ void ClusterState::start_cluster(std::uint64_t generation, std::uint32_t partiti
   members_ = {};
   tokens_.clear();
   ring_input_hash_ = 0;
+  device_paths_ = {kUnnamedDevicePath};
   staged_policy_ = {};
 }
 

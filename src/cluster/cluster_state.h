@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/device_path.h"
 #include "cluster/assignment_table.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
@@ -76,6 +77,10 @@ class ClusterState {
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
 
+  /// Indexed by DevicePathId. Records hold these ids, so only a start of the cluster removes a
+  /// path.
+  const std::vector<DevicePath>& get_device_paths() const { return device_paths_; }
+
   /// Applies the serialized entry that follows get_version(). Throws LogError if it does not
   /// continue this history. A violated precondition is a controller bug and fails a check.
   StateChange apply_entry(std::string_view entry_bytes);
@@ -102,6 +107,7 @@ class ClusterState {
   Settings settings_;
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;
+  std::vector<DevicePath> device_paths_{kUnnamedDevicePath};
 };
 
 }  // namespace flowring

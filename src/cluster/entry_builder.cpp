@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/device_path_id.h"
 #include "cluster/log_codec.h"
 
 namespace flowring {
 
 bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
-         !tokens_ && !settings_ && !staged_policy_ && !activates_policy_ &&
-         !discards_staged_policy_;
+         added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
+         !activates_policy_ && !discards_staged_policy_;
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
@@ -83,6 +84,14 @@ void EntryBuilder::set_tokens(std::vector<Token> tokens, std::uint64_t ring_inpu
   ring_input_hash_ = ring_input_hash;
 }
 
+void EntryBuilder::add_device_path(const DevicePath& path) {
+  const std::vector<DevicePath>& paths = state_.get_device_paths();
+  if (paths.size() + added_device_paths_.size() <= kMaxDevicePathId &&
+      std::ranges::count(paths, path) + std::ranges::count(added_device_paths_, path) == 0) {
+    added_device_paths_.push_back(path);
+  }
+}
+
 std::string EntryBuilder::serialize_entry() const {
   for (const PartitionStep& step : steps_) {
     check_step(step);
@@ -116,6 +125,9 @@ std::string EntryBuilder::serialize_entry() const {
   }
   entry.set_activates_policy(activates_policy_);
   entry.set_discards_staged_policy(discards_staged_policy_);
+  for (const DevicePath& path : added_device_paths_) {
+    *entry.add_added_device_paths() = encode_device_path(path);
+  }
   // The author computes the hash, so that a card only compares two integers.
   entry.set_history_hash(compute_stable_hash(entry.SerializeAsString()));
   return entry.SerializeAsString();

@@ -39,6 +39,8 @@ class EntryBuilder {
   void stage_policy(std::string text) { staged_policy_ = std::move(text); }
   void activate_policy() { activates_policy_ = true; }
   void discard_staged_policy() { discards_staged_policy_ = true; }
+  /// Has no effect if `path` has an id, or no id is free.
+  void add_device_path(const DevicePath& path);
 
   std::string serialize_entry() const;
 
@@ -60,6 +62,7 @@ class EntryBuilder {
   std::optional<Settings> settings_;
   std::optional<std::string> staged_policy_;
   bool activates_policy_ = false;
+  std::vector<DevicePath> added_device_paths_;
   bool discards_staged_policy_ = false;
 };
 

@@ -97,6 +97,27 @@ Member decode_member(const proto::Member& message) {
   };
 }
 
+proto::DevicePath encode_device_path(const DevicePath& path) {
+  const auto get_name = [](const Device& device) {
+    return std::string(device.name.begin(), std::ranges::find(device.name, 0));
+  };
+  proto::DevicePath message;
+  message.set_input_name(get_name(path.input));
+  message.set_input_group(path.input.group);
+  message.set_output_name(get_name(path.output));
+  message.set_output_group(path.output.group);
+  return message;
+}
+
+DevicePath decode_device_path(const proto::DevicePath& message) {
+  try {
+    return {make_device(message.input_name(), message.input_group()),
+            make_device(message.output_name(), message.output_group())};
+  } catch (const std::invalid_argument& error) {
+    throw LogError(error.what());
+  }
+}
+
 SettingMessages encode_settings(const Settings& settings) {
   SettingMessages messages;
   for (const auto& [name, value] : get_setting_values(settings)) {

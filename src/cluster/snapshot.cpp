@@ -166,6 +166,9 @@ std::string ClusterState::serialize_snapshot() const {
   *snapshot.mutable_settings() = encode_settings(settings_);
   *snapshot.mutable_active_policy() = encode_policy(active_policy_);
   *snapshot.mutable_staged_policy() = encode_policy(staged_policy_);
+  for (const DevicePath& path : std::span(device_paths_).subspan(1)) {
+    *snapshot.add_device_paths() = encode_device_path(path);
+  }
   AssignmentWriter writer(members_, *snapshot.mutable_assignment_words());
   assignments_.visit_range(
       {0, get_partition_count()}, [&](PartitionRange range, const Assignment& assignment) {
@@ -205,6 +208,8 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes) {
   state.settings_ = decode_settings(snapshot.settings());
   state.active_policy_ = decode_policy(snapshot.active_policy());
   state.staged_policy_ = decode_policy(snapshot.staged_policy());
+  std::ranges::transform(snapshot.device_paths(), std::back_inserter(state.device_paths_),
+                         decode_device_path);
   state.assignments_ = AssignmentReader(state.members_, snapshot.assignment_words())
                            .read_table(snapshot.start().partition_count());
   for (const PartitionId id : snapshot.rolled_back_partitions()) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/device_path_id.h"
 #include "cluster/log.pb.h"
 #include "unit/cluster/test_log.h"
 
@@ -84,6 +85,25 @@ TEST(ClusterStateTest, names_an_unsupported_format_version) {
   entry.set_format_version(2);
   EXPECT_THAT([&] { ClusterState().apply_entry(entry.SerializeAsString()); },
               ThrowsMessage<LogError>(HasSubstr("format_version=2")));
+}
+
+TEST(ClusterStateTest, device_paths_keep_their_ids_until_the_cluster_starts_again) {
+  TestLog log;
+  std::vector<DevicePath> paths{kUnnamedDevicePath};
+  for (std::uint32_t group = 0; group <= kMaxDevicePathId; ++group) {
+    paths.push_back({make_device("fifteen_letters", group), make_device("", kNoDeviceGroup)});
+    log.commit_entry([&](EntryBuilder& builder) {
+      for (const DevicePath& path : {paths[1], paths.back(), paths.back()}) {
+        builder.add_device_path(path);
+      }
+    });
+  }
+  paths.pop_back();  // Beyond the limit.
+  ClusterState state;
+  state.apply_snapshot(log.get_state().serialize_snapshot());
+  EXPECT_EQ(state.get_device_paths(), paths);
+  log.commit_entry([](EntryBuilder& builder) { builder.start_cluster(2, kAllPartitions.end); });
+  EXPECT_THAT(log.get_state().get_device_paths(), ElementsAre(kUnnamedDevicePath));
 }
 
 TEST(ClusterStateTest, rejects_every_truncation_of_a_snapshot) {
