@@ -69,6 +69,12 @@ class Topology:
         self.subscriber.add_addresses(device, SUBSCRIBER_ADDRESSES)
         self.server.add_addresses(device, SERVER_ADDRESSES)
 
+    def disable_host_offloads(self) -> None:
+        """Makes the hosts send frames as a wire carries them, with checksums and VLAN tags."""
+        for host in (self.subscriber, self.server):
+            host.run("ethtool", "-K", "eth0", "tx", "off", "txvlan", "off",
+                     "tx-vlan-stag-hw-insert", "off")
+
 
 @contextmanager
 def create_topology() -> Iterator[Topology]:

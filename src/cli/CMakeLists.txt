@@ -11,3 +11,9 @@ target_link_libraries(flowring PRIVATE flowring_cli)
 target_compile_definitions(flowring PRIVATE FLOWRING_VERSION="${PROJECT_VERSION}")
 set_target_properties(flowring PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set_source_files_properties(main/cpu_check.cpp PROPERTIES COMPILE_OPTIONS -march=x86-64)
+
+# dlopen() finds the DPDK back end through these paths.
+add_dependencies(flowring flowring_dpdk)
+set_target_properties(flowring PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+                                          INSTALL_RPATH "$ORIGIN;$ORIGIN/../lib/flowring")
+install(TARGETS flowring_dpdk DESTINATION lib/flowring)

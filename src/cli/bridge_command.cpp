@@ -12,6 +12,27 @@
 namespace flowring {
 namespace {
 
+/// Each frame holds a whole buffer of over 2 KB, so this is a failover of 50 ms at 8 M frames/s.
+constexpr std::size_t kDefaultDpdkBufferBytes = 1'000'000'000;
+
+void add_dpdk_options(CLI::App& command, bridge::BridgeOptions& options) {
+  CLI::Option* dpdk = command.add_flag(
+      "--dpdk", options.uses_dpdk,
+      "Use DPDK: a device is a PCI address, a virtual device, or a kernel device for AF_XDP");
+  command.add_option("--queues", options.dpdk.queue_count, "Queues of each device [--threads]")
+      ->check(CLI::Range(1, 256))
+      ->needs(dpdk);
+  command.add_option("--mtu", options.dpdk.mtu, "The MTU of PCI and virtual devices")
+      ->check(CLI::Range(1280, 9600))
+      ->capture_default_str()
+      ->needs(dpdk);
+  command
+      .add_option("--eal-argument", options.dpdk.eal_arguments,
+                  "A further argument for DPDK, as in --eal-argument=--iova-mode=va; repeatable")
+      ->allow_extra_args(false)
+      ->needs(dpdk);
+}
+
 void print_counts(const bridge::DeviceReport& device) {
   fmt::print("device={}", device.name);
   for (const std::string_view name : bridge::kOutcomeNames) {
@@ -30,15 +51,25 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
   command->footer("Requires CAP_NET_RAW. Prints each device's frame counts on SIGINT or SIGTERM.");
   command->add_option("DEVICE", arguments->device_names[0], "One device")->required();
   command->add_option("OTHER_DEVICE", arguments->device_names[1], "The other device")->required();
-  command->add_option("--threads", arguments->thread_count, "Threads for each direction")
+  command
+      ->add_option("--threads", arguments->thread_count,
+                   "Threads for each direction; with --dpdk, threads that serve both")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  command
-      ->add_option("--buffer-size", arguments->buffer_bytes,
-                   "Bytes, for each thread, of frames that await a verdict")
-      ->transform(expand_count)
-      ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
-      ->default_str("64M");
+  command->add_option("--cpus", arguments->cpus, "A CPU for each thread, which then never sleeps")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0, CPU_SETSIZE - 1));
+  const CLI::Option* buffer_size =
+      command
+          ->add_option("--buffer-size", arguments->buffer_bytes,
+                       "Bytes, for each thread, of frames that await a verdict")
+          ->transform(expand_count)
+          ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
+          ->default_str("64M, or 1G with --dpdk");
+  add_dpdk_options(*command, *arguments);
+  command->add_flag("--propagate-link-state", arguments->propagates_link_state,
+                    "Take a link down while the other is down or the cluster is unreachable");
   CLI::Option* zone = command->add_option("--zone", classifier.zone, "The zone of every packet");
   command->add_flag("--vlan-zones", classifier.uses_vlan_zones, "Use the outer VLAN id as the zone")
       ->excludes(zone);
@@ -49,7 +80,10 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
       ->allow_extra_args(false);
   command->add_flag("--filter-neighbor-discovery", classifier.filters_neighbor_discovery,
                     "Let the policy decide IPv6 neighbor and multicast listener discovery");
-  command->callback([arguments, &options] {
+  command->callback([arguments, buffer_size, &options] {
+    if (arguments->uses_dpdk && buffer_size->empty()) {
+      arguments->buffer_bytes = kDefaultDpdkBufferBytes;
+    }
     arguments->directory = options.directory;
     raise_open_file_limit();
     const bridge::BridgeReport report =

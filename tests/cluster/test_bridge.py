@@ -1,6 +1,5 @@
 """Real packets through `flowring bridge`, between private network namespaces."""
 
-import itertools
 import json
 import os
 import random
@@ -11,108 +10,21 @@ import sys
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S, wait_until
-from driver.bridge_topology import (
-    FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES, create_topology,
+from bridge_support import *  # noqa: F401,F403
+from bridge_support import (
+    build_frame, can_ping, exchange_frames, make_curl_command, serve_file, start_bridge,
+    stop_bridge,
 )
+from cluster import COMMAND_TIMEOUT_S, wait_until
+from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES
 from synthetic_packets import UDP, Direction
 
-SENDER_SCRIPT = """
-import socket, sys
-link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-link.setsockopt(263, 15, 1)  # PACKET_VNET_HDR
-for frame in sys.argv[1:]:
-    link.sendto(bytes.fromhex(frame), ("eth0", 0))
-"""
-RECEIVER_SCRIPT = """
-import socket, struct
-link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-link.setsockopt(263, 8, 1)  # PACKET_AUXDATA
-link.settimeout(30)
-link.bind(("eth0", 3))
-print(flush=True)
-while True:
-    frame, control, _, _ = link.recvmsg(2000, 100)
-    status, vlan, tag_type = struct.unpack("I12xHH", control[0][2])
-    tag = struct.pack("!HH", tag_type, vlan) if status & 0x10 else b""
-    print((frame[:12] + tag + frame[12:]).hex(), flush=True)
-"""
-MAC_ADDRESSES = bytes.fromhex("020000000002 020000000001")
-
-
-@pytest.fixture
-def topology():
-    try:
-        with create_topology() as topology:
-            topology.add_addresses()
-            yield topology
-    except PermissionError as error:
-        pytest.skip(f"requires root: {error}")
-
-
-@pytest.fixture
-def cluster(topology, create_cluster):
-    cluster = create_cluster(topology.firewall.command_prefix)
-    cluster.run_up()
-    return cluster
-
-
-def start_bridge(cluster, *options):
-    bridge = cluster.start("bridge", *options, *FIREWALL_DEVICES)
-    assert bridge.stderr.readline() == "bridging inside and outside\n"
-    return bridge
-
-
-def stop_bridge(bridge):
-    """Returns the counts of the inside and the outside device."""
-    bridge.terminate()
-    output, errors = bridge.communicate(timeout=COMMAND_TIMEOUT_S)
-    assert bridge.returncode == 0, errors
-    return [
-        {name: int(count) for name, count in re.findall(r"(\w+)=(\d+)", line)}
-        for line in output.splitlines()
-    ]
-
-
-def serve_file(host, directory, size, port=80):
-    content = random.Random(size).randbytes(size)
-    (directory / "file").write_bytes(content)
-    script = (
-        "import http.server, os, socket, socketserver, sys; os.chdir(sys.argv[1]);"
-        "socketserver.TCPServer.address_family = socket.AF_INET6;"
-        f"socketserver.TCPServer(('::', {port}), http.server.SimpleHTTPRequestHandler)"
-        ".serve_forever()"
-    )
-    host.start_server(port, sys.executable, "-c", script, directory)
-    return content
-
-
-def make_curl_command(address, directory, *options, port=80):
-    url = f"http://[{address}]:{port}/file" if ":" in address else f"http://{address}:{port}/file"
-    return "curl", "-sSf", "--noproxy", "*", "-o", directory / "download", *options, url
-
-
-def can_ping(host, address, *options, timeout_s=30):
-    return host.run("ping", "-c1", f"-w{timeout_s}", *options, address, check=False).returncode == 0
-
-
-def exchange_frames(sender, receiver, frames, expected_count, offload_header=bytes(10)):
-    """Sends `frames`, and returns the first `expected_count` that arrive."""
-    listener = receiver.start(sys.executable, "-c", RECEIVER_SCRIPT)
-    listener.stdout.readline()
-    arguments = [(offload_header + frame).hex() for frame in frames]
-    sender.run(sys.executable, "-c", SENDER_SCRIPT, *arguments)
-    lines = (line for line in listener.stdout if line.startswith(MAC_ADDRESSES.hex()))
-    return {bytes.fromhex(line) for line in itertools.islice(lines, expected_count)}
-
-
-def build_frame(payload, *words):
-    """`words` are the VLAN tags and the EtherType."""
-    return MAC_ADDRESSES + struct.pack(f"!{len(words)}H", *words) + payload
+# DPDK receives frames as they are on the wire.
+needs_offloads = pytest.mark.parametrize("backend", ["socket"])
 
 
 @pytest.mark.parametrize("version", [4, 6])
-def test_subscriber_reaches_server(topology, cluster, tmp_path, version):
+def test_subscriber_reaches_server(backend, topology, cluster, tmp_path, version):
     subscriber, server, address = topology.subscriber, topology.server, SERVER_ADDRESSES[version]
     content = serve_file(server, tmp_path, 5_000_000)
     server.start_server(
@@ -120,7 +32,8 @@ def test_subscriber_reaches_server(topology, cluster, tmp_path, version):
         "--address=/flowring.test/192.0.2.9",
     )
     server.start_server(5201, "iperf3", "--server")
-    bridge = start_bridge(cluster, "--threads", 2)
+    # DPDK opens only one queue of a veth device.
+    bridge = start_bridge(cluster, "--threads", 2 if backend == "socket" else 1)
 
     assert can_ping(subscriber, address)
     assert can_ping(subscriber, address, "-s20000")  # 14 fragments each way.
@@ -195,6 +108,7 @@ def test_download_survives_added_card_and_killed_owner(topology, cluster, tmp_pa
     assert b"".join(chunks) == content
 
 
+@needs_offloads
 @pytest.mark.parametrize(
     "host_features, firewall_features",
     [("tx on", "tx off"), ("tx off", "gro off"), ("tx off", "gro on tx off")],
@@ -230,6 +144,7 @@ def test_vlan_tags_are_kept_and_select_zones(topology, cluster):
     assert stop_bridge(bridge)[1]["dropped"] == 1
 
 
+@needs_offloads
 def test_tagged_combined_frame_is_segmented_with_valid_checksums(topology, cluster):
     topology.firewall.run("ethtool", "-K", "outside", "tx", "off", "tx-udp-segmentation", "off")
     start_bridge(cluster)
@@ -271,15 +186,20 @@ def test_fails_closed_and_recovers(topology, cluster):
     bridge.kill()
     bridge.wait()
     assert not can_ping(topology.subscriber, SERVER_ADDRESSES[4], timeout_s=1)
+    start_bridge(cluster)
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
 
 
 def test_unusable_devices_are_reported(topology, cluster):
-    assert "does not exist" in cluster.run_failing("bridge", "inside", "absent")
-    assert "not an Ethernet device" in cluster.run_failing("bridge", "inside", "lo")
-    assert "given twice" in cluster.run_failing("bridge", "inside", "inside")
-    assert "not IPv4" in cluster.run_failing("bridge", "--pass-ether-type=0x800", *FIREWALL_DEVICES)
+    def run_failing(*arguments):
+        return cluster.run_failing("bridge", *cluster.bridge_options, *arguments)
+
+    assert "does not exist" in run_failing("inside", "absent")
+    assert "not an Ethernet device" in run_failing("inside", "lo")
+    assert "given twice" in run_failing("inside", "inside")
+    assert "not IPv4" in run_failing("--pass-ether-type=0x800", *FIREWALL_DEVICES)
     topology.firewall.configure("link add br0 type bridge", "link set inside master br0")
-    assert "bypass the policy" in cluster.run_failing("bridge", *FIREWALL_DEVICES)
+    assert "bypass the policy" in run_failing(*FIREWALL_DEVICES)
     topology.firewall.configure("link delete br0")
     bridge = start_bridge(cluster)
     topology.firewall.configure("link delete outside")

@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "traffic/bridge/dpdk_module.h"
 #include "traffic/bridge/forwarder_pool.h"
 #include "traffic/bridge/link_monitor.h"
 #include "traffic/bridge/packet_socket.h"
@@ -46,7 +47,8 @@ void set_state(const LinkMonitor& links, const std::string& outage_reason, Bridg
 BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& is_stopped,
                         const std::function<void(const BridgeReport&)>& publish_report) {
   check_classifier_options(options.classifier);
-  const std::unique_ptr<Backend> backend = open_packet_sockets(options);
+  const std::unique_ptr<Backend> backend =
+      options.uses_dpdk ? open_dpdk_ports(options) : open_packet_sockets(options);
   const BridgeReport description = describe_bridge(options, *backend);
   LinkMonitor links({&backend->get_link(0), &backend->get_link(1)}, options.propagates_link_state);
   ForwarderPool pool(options, *backend);

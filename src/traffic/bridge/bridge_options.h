@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,8 @@
 namespace flowring::bridge {
 
 struct DpdkOptions {
-  /// For each device. 0 means one for each thread.
-  std::size_t queue_count = 0;
+  /// For each device. The default is one for each thread.
+  std::optional<std::size_t> queue_count;
   std::uint32_t mtu = 1500;
   /// Appended to the arguments of rte_eal_init().
   std::vector<std::string> eal_arguments;

@@ -1,7 +1,9 @@
 #include "traffic/bridge/network_device.h"
 
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
 #include <linux/rtnetlink.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/in.h>
@@ -109,6 +111,51 @@ void NetworkDevice::set_enabled(bool is_enabled) {
   check_system_call(call_ioctl(SIOCGIFFLAGS, request), operation);
   request.ifr_flags = static_cast<short>((request.ifr_flags & ~IFF_UP) | (is_enabled ? IFF_UP : 0));
   check_system_call(call_ioctl(SIOCSIFFLAGS, request), operation);
+}
+
+std::size_t NetworkDevice::read_channel_count() const {
+  ethtool_channels channels{};
+  channels.cmd = ETHTOOL_GCHANNELS;
+  call_ethtool(&channels);  // A device with a single queue need not support this command.
+  return std::max(1U, channels.rx_count + channels.combined_count);
+}
+
+void NetworkDevice::disable_vlan_stripping() const {
+  const std::string operation = fmt::format("cannot turn off VLAN stripping of device '{}'", name_);
+  // The kernel's structures end in flexible arrays, and its feature masks have 64 bits.
+  constexpr std::uint32_t kBlockCount = 2;
+  struct {
+    std::uint32_t command = ETHTOOL_GSTRINGS, string_set = ETH_SS_FEATURES, count = 0;
+    std::array<std::array<char, ETH_GSTRING_LEN>, 256> names{};
+  } strings;
+  check_system_call(call_ethtool(&strings), operation);
+  for (std::uint32_t index = 0; index < 32 * kBlockCount; ++index) {
+    const std::string_view name = strings.names[index].data();
+    if (name != "rx-vlan-hw-parse" && name != "rx-vlan-stag-hw-parse") {
+      continue;
+    }
+    const std::uint32_t mask = 1U << index % 32;
+    struct {
+      std::uint32_t command = ETHTOOL_SFEATURES, size = kBlockCount;
+      std::array<ethtool_set_features_block, kBlockCount> blocks{};
+    } change;
+    struct {
+      std::uint32_t command = ETHTOOL_GFEATURES, size = kBlockCount;
+      std::array<ethtool_get_features_block, kBlockCount> blocks{};
+    } state;
+    change.blocks[index / 32].valid = mask;
+    check_system_call(call_ethtool(&change), operation);
+    check_system_call(call_ethtool(&state), operation);
+    if ((state.blocks[index / 32].active & mask) != 0) {
+      throw std::runtime_error(operation);
+    }
+  }
+}
+
+int NetworkDevice::call_ethtool(void* command) const {
+  ifreq request{};
+  request.ifr_data = static_cast<char*>(command);
+  return call_ioctl(SIOCETHTOOL, request);
 }
 
 int NetworkDevice::call_ioctl(unsigned long command, ifreq& request) const {

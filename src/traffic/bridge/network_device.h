@@ -18,6 +18,10 @@ class NetworkDevice final : public DeviceLink {
 
   int get_index() const { return index_; }
   int get_mtu() const { return mtu_; }
+  /// Returns the number of receive queues.
+  std::size_t read_channel_count() const;
+  /// Leaves VLAN tags in received frames. XDP cannot see a tag that the device has removed.
+  void disable_vlan_stripping() const;
 
   const std::string& get_name() const override { return name_; }
   bool has_carrier() const override;
@@ -26,6 +30,7 @@ class NetworkDevice final : public DeviceLink {
  private:
   /// Sets the name in `request`, and returns the result of ioctl().
   int call_ioctl(unsigned long command, ifreq& request) const;
+  int call_ethtool(void* command) const;
 
   std::string name_;
   int index_;

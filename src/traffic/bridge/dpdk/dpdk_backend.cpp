@@ -1,0 +1,140 @@
+#include <rte_ethdev.h>
+
+#include <deque>
+#include <thread>
+
+#include "base/prefetch.h"
+#include "traffic/bridge/dpdk/port_pair.h"
+#include "traffic/bridge/dpdk_module.h"
+
+namespace flowring::bridge {
+namespace {
+
+/// The frames that a failover has held leave at once, and fill the transmit queue. A frame waits
+/// for room for one to two of these intervals, so a congested device builds no lasting backlog.
+constexpr std::chrono::milliseconds kTransmitTimeout(100);
+
+bool is_checksum_verified(const rte_mbuf& buffer) {
+  // RTE_MBUF_F_RX_L4_CKSUM_NONE, which means verified by other means, includes the first flag.
+  return (buffer.ol_flags & RTE_MBUF_F_RX_L4_CKSUM_GOOD) != 0 &&
+         (buffer.ol_flags & RTE_MBUF_F_RX_IP_CKSUM_MASK) != RTE_MBUF_F_RX_IP_CKSUM_BAD;
+}
+
+/// A FrameBuffer is the rte_mbuf in which the frame was received.
+class alignas(64) DpdkQueue final : public FrameQueue {
+ public:
+  DpdkQueue(dpdk::PortPair& ports, std::size_t device_index, std::size_t queue_index)
+      : input_port_(ports.get_port(device_index).get_id()),
+        output_port_(ports.get_port(1 - device_index).get_id()),
+        queue_id_(static_cast<std::uint16_t>(queue_index)),
+        pool_(*ports.get_pools()[queue_index]) {}
+
+  std::size_t receive_frames(std::span<Frame, kBurstSize> frames, FrameCounts& counts) override {
+    std::array<rte_mbuf*, kBurstSize> buffers;
+    const std::size_t count = rte_eth_rx_burst(input_port_, queue_id_, buffers.data(), kBurstSize);
+    std::size_t frame_count = 0;
+    for (rte_mbuf* buffer : std::span(buffers).first(count)) {
+      if (rte_pktmbuf_linearize(buffer) != 0) [[unlikely]] {
+        counts.add_count(Outcome::kUnsupported);
+        rte_pktmbuf_free(buffer);
+        continue;
+      }
+      const auto* bytes = rte_pktmbuf_mtod(buffer, const std::byte*);
+      prefetch_line(bytes);
+      frames[frame_count++] = {reinterpret_cast<FrameBuffer*>(buffer),
+                               {bytes, buffer->data_len},
+                               pool_.elt_size,
+                               is_checksum_verified(*buffer)};
+    }
+    return frame_count;
+  }
+
+  void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
+    auto** first_buffer = reinterpret_cast<rte_mbuf**>(buffers.get_values().data());
+    const std::size_t sent_count =
+        rte_eth_tx_burst(output_port_, queue_id_, first_buffer,
+                         std::min<std::size_t>(buffers.get_size(), kMaxTransmitCount));
+    counts.add_count(Outcome::kForwarded, sent_count);
+    old_frame_count_ -= std::min(old_frame_count_, sent_count);
+    std::size_t expired_count = 0;
+    if (sent_count < buffers.get_size()) [[unlikely]] {
+      expired_count = take_expired_count(buffers.get_size() - sent_count);
+      rte_pktmbuf_free_bulk(first_buffer + sent_count, expired_count);
+      counts.add_count(Outcome::kTransmitError, expired_count);
+    }
+    buffers.pop_front(sent_count + expired_count);
+  }
+
+  void free_frame(FrameBuffer* buffer) override {
+    rte_pktmbuf_free(reinterpret_cast<rte_mbuf*>(buffer));
+  }
+
+  void wait_for_frames(std::chrono::milliseconds /*timeout*/) override {
+    std::this_thread::sleep_for(kQueuePollInterval);
+  }
+
+ private:
+  /// Some drivers read every buffer of a burst, also those that they have no room for.
+  static constexpr std::size_t kMaxTransmitCount = 8 * kBurstSize;
+
+  /// Returns how many of the oldest of `waiting_count` frames are to be discarded. The other
+  /// direction shares the pool, so a backlog may take only half of it.
+  std::size_t take_expired_count(std::size_t waiting_count) {
+    std::size_t expired_count =
+        waiting_count - std::min<std::size_t>(waiting_count, pool_.size / 2);
+    if (const TimePoint now = Clock::now(); now >= expiry_time_) {
+      expired_count = std::max(expired_count, old_frame_count_);
+      old_frame_count_ = waiting_count;
+      expiry_time_ = now + kTransmitTimeout;
+    }
+    old_frame_count_ -= std::min(old_frame_count_, expired_count);
+    return expired_count;
+  }
+
+  std::uint16_t input_port_;
+  std::uint16_t output_port_;
+  std::uint16_t queue_id_;
+  const rte_mempool& pool_;
+  /// The waiting frames that are discarded at `expiry_time_`.
+  std::size_t old_frame_count_ = 0;
+  TimePoint expiry_time_;
+};
+
+class DpdkBackend final : public Backend {
+ public:
+  explicit DpdkBackend(const BridgeOptions& options) : ports_(options) {
+    for (std::size_t queue_index = 0; queue_index < ports_.get_pools().size(); ++queue_index) {
+      for (const std::size_t device_index : {0, 1}) {
+        assignments_.push_back({queue_index % options.thread_count, device_index,
+                                &queues_.emplace_back(ports_, device_index, queue_index)});
+      }
+    }
+  }
+
+  DeviceLink& get_link(std::size_t device_index) override {
+    return ports_.get_port(device_index).get_link();
+  }
+
+  std::vector<QueueAssignment> get_queues() override { return assignments_; }
+
+  void prepare_thread() override { dpdk::register_thread(); }
+
+  std::uint64_t read_overflow_count(std::size_t device_index) override {
+    rte_eth_stats statistics{};
+    rte_eth_stats_get(ports_.get_port(device_index).get_id(), &statistics);
+    return statistics.imissed;
+  }
+
+ private:
+  dpdk::PortPair ports_;
+  std::deque<DpdkQueue> queues_;
+  std::vector<QueueAssignment> assignments_;
+};
+
+}  // namespace
+
+Backend* flowring_create_dpdk_backend(const BridgeOptions& options) {
+  return new DpdkBackend(options);
+}
+
+}  // namespace flowring::bridge

@@ -1,0 +1,128 @@
+#include "traffic/bridge/dpdk/port.h"
+
+#include <net/if.h>
+#include <rte_ethdev.h>
+#include <rte_pci.h>
+
+#include <system_error>
+
+#include <fmt/core.h>
+
+namespace flowring::bridge::dpdk {
+namespace {
+
+constexpr std::uint16_t kDescriptorCount = Port::kBufferCountPerQueue / 2;
+
+rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::size_t queue_count,
+                         std::uint32_t mtu) {
+  rte_eth_conf config{};
+  config.rxmode.mtu = mtu;
+  // With this offload, virtio delivers frames whose checksum has yet to be computed.
+  if (is_pci_device && std::string_view(info.driver_name) != "net_virtio") {
+    config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
+  }
+  const std::uint64_t hashed_fields =
+      info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP);
+  if (queue_count > 1 && hashed_fields != 0) {
+    config.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
+    config.rx_adv_conf.rss_conf.rss_hf = hashed_fields;
+  }
+  return config;
+}
+
+}  // namespace
+
+void check_result(int result, std::string_view operation) {
+  if (result < 0) {
+    throw std::system_error(-result, std::generic_category(), std::string(operation));
+  }
+}
+
+Port::Port(const std::string& specification)
+    : name_(specification.substr(0, specification.find(','))),
+      driver_arguments_(specification.substr(name_.size())) {
+  if (rte_pci_addr address{}; rte_pci_addr_parse(name_.c_str(), &address) == 0) {
+    std::array<char, PCI_PRI_STR_SIZE> name{};
+    rte_pci_device_name(&address, name.data(), name.size());
+    name_ = name.data();
+    is_pci_device_ = true;
+  } else if (!name_.starts_with("net_") || ::if_nametoindex(specification.c_str()) != 0) {
+    name_ = fmt::format("net_af_xdp{}", kernel_device_.emplace(specification).get_index());
+  }
+}
+
+Port::~Port() {
+  if (is_open_) {
+    rte_eth_dev_stop(id_);
+    rte_eth_dev_close(id_);
+  }
+}
+
+DeviceLink& Port::get_link() {
+  return kernel_device_ ? *kernel_device_ : static_cast<DeviceLink&>(*this);
+}
+
+std::string Port::make_eal_argument(std::size_t queue_count) const {
+  if (!kernel_device_) {
+    return fmt::format("--{}={}{}", is_pci_device_ ? "allow" : "vdev", name_, driver_arguments_);
+  }
+  // The frames of any other channel would go to the kernel.
+  if (const std::size_t count = kernel_device_->read_channel_count(); count != queue_count) {
+    throw std::runtime_error(fmt::format(
+        "device '{0}' has {1} receive channels: use --queues={1}, or run 'ethtool -L {0} combined "
+        "{2}'",
+        kernel_device_->get_name(), count, queue_count));
+  }
+  return fmt::format("--vdev={},iface={},queue_count={}", name_, kernel_device_->get_name(),
+                     queue_count);
+}
+
+void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) {
+  const std::string& name = get_link().get_name();
+  is_open_ = rte_eth_dev_get_port_by_name(name_.c_str(), &id_) == 0;
+  if (!is_open_) {
+    throw std::runtime_error(fmt::format(
+        "DPDK cannot open device '{}': check its arguments, that its driver (librte-net-*) is "
+        "installed, and that a PCI device is bound to vfio-pci",
+        name));
+  }
+  if (kernel_device_) {
+    kernel_device_->disable_vlan_stripping();
+  }
+  const auto queue_count = static_cast<std::uint16_t>(pools.size());
+  const std::string operation =
+      fmt::format("cannot start device '{}' with --queues={} --mtu={}", name, queue_count, mtu);
+  rte_eth_dev_info info{};
+  check_result(rte_eth_dev_info_get(id_, &info), operation);
+  const rte_eth_conf config = make_config(info, is_pci_device_, queue_count, mtu);
+  check_result(rte_eth_dev_configure(id_, queue_count, queue_count, &config), operation);
+  std::uint16_t receive_count = kDescriptorCount;
+  std::uint16_t transmit_count = kDescriptorCount;
+  check_result(rte_eth_dev_adjust_nb_rx_tx_desc(id_, &receive_count, &transmit_count), operation);
+  const auto node = static_cast<unsigned>(rte_eth_dev_socket_id(id_));
+  for (std::uint16_t index = 0; index < queue_count; ++index) {
+    check_result(rte_eth_rx_queue_setup(id_, index, receive_count, node, nullptr, pools[index]),
+                 operation);
+    check_result(rte_eth_tx_queue_setup(id_, index, transmit_count, node, nullptr), operation);
+  }
+  check_result(rte_eth_dev_start(id_), operation);
+  // A device without this operation has no address filter.
+  if (const int result = rte_eth_promiscuous_enable(id_); result != -ENOTSUP) {
+    check_result(result, fmt::format("cannot put device '{}' in promiscuous mode", name));
+  }
+}
+
+bool Port::has_carrier() const {
+  if (rte_eth_dev_is_removed(id_) != 0) {
+    throw std::runtime_error(fmt::format("device '{}' no longer exists", name_));
+  }
+  rte_eth_link link{};
+  return rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
+}
+
+void Port::set_enabled(bool is_enabled) {
+  check_result(is_enabled ? rte_eth_dev_set_link_up(id_) : rte_eth_dev_set_link_down(id_),
+               fmt::format("cannot set device '{}' {}", name_, is_enabled ? "up" : "down"));
+}
+
+}  // namespace flowring::bridge::dpdk
