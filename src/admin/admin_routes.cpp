@@ -8,7 +8,7 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
-#include "policy/policy.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {
@@ -102,7 +102,9 @@ json get_policy(AdminBackend& backend, const Request& /*request*/) {
 json load_policy(AdminBackend& backend, const Request& request) {
   const std::shared_ptr<const Policy> policy = compile_policy(request.body);
   run_admin_command(backend, request, LoadPolicyCommand{request.body});
-  return {{"rule_count", policy->get_rule_count()}, {"warnings", policy->get_warnings()}};
+  std::vector<std::string> warnings;
+  for (const PolicyMessage& warning : policy->get_warnings()) warnings.push_back(warning.format());
+  return {{"rule_count", policy->get_rule_count()}, {"warnings", warnings}};
 }
 
 json get_settings(AdminBackend& backend, const Request& /*request*/) {

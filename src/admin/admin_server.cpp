@@ -9,7 +9,7 @@
 #include "admin/certificates.h"
 #include "admin/http_error.h"
 #include "admin/monitoring/monitoring_routes.h"
-#include "policy/policy.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {

@@ -2,21 +2,21 @@
 
 #include <fmt/core.h>
 
-#include "base/text_file.h"
-#include "policy/policy.h"
+#include "policy/policy_file.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 
 PolicyFile read_policy_file(const std::string& path) {
-  std::string text = read_text_file(path == "-" ? "/dev/stdin" : path, kMaxPolicyBytes);
   try {
-    const std::shared_ptr<const Policy> policy = compile_policy(text);
-    for (const std::string& warning : policy->get_warnings()) {
-      fmt::print(stderr, "warning: {}: {}\n", path, warning);
+    std::string text = read_policy_text(path == "-" ? "/dev/stdin" : path);
+    const std::shared_ptr<const Policy> policy = check_policy(text).policy;
+    for (const PolicyMessage& warning : policy->get_warnings()) {
+      fmt::print(stderr, "warning: {}\n", warning.format(path));
     }
     return {std::move(text), policy->get_rule_count()};
   } catch (const PolicyError& error) {
-    throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
+    throw std::runtime_error(error.format(path));
   }
 }
 

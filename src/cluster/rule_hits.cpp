@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "cluster/control.pb.h"
-#include "policy/policy.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 

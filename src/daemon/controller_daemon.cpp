@@ -15,7 +15,7 @@
 #include "daemon/process_state_sampler.h"
 #include "daemon/store_runner.h"
 #include "daemon/task_queue.h"
-#include "policy/policy.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {

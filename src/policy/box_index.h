@@ -85,8 +85,10 @@ class BoxClassifier {
     return static_cast<std::uint16_t>(address_trees_[field].find_interval(address));
   }
 
-  /// Returns the lowest result of the boxes that contain `point` in `state`, or UINT32_MAX.
-  std::uint32_t find_min_result(__m128i point, std::uint32_t state) const {
+  /// Returns the lowest result, from `lower_bound` on, of the boxes that contain `point` in
+  /// `state`, or UINT32_MAX.
+  std::uint32_t find_min_result(__m128i point, std::uint32_t state,
+                                std::uint32_t lower_bound) const {
     const auto lanes = std::bit_cast<Lanes>(point);
     const __m128i state_bit =
         _mm_slli_si128(_mm_cvtsi32_si128(1 << state), 2 * Box::kExcludedStatesLane);
@@ -101,7 +103,8 @@ class BoxClassifier {
     for (const BoxIndex& index : indexes_) {
 #pragma GCC unroll 4
       for (const Box& box : index.find_window(lanes)) {
-        min_result = std::min(min_result, box.match_point(point, state_bit));
+        const std::uint32_t result = box.match_point(point, state_bit);
+        min_result = std::min(min_result, result < lower_bound ? UINT32_MAX : result);
       }
     }
     return min_result;

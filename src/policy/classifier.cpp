@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <variant>
 
 #include "policy/policy_limits.h"
 #include "policy/rule_order.h"
@@ -32,18 +33,33 @@ IntervalSet combine_states_and_protocols(const Rule& rule) {
   return IntervalSet(intervals);
 }
 
+std::variant<std::false_type, std::true_type> make_constant(bool value) {
+  if (value) {
+    return std::true_type{};
+  }
+  return {};
+}
+
 /// Builds the Lanes in a register, because a load that spans several stores waits for all earlier
 /// cache misses.
 __m128i make_point(auto... values) {
   return _mm_setr_epi16(static_cast<std::int16_t>(values)..., 0, 0);
 }
 
-/// Returns the lowest bit that is set in every bitmap, or kRulesPerBlock.
-template <typename... Bitmaps>
-std::size_t find_common_bit(const Bitmaps&... bitmaps) {
+/// Returns the lowest bit from `first_bit` on that is set in every bitmap, or kRulesPerBlock.
+template <bool kHasFirstBit, typename... Bitmaps>
+std::size_t find_common_bit(std::size_t first_bit, const Bitmaps&... bitmaps) {
   static_assert(sizeof(RuleBitmap) == 2 * sizeof(__m256i));
-  const __m256i halves[] = {(reinterpret_cast<const __m256i*>(&bitmaps)[0] & ...),
-                            (reinterpret_cast<const __m256i*>(&bitmaps)[1] & ...)};
+  __m256i halves[] = {(reinterpret_cast<const __m256i*>(&bitmaps)[0] & ...),
+                      (reinterpret_cast<const __m256i*>(&bitmaps)[1] & ...)};
+  if constexpr (kHasFirstBit) {
+    const auto make_mask = [&](__m256i word_offsets) {
+      const __m256i first = _mm256_set1_epi64x(static_cast<std::int64_t>(first_bit));
+      return _mm256_sllv_epi64(_mm256_set1_epi64x(-1), _mm256_subs_epu16(first, word_offsets));
+    };
+    halves[0] &= make_mask(_mm256_setr_epi64x(0, 64, 128, 192));
+    halves[1] &= make_mask(_mm256_setr_epi64x(256, 320, 384, 448));
+  }
   const auto find_zero_bytes = [](__m256i half) -> std::uint64_t {
     return static_cast<std::uint32_t>(
         _mm256_movemask_epi8(_mm256_cmpeq_epi8(half, _mm256_setzero_si256())));
@@ -57,16 +73,24 @@ std::size_t find_common_bit(const Bitmaps&... bitmaps) {
          std::countr_zero(reinterpret_cast<const std::uint8_t*>(halves)[byte_index]);
 }
 
-template <typename... Rows>
-std::uint32_t find_min_result(const std::uint16_t* results, std::uint32_t min_result,
-                              const Rows&... rows) {
+/// Returns the lowest result from `lower_bound` to `min_result` whose bit is set in every row.
+template <bool kHasLowerBound, typename... Rows>
+std::uint32_t find_min_result(const std::vector<std::uint16_t>& results, std::uint32_t lower_bound,
+                              std::uint32_t min_result, const Rows&... rows) {
   for (std::uint64_t blocks = (rows.get_summary() & ...); blocks != 0; blocks &= blocks - 1) {
     const std::size_t block = std::countr_zero(blocks);
-    const std::uint16_t* block_results = results + block * kRulesPerBlock;
+    const std::uint16_t* block_results = &results[block * kRulesPerBlock];
     if (block_results[0] > min_result) {
       continue;
     }
-    const std::size_t bit_index = find_common_bit(rows.get_bitmap(block)...);
+    std::size_t first_bit = 0;
+    if (block_results[0] < lower_bound) {
+      const std::size_t count = std::min(kRulesPerBlock, results.size() - block * kRulesPerBlock);
+      first_bit =
+          std::lower_bound(block_results, block_results + count, lower_bound) - block_results;
+    }
+    const std::size_t bit_index =
+        find_common_bit<kHasLowerBound>(first_bit, rows.get_bitmap(block)...);
     if (bit_index != kRulesPerBlock) {
       min_result = std::min<std::uint32_t>(min_result, block_results[bit_index]);
     }
@@ -88,6 +112,14 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
   }
   boxes_ = BoxClassifier<AddressKey>(ruleset.rules, rule_indexes);
   build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
+  if (!ruleset.is_first_match_list()) {
+    program_ =
+        std::make_unique<const RuleProgram>(ruleset, decode_result(default_result_).is_accepted);
+  }
+  search_ = std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
+                       make_constant(program_ != nullptr),
+                       make_constant(results_.size() <= kRulesPerWord),
+                       make_constant(input_devices_.is_tested() || output_devices_.is_tested()));
 }
 
 template <typename Address>
@@ -106,11 +138,12 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
   build_index(source_ports_, kSourcePort);
   build_index(destination_ports_, kDestinationPort);
   build_index(zones_, kZone);
-  build_index(input_devices_.names, kInputName);
-  build_index(input_devices_.groups, kInputGroup);
-  build_index(output_devices_.names, kOutputName);
-  build_index(output_devices_.groups, kOutputGroup);
-  tests_devices_ = input_devices_.is_tested() || output_devices_.is_tested();
+  if (std::ranges::any_of(ruleset.rules, &Rule::tests_devices)) {
+    build_index(input_devices_.names, kInputName);
+    build_index(input_devices_.groups, kInputGroup);
+    build_index(output_devices_.names, kOutputName);
+    build_index(output_devices_.groups, kOutputGroup);
+  }
 
   std::vector<IntervalSet> combined_values;
   combined_values.reserve(order.size());  // `constraints` points into it.
@@ -125,8 +158,9 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
 }
 
 template <typename Address>
-[[gnu::flatten]] PolicyMatch Classifier<Address>::find_match(
-    const PolicyQuery<Address>& query) const {
+template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
+[[gnu::flatten]] PolicyMatch Classifier<Address>::search_rules(const Classifier& self,
+                                                               const PolicyQuery<Address>& query) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
   const std::uint32_t source_value =
       is_icmp ? std::uint32_t{query.icmp_type} << 8U | query.icmp_code : query.source_port;
@@ -136,46 +170,73 @@ template <typename Address>
   const AddressKey source_address = get_address_value(query.source_address);
   const AddressKey destination_address = get_address_value(query.destination_address);
   const auto state = static_cast<std::uint32_t>(query.state);
-  std::uint32_t box_result = UINT32_MAX;
-  if (!boxes_.is_empty()) {
-    box_result = boxes_.find_min_result(
-        make_point(boxes_.find_rank(kSourceAddress, source_address),
-                   boxes_.find_rank(kDestinationAddress, destination_address), source_value,
-                   query.destination_port, query.zone, query.protocol),
-        state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset));
-  }
   const std::uint32_t state_and_protocol = encode_state_and_protocol(state, query.protocol);
-  const auto search_rows = [&](const auto&... device_rows) {
-    return find_min_result(
-        results_.data(), default_result_, source_addresses_.find_row(source_address),
-        destination_addresses_.find_row(destination_address), source_ports_.find_row(source_port),
-        destination_ports_.find_row(destination_port), zones_.find_row(query.zone),
-        states_and_protocols_.find_row(state_and_protocol), device_rows...);
-  };
-  const DevicePath* const path = tests_devices_ ? query.device_path : nullptr;
-  // Does not start from `box_result`, so that its branches do not wait for the searches above.
-  std::uint32_t bit_vector_result = default_result_;
-  if (results_.size() <= kRulesPerWord) {
-    std::uint64_t word = source_addresses_.find_word(source_address) &
-                         destination_addresses_.find_word(destination_address) &
-                         source_ports_.find_word_if_tested(source_port) &
-                         destination_ports_.find_word(destination_port) &
-                         zones_.find_word_if_tested(query.zone) &
-                         states_and_protocols_.find_word(state_and_protocol);
-    if (path != nullptr) {
-      word &= input_devices_.find_word(path->input) & output_devices_.find_word(path->output);
+  const DevicePath* const path = kTestsDevices ? query.device_path : nullptr;
+
+  const auto search_boxes = [&](std::uint32_t lower_bound) {
+    const BoxClassifier<AddressKey>& boxes = self.boxes_;
+    if (boxes.is_empty()) {
+      return UINT32_MAX;
     }
-    bit_vector_result = word != 0 ? results_[std::countr_zero(word)] : default_result_;
-  } else if (path == nullptr) {
-    bit_vector_result = search_rows();
+    return boxes.find_min_result(
+        make_point(boxes.find_rank(kSourceAddress, source_address),
+                   boxes.find_rank(kDestinationAddress, destination_address), source_value,
+                   query.destination_port, query.zone, query.protocol),
+        state + (query.has_transport_header ? 0 : kAbsentHeaderStateOffset), lower_bound);
+  };
+  std::uint32_t box_result = search_boxes(0);
+  // `search_bits` does not start from `box_result`, so that its branches do not wait for it.
+  const auto find_decision = [&](auto search_bits) {
+    if constexpr (kHasProgram) {
+      return self.program_->run_steps(query, [&](std::uint32_t lower_bound) {
+        box_result = box_result < lower_bound ? search_boxes(lower_bound) : box_result;
+        return std::min(box_result, search_bits(lower_bound));
+      });
+    } else {
+      return decode_result(std::min(box_result, search_bits(0)));
+    }
+  };
+
+  if constexpr (kHasOneWord) {
+    std::uint64_t word = self.source_addresses_.find_word(source_address) &
+                         self.destination_addresses_.find_word(destination_address) &
+                         self.source_ports_.find_word_if_tested(source_port) &
+                         self.destination_ports_.find_word(destination_port) &
+                         self.zones_.find_word_if_tested(query.zone) &
+                         self.states_and_protocols_.find_word(state_and_protocol);
+    if (path != nullptr) {
+      word &=
+          self.input_devices_.find_word(path->input) & self.output_devices_.find_word(path->output);
+    }
+    return find_decision([&](std::uint32_t lower_bound) -> std::uint32_t {
+      while (word != 0 && self.results_[std::countr_zero(word)] < lower_bound) {
+        word &= word - 1;
+      }
+      return word != 0 ? self.results_[std::countr_zero(word)] : self.default_result_;
+    });
   } else {
-    bit_vector_result =
-        search_rows(input_devices_.names.find_row(get_address_value(path->input.name)),
-                    input_devices_.groups.find_row(path->input.group),
-                    output_devices_.names.find_row(get_address_value(path->output.name)),
-                    output_devices_.groups.find_row(path->output.group));
+    const auto search_rows = [&](const auto&... rows) {
+      return find_decision([&](std::uint32_t lower_bound) {
+        return find_min_result<kHasProgram>(self.results_, lower_bound, self.default_result_,
+                                            rows...);
+      });
+    };
+    const auto search_fields = [&](const auto&... device_rows) {
+      return search_rows(self.source_addresses_.find_row(source_address),
+                         self.destination_addresses_.find_row(destination_address),
+                         self.source_ports_.find_row(source_port),
+                         self.destination_ports_.find_row(destination_port),
+                         self.zones_.find_row(query.zone),
+                         self.states_and_protocols_.find_row(state_and_protocol), device_rows...);
+    };
+    if (path == nullptr) {
+      return search_fields();
+    }
+    return search_fields(self.input_devices_.names.find_row(get_address_value(path->input.name)),
+                         self.input_devices_.groups.find_row(path->input.group),
+                         self.output_devices_.names.find_row(get_address_value(path->output.name)),
+                         self.output_devices_.groups.find_row(path->output.group));
   }
-  return decode_result(std::min(box_result, bit_vector_result));
 }
 
 template <typename Address>

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "policy/address_value.h"
@@ -8,7 +9,7 @@
 #include "policy/device_index.h"
 #include "policy/field_index.h"
 #include "policy/policy.h"
-#include "policy/ruleset.h"
+#include "policy/rule_program.h"
 
 namespace flowring::policy {
 
@@ -23,15 +24,22 @@ class Classifier {
   /// Keeps no reference to `ruleset`. Throws PolicyError beyond a memory limit.
   explicit Classifier(const Ruleset& ruleset);
 
-  /// A null `query.device_path` satisfies every match of a device.
-  PolicyMatch find_match(const PolicyQuery<Address>& query) const;
+  /// A null `query.device_path` stands for any path: the search ends at the first rule that would
+  /// match on some paths only.
+  PolicyMatch find_match(const PolicyQuery<Address>& query) const { return search_(*this, query); }
   void list_memory(MemoryRanges& ranges) const;
 
  private:
   using AddressKey = decltype(get_address_value(Address{}));
 
+  /// `kHasOneWord`: the bit vectors have at most kRulesPerWord rules.
+  template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
+  static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query);
+
   void build_bit_vectors(const Ruleset& ruleset, const std::vector<std::uint32_t>& order);
 
+  /// The instance of search_rules() that has only what this ruleset needs.
+  PolicyMatch (*search_)(const Classifier&, const PolicyQuery<Address>&);
   BoxClassifier<AddressKey> boxes_;
   FieldIndex<AddressKey> source_addresses_;
   FieldIndex<AddressKey> destination_addresses_;
@@ -42,10 +50,10 @@ class Classifier {
   FieldIndex<std::uint32_t> states_and_protocols_;
   DeviceIndex input_devices_;
   DeviceIndex output_devices_;
-  bool tests_devices_ = false;
   /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.
   std::vector<std::uint16_t> results_;
   std::uint32_t default_result_;
+  std::unique_ptr<const RuleProgram> program_;
 };
 
 }  // namespace flowring::policy

@@ -1,5 +1,7 @@
 #include "policy/data_type.h"
 
+#include "policy/policy.h"
+
 namespace flowring::policy {
 namespace {
 

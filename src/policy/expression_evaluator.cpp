@@ -1,171 +1,72 @@
 #include "policy/expression_evaluator.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 
-#include <charconv>
-#include <optional>
-#include <string>
-
-#include "policy/address_value.h"
-#include "policy/policy_limits.h"
+#include "policy/set_index.h"
 
 namespace flowring::policy {
 namespace {
 
 using Kind = Expression::Kind;
 
-/// As in nft, a leading zero means octal if every digit is octal.
-std::optional<FieldValue> parse_number(std::string_view text) {
-  int base = 10;
-  if (text.starts_with("0x") || text.starts_with("0X")) {
-    base = 16;
-    text.remove_prefix(2);
-  } else if (text.starts_with('0') && text.find_first_of("89") == std::string_view::npos) {
-    base = 8;
+std::vector<const DataType*> list_types(const Match& match) {
+  std::vector<const DataType*> types;
+  for (const Selector* selector : match.selectors) {
+    types.push_back(selector->type);
   }
-  std::uint64_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto result = std::from_chars(text.data(), end, value, base);
-  if (result.ec != std::errc() || result.ptr != end) {
-    return std::nullopt;
-  }
-  return value;
+  return types;
 }
 
-template <typename Address>
-std::optional<FieldValue> parse_address(int address_family, std::string_view text) {
-  Address address{};
-  if (inet_pton(address_family, std::string(text).c_str(), address.data()) != 1) {
-    return std::nullopt;
+std::string format_set_type(const std::vector<const DataType*>& types, bool is_map) {
+  std::string text;
+  for (const DataType* type : types) {
+    text.append(text.empty() ? "" : " . ").append(type->name);
   }
-  return get_address_value(address);
+  return is_map ? text + " : verdict" : text;
 }
 
-std::optional<FieldValue> parse_literal(std::string_view text, const DataType& type) {
-  if (&type == &kIpv4AddressType) {
-    return parse_address<Ipv4Address>(AF_INET, text);
+/// Appends the operands of nested expressions of `kind`.
+void flatten_expression(const Expression& expression, Kind kind,
+                        std::vector<const Expression*>& output) {
+  if (expression.kind != kind) {
+    output.push_back(&expression);
+    return;
   }
-  if (&type == &kIpv6AddressType) {
-    return parse_address<Ipv6Address>(AF_INET6, text);
+  for (const Expression* operand : expression.operands) {
+    flatten_expression(*operand, kind, output);
   }
-  if (const auto number = parse_number(text); number && &type != &kStateType) {
-    return number;
-  }
-  for (const Symbol& symbol : type.symbols) {
-    if (symbol.name == text) {
-      return symbol.value;
+}
+
+bool have_common_element(const ElementGroup& left, const ElementGroup& right) {
+  // The first field has the most intervals.
+  return std::equal(left.keys.rbegin(), left.keys.rend(), right.keys.rbegin(),
+                    [](IntervalSet values, const IntervalSet& other_values) {
+                      values.intersect_with(other_values);
+                      return !values.is_empty();
+                    });
+}
+
+void check_verdict_conflicts(std::vector<ElementGroup>& groups) {
+  const auto get_range = [](const ElementGroup& group) {
+    const Intervals& intervals = group.keys.back().get_intervals();
+    return Interval{intervals.front().first, intervals.back().last};
+  };
+  std::ranges::stable_sort(groups, {}, get_range);
+  for (auto group = groups.begin(); group != groups.end(); ++group) {
+    for (auto other = group + 1;
+         other != groups.end() && get_range(*other).first <= get_range(*group).last; ++other) {
+      if (group->verdict->source.text != other->verdict->source.text &&
+          have_common_element(*group, *other)) {
+        throw_error(other->verdict->source,
+                    fmt::format("its key overlaps a key of '{}'", group->verdict->source.text));
+      }
     }
   }
-  return std::nullopt;
 }
 
-FieldValue evaluate_literal(const Expression& expression, const DataType& type) {
-  if (expression.kind != Kind::kLiteral) {
-    throw_error(expression.source, "expected a single value");
-  }
-  const auto value = parse_literal(expression.source.text, type);
-  if (!value || *value > type.get_max_value()) {
-    throw_error(expression.source, fmt::format("expected {}", type.description));
-  }
-  return *value;
-}
-
-bool is_device_name_type(const DataType& type) {
-  return &type == &kDeviceNameType || &type == &kDeviceIndexType;
-}
-
-/// A final `*` matches any suffix, and a final `\*` is an asterisk.
-Interval evaluate_device_name(const Expression& expression, const DataType& type) {
-  std::string name(expression.source.text);
-  bool is_prefix = false;
-  if (name.ends_with("\\*")) {
-    name.erase(name.size() - 2, 1);
-  } else if (name.ends_with('*')) {
-    name.pop_back();
-    is_prefix = true;
-  }
-  if (expression.kind != Kind::kLiteral || name.empty() || name.size() > kMaxDeviceNameLength ||
-      (&type == &kDeviceIndexType && (is_prefix || parse_number(name)))) {
-    throw_error(expression.source, fmt::format("expected {}", type.description));
-  }
-  const FieldValue first = get_address_value(make_device(name, kNoDeviceGroup).name);
-  return {first, is_prefix ? first | make_low_mask(type.bit_count - 8 * name.size()) : first};
-}
-
-/// States are numbered differently in the kernel, so nothing may depend on their order.
-void check_ordered_type(const Token& source, const DataType& type) {
-  if (&type == &kStateType || is_device_name_type(type)) {
-    throw_error(
-        source,
-        fmt::format("ranges, prefixes and ordering operators are unsupported for {}", type.name));
-  }
-}
-
-Interval evaluate_interval(const Expression& expression, const DataType& type) {
-  check_ordered_type(expression.source, type);
-  const FieldValue first = evaluate_literal(*expression.operands[0], type);
-  if (expression.kind == Kind::kRange) {
-    const FieldValue last = evaluate_literal(*expression.operands[1], type);
-    if (last < first) {
-      throw_error(expression.source, "the range ends before it starts");
-    }
-    return {first, last};
-  }
-  const auto length = parse_number(expression.operands[1]->source.text);
-  if (!length || *length > type.bit_count) {
-    throw_error(expression.source,
-                fmt::format("expected a prefix length from 0 to {}", type.bit_count));
-  }
-  const FieldValue host_mask = make_low_mask(type.bit_count - static_cast<unsigned>(*length));
-  return {first & ~host_mask, first | host_mask};
-}
-
-void append_intervals(const Expression& expression, const DataType& type, Intervals& output) {
-  if (expression.kind == Kind::kFlagList && &type != &kStateType) {
-    throw_error(expression.source, "a list of values needs braces");
-  }
-  if (expression.kind == Kind::kSet || expression.kind == Kind::kFlagList) {
-    for (const Expression* operand : expression.operands) {
-      append_intervals(*operand, type, output);
-    }
-  } else if (expression.kind == Kind::kPrefix || expression.kind == Kind::kRange) {
-    output.push_back(evaluate_interval(expression, type));
-  } else if (is_device_name_type(type)) {
-    output.push_back(evaluate_device_name(expression, type));
-  } else {
-    const FieldValue value = evaluate_literal(expression, type);
-    output.push_back({value, value});
-  }
-}
-
-IntervalSet evaluate_ordering(const Match& match) {
-  const DataType& type = *match.selector->type;
-  check_ordered_type(match.source, type);
-  const FieldValue value = evaluate_literal(*match.expression, type);
-  const FieldValue max_value = type.get_max_value();
-  switch (match.comparison) {
-    case Operator::kLessOrEqual:
-      return {0, value};
-    case Operator::kGreaterOrEqual:
-      return {value, max_value};
-    case Operator::kLess:
-      return IntervalSet(value, max_value).compute_complement(max_value);
-    default:
-      return IntervalSet(0, value).compute_complement(max_value);
-  }
-}
-
-void check_flag_operator(const Match& match) {
-  const bool is_state = match.selector->type == &kStateType;
-  if (match.comparison == Operator::kNoFlagSet && !is_state) {
-    throw_error(match.source, "'!' applies only to 'ct state': use '!='");
-  }
-  // nft compares the state with the union of the flags, which no packet's state equals.
-  if (is_state && match.expression->kind == Kind::kFlagList &&
-      (match.comparison == Operator::kEqual || match.comparison == Operator::kNotEqual)) {
-    throw_error(match.source,
-                "has the same result for every packet in nftables: put the states in braces");
+void check_not_empty(const Match& match) {
+  if (match.expression->value_count == 0) {
+    throw_error(match.source, "an anonymous set must not be empty");
   }
 }
 
@@ -178,58 +79,144 @@ void ExpressionEvaluator::count_values(const Token& source, std::size_t value_co
 
 void ExpressionEvaluator::load_sets(const TableDeclaration& table) {
   sets_.clear();
-  for (const auto& [name, set] : table.sets) {
-    if (set.type == nullptr) {
-      throw_error(set.name, "the set has no type");
+  for (const auto& entry : table.sets) {
+    const SetDeclaration& declaration = entry.second;
+    NamedSet& set = sets_[entry.first];
+    set.declaration = &declaration;
+    set.errors = declaration.errors;
+    if (!set.errors.empty()) {
+      continue;
     }
-    Intervals intervals;
-    for (const Expression* elements : set.element_lists) {
-      count_values(set.name, elements->value_count);
-      append_intervals(*elements, *set.type, intervals);
+    if (table.dynamic_set_names.contains(entry.first)) {
+      set.errors.push_back(make_message(declaration.name, "unsupported set that a rule changes"));
     }
-    sets_.emplace(name, NamedSet{set.type, IntervalSet(intervals)});
+    errors_.record_failure([&] {
+      if (declaration.types.empty()) {
+        throw_error(declaration.name, "the set has no type");
+      } else if (declaration.types.size() > 1 || declaration.is_verdict_map) {
+        set.groups = group_elements(declaration.element_lists, declaration.types,
+                                    declaration.is_verdict_map);
+      } else if (declaration.find_stored_set() == nullptr) {
+        set.values = evaluate_lists(declaration.element_lists, *declaration.types[0], true);
+      }
+    });
   }
 }
 
-IntervalSet ExpressionEvaluator::evaluate_operand(const Match& match) {
-  const Expression& expression = *match.expression;
-  const DataType& type = *match.selector->type;
-  if (expression.kind == Kind::kSetReference) {
-    const auto entry = sets_.find(expression.source.text.substr(1));
-    if (entry == sets_.end()) {
-      throw_error(expression.source, "the table has no such set");
-    }
-    const NamedSet& set = entry->second;
-    if (set.type != &type) {
-      throw_error(match.source,
-                  fmt::format("the set has type {}, expected {}", set.type->name, type.name));
-    }
-    count_values(match.source, set.values.get_intervals().size());
-    return set.values;
+const ExpressionEvaluator::NamedSet& ExpressionEvaluator::get_named_set(const Match& match) {
+  const auto entry = sets_.find(match.expression->source.text.substr(1));
+  if (entry == sets_.end()) {
+    throw_error(match.expression->source, "the table has no such set");
   }
-  count_values(match.source, expression.value_count);
-  Intervals intervals;
-  append_intervals(expression, type, intervals);
-  if (intervals.empty()) {
-    throw_error(match.source, "an anonymous set must not be empty");
+  NamedSet& set = entry->second;
+  for (const PolicyMessage& error : std::exchange(set.errors, {})) {
+    errors_.add_error(error);
   }
-  return IntervalSet(intervals);
+  const std::string type = format_set_type(set.declaration->types, set.declaration->is_verdict_map);
+  const std::string expected_type =
+      format_set_type(list_types(match), match.comparison == Operator::kVerdictMap);
+  if (set.declaration->errors.empty() && type != expected_type) {
+    throw_error(match.source, fmt::format("the set has type {}, expected {}", type, expected_type));
+  }
+  return set;
 }
 
-IntervalSet ExpressionEvaluator::evaluate_match(const Match& match) {
-  check_flag_operator(match);
-  switch (match.comparison) {
-    case Operator::kImplicit:
-    case Operator::kEqual:
-      return evaluate_operand(match);
-    case Operator::kNotEqual:
-    case Operator::kNoFlagSet:
-      return evaluate_operand(match).compute_complement(
-          match.selector->type == &kDeviceGroupType ? kNoDeviceGroup
-                                                    : match.selector->type->get_max_value());
-    default:
-      return evaluate_ordering(match);
+ExpressionEvaluator::Values ExpressionEvaluator::evaluate_lists(Expressions lists,
+                                                                const DataType& type,
+                                                                bool allows_large_sets) {
+  ValueList list{type, stored_sets_};
+  for (const Expression* expression : lists) {
+    count_values(expression->source, expression->value_count);
+    list.append_values(*expression, errors_);
   }
+  Values values;
+  for (const std::size_t index : list.stored_set_indexes) {
+    const StoredSet& set = stored_sets_[index];
+    if (allows_large_sets && set.type != StoredSet::Type::kPort &&
+        (set.chunks.size() > kMaxCompiledChunkCount || value_count_ > kMaxValueCount / 4)) {
+      if (!set_indexes_[index]) {
+        set_indexes_[index] = std::make_shared<const SetIndex>(set);
+      }
+      values.large_sets.push_back(set_indexes_[index]);
+    } else {
+      count_values(lists[0]->source, count_intervals(set));
+      append_stored_intervals(set, list.intervals);
+    }
+  }
+  values.intervals = IntervalSet(std::move(list.intervals));
+  return values;
+}
+
+ExpressionEvaluator::Values ExpressionEvaluator::evaluate_values(const Match& match) {
+  const DataType& type = *match.selectors[0]->type;
+  if (match.expression->kind != Kind::kSetReference) {
+    check_not_empty(match);
+    return evaluate_lists({&match.expression, 1}, type, true);
+  }
+  const NamedSet& set = get_named_set(match);
+  // Each use decides anew whether the classifier has room for a stored set.
+  if (set.declaration->find_stored_set() != nullptr) {
+    return evaluate_lists(set.declaration->element_lists, type, true);
+  }
+  count_values(match.source, set.values.intervals.get_intervals().size());
+  return set.values;
+}
+
+std::vector<ElementGroup> ExpressionEvaluator::group_elements(
+    Expressions lists, const std::vector<const DataType*>& types, bool is_map) {
+  std::vector<const Expression*> elements;
+  for (const Expression* list : lists) {
+    flatten_expression(*list, Kind::kSet, elements);
+  }
+  // The key is the verdict's text and the values of each field but the first.
+  std::map<std::pair<std::string_view, std::vector<Intervals>>,
+           std::pair<const Expression*, Intervals>>
+      first_fields;
+  for (const Expression* element : elements) {
+    const bool has_verdict =
+        element->kind == Kind::kMapping && element->operands[1]->kind == Kind::kVerdict;
+    std::vector<const Expression*> parts;
+    flatten_expression(has_verdict ? *element->operands[0] : *element, Kind::kConcatenation, parts);
+    if (has_verdict != is_map || parts.size() != types.size()) {
+      errors_.add_error(
+          make_message(element->source, "expected " + format_set_type(types, is_map)));
+      continue;
+    }
+    std::vector<Intervals> fields;
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      fields.push_back(
+          evaluate_lists({&parts[index], 1}, *types[index], false).intervals.get_intervals());
+    }
+    if (std::ranges::any_of(fields, [](const Intervals& field) { return field.empty(); })) {
+      continue;
+    }
+    const Expression* const verdict = is_map ? element->operands[1] : nullptr;
+    auto& [group_verdict, intervals] =
+        first_fields[{is_map ? verdict->source.text : "", {fields.begin() + 1, fields.end()}}];
+    group_verdict = verdict;
+    intervals.insert(intervals.end(), fields[0].begin(), fields[0].end());
+    check_limit(element->source, "expanded_rule_count", first_fields.size(), kMaxRuleCount);
+  }
+  std::vector<ElementGroup> groups;
+  for (const auto& [key, value] : first_fields) {
+    groups.push_back({{IntervalSet(value.second)}, value.first});
+    for (const Intervals& intervals : key.second) {
+      groups.back().keys.emplace_back(intervals);
+    }
+  }
+  if (is_map) {
+    check_verdict_conflicts(groups);
+  }
+  return groups;
+}
+
+std::vector<ElementGroup> ExpressionEvaluator::evaluate_groups(const Match& match) {
+  if (match.expression->kind == Kind::kSetReference) {
+    return get_named_set(match).groups;
+  }
+  check_not_empty(match);
+  return group_elements({&match.expression, 1}, list_types(match),
+                        match.comparison == Operator::kVerdictMap);
 }
 
 }  // namespace flowring::policy

@@ -1,33 +1,64 @@
 #pragma once
 
 #include <map>
-#include <string_view>
+#include <span>
 #include <vector>
 
-#include "policy/interval_set.h"
-#include "policy/script.h"
+#include "policy/value_parser.h"
 
 namespace flowring::policy {
 
-/// Gives expressions their types and values, and enforces kMaxValueCount over all calls.
-/// Every function throws PolicyError.
+/// Elements of a concatenation or a verdict map that differ only in their first field.
+struct ElementGroup {
+  /// The values of each field.
+  std::vector<IntervalSet> keys;
+  /// Null unless they are a map's.
+  const Expression* verdict;
+};
+
+/// Evaluates the right side of matches, and enforces kMaxValueCount over all calls. An invalid
+/// value is added to the error list; every other error is thrown as a PolicyError.
 class ExpressionEvaluator {
  public:
+  /// The operand of a match of one field.
+  struct Values {
+    IntervalSet intervals;
+    /// Further values, which are too many for the classifier.
+    std::vector<std::shared_ptr<const SetIndex>> large_sets;
+  };
+
+  /// The arguments must outlive the evaluator.
+  ExpressionEvaluator(const StoredSets& stored_sets, ErrorList& errors)
+      : stored_sets_(stored_sets), errors_(errors), set_indexes_(stored_sets.size()) {}
+
   /// Evaluates the named sets of `table`, which later matches may refer to.
   void load_sets(const TableDeclaration& table);
-  /// Returns the values of the selector for which `match` is true.
-  IntervalSet evaluate_match(const Match& match);
+  Values evaluate_values(const Match& match);
+  /// For a concatenation or a verdict map. No two groups with different verdicts overlap.
+  std::vector<ElementGroup> evaluate_groups(const Match& match);
   /// Counts values that the caller derives from `source` toward the limit.
   void count_values(const Token& source, std::size_t value_count);
 
  private:
+  using Expressions = std::span<const Expression* const>;
+
   struct NamedSet {
-    const DataType* type;
-    IntervalSet values;
+    const SetDeclaration* declaration = nullptr;
+    /// Reported at the first use.
+    std::vector<PolicyMessage> errors;
+    Values values;
+    std::vector<ElementGroup> groups;
   };
 
-  IntervalSet evaluate_operand(const Match& match);
+  const NamedSet& get_named_set(const Match& match);
+  Values evaluate_lists(Expressions lists, const DataType& type, bool allows_large_sets);
+  std::vector<ElementGroup> group_elements(Expressions lists,
+                                           const std::vector<const DataType*>& types, bool is_map);
 
+  const StoredSets& stored_sets_;
+  ErrorList& errors_;
+  /// By stored set, and null until a rule needs it.
+  std::vector<std::shared_ptr<const SetIndex>> set_indexes_;
   std::map<std::string_view, NamedSet> sets_;
   std::size_t value_count_ = 0;
 };

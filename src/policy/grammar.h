@@ -1,37 +1,14 @@
 #pragma once
 
-#include <algorithm>
-#include <tao/pegtl.hpp>
-#include <utility>
-
+#include "policy/lexical_grammar.h"
 #include "policy/script_builder.h"
 
 /// The supported subset of the nftables language. Every token skips the white space before it.
 /// Actions have side effects, so no production backtracks over one: once its first token has
-/// matched, it succeeds or throws.
+/// matched, it succeeds or throws. Recover continues with the next statement.
 namespace flowring::policy::grammar {
 
-using namespace tao::pegtl;
 using Builder = ScriptBuilder;
-
-/// Makes a string literal usable as a template argument.
-template <std::size_t kSize>
-struct StringLiteral {
-  constexpr StringLiteral(const char (&text)[kSize]) { std::copy_n(text, kSize, characters); }
-  char characters[kSize]{};
-};
-template <StringLiteral kText, std::size_t... kIndexes>
-string<kText.characters[kIndexes]...> expand_text(std::index_sequence<kIndexes...>);
-template <StringLiteral kText>
-using ExactText =
-    decltype(expand_text<kText>(std::make_index_sequence<sizeof kText.characters - 1>()));
-
-// White space. As in nft, a line that holds only a comment does not end a continued statement.
-struct Comment : seq<one<'#'>, star<not_one<'\r', '\n'>>> {};
-struct Continuation : seq<one<'\\'>, eol, star<star<blank>, Comment, eol>> {};
-struct Skip : seq<star<blank>, star<at<one<'#', '\\'>>, sor<Comment, Continuation>, star<blank>>> {
-};
-struct SkipLines : seq<Skip, star<eol, Skip>> {};
 
 /// Matches `Rules` and passes their text to the ScriptBuilder member function `kAction`.
 template <auto kAction, typename... Rules>
@@ -47,8 +24,6 @@ template <typename Rule>
 struct Require : sor<Rule, seq<Skip, UnexpectedWord<Rule>>> {};
 
 // Tokens.
-struct WordCharacter : sor<alnum, one<'_', '-', '.', '/'>> {};
-struct Word : seq<identifier_first, star<WordCharacter>> {};
 template <StringLiteral kText>
 struct Keyword : seq<Skip, ExactText<kText>, not_at<WordCharacter>> {};
 
@@ -56,7 +31,6 @@ template <char kCharacter>
 struct Punctuation : seq<Skip, one<kCharacter>> {
   static inline const std::string kError = std::string("expected '") + kCharacter + "'";
 };
-struct StringContent : star<not_one<'"', '\r', '\n'>> {};
 template <typename Content>
 struct Quoted : seq<Punctuation<'"'>, Content, Require<Punctuation<'"'>>> {};
 template <auto kAction>
@@ -67,29 +41,121 @@ struct Number : seq<Skip, plus<digit>, not_at<WordCharacter>> {
   static constexpr auto kError = "expected a number";
 };
 
+// Error recovery.
+struct Terminator : sor<one<';', '}'>, eolf> {};
+
+/// Any text up to the end of the statement. Counts braces, because recursion would have no bound.
+struct StatementRemainder : success {
+  template <typename Input>
+  static bool match(Input& input) {
+    for (std::size_t depth = 0; !input.empty() && (depth != 0 || !parse<at<Terminator>>(input));) {
+      depth += input.peek_char() == '{' ? 1 : 0;
+      depth -= input.peek_char() == '}' ? 1 : 0;
+      parse<OpaqueText>(input);
+    }
+    return true;
+  }
+};
+
+/// Finds the sets that an unsupported statement changes.
+struct SetUpdates : star<sor<seq<sor<ExactText<"add">, ExactText<"update">, ExactText<"delete">>,
+                                 Punctuation<'@'>, Capture<&Builder::mark_dynamic_set, Word>>,
+                             OpaqueText>> {};
+
+/// Matches `Rules`. If they throw, matches the whole statement instead, and passes the error and
+/// the statement to the ScriptBuilder member function `kHandler`.
+template <auto kHandler, typename... Rules>
+struct Recover : seq<Rules...> {
+  template <apply_mode kApplyMode, rewind_mode, template <typename...> class Action,
+            template <typename...> class Control, typename Input>
+  static bool match(Input& input, Builder& builder) {
+    const auto start = input.iterator();
+    try {
+      return Control<seq<Rules...>>::template match<kApplyMode, rewind_mode::required, Action,
+                                                    Control>(input, builder);
+    } catch (const LimitError&) {
+      throw;
+    } catch (const PolicyError& error) {
+      input.iterator() = start;
+      StatementRemainder::match(input);
+      Input statement(start.data, input.current(), "");
+      parse<SetUpdates, Action>(statement, builder);
+      builder.discard_statement();
+      (builder.*kHandler)(error.get_messages().front(),
+                          {{start.data, input.current()}, start.line});
+      return true;
+    }
+  }
+};
+
 // Annotations, which affect no verdict.
 struct CommentText : sor<Quoted<StringContent>, seq<Skip, Word>> {
   static constexpr auto kError = "expected a string in straight double quotes";
 };
 struct CommentOption : seq<Keyword<"comment">, Require<CommentText>> {};
-struct Counter
-    : seq<Keyword<"counter">, star<sor<Keyword<"packets">, Keyword<"bytes">>, Require<Number>>> {};
+struct CounterValue : seq<sor<Keyword<"packets">, Keyword<"bytes">>, Require<Number>> {};
+struct Counter : seq<Keyword<"counter">, star<CounterValue>> {};
+struct NamedCounter
+    : seq<Keyword<"counter">, Keyword<"name">, Require<Name<&Builder::add_counter_reference>>> {};
+struct Argument : sor<Quoted<StringContent>, seq<Skip, opt<one<'$', '@'>>, plus<WordCharacter>>> {
+  static constexpr auto kError = "expected an argument";
+};
+struct LogOption : sor<seq<sor<Keyword<"prefix">, Keyword<"level">, Keyword<"group">,
+                               Keyword<"snaplen">, Keyword<"queue-threshold">>,
+                           Require<Argument>>,
+                       seq<Keyword<"flags">, opt<sor<Keyword<"tcp">, Keyword<"ip">>>,
+                           list<Require<Argument>, Punctuation<','>>>> {};
+struct Log : seq<Apply<&Builder::add_log_warning, Keyword<"log">>, star<LogOption>> {};
+struct RateLimit
+    : seq<Apply<&Builder::set_rate_limit, Keyword<"limit">>,
+          opt<Keyword<"rate">, opt<Keyword<"over">>, Skip, plus<digit>, Skip, star<alpha>,
+              Punctuation<'/'>, Argument, opt<Keyword<"burst">, Number, Argument>>> {};
+struct FlowOffload : Apply<&Builder::add_offload_warning, Keyword<"flow">,
+                           sor<Keyword<"add">, Keyword<"offload">>, Require<Argument>> {};
+struct Annotation : sor<NamedCounter, Counter, Log, RateLimit, FlowOffload> {};
 
 // Expressions.
-struct Ipv6Literal : seq<star<xdigit>, one<':'>, star<sor<alnum, one<':', '.'>>>> {};
+/// Has two colons, and ends in no single one, unlike the key of `22: accept`.
+struct Ipv6Literal : seq<at<rep<2, star<xdigit>, one<':'>>>,
+                         plus<sor<alnum, one<'.'>, two<':'>, seq<one<':'>, at<alnum>>>>> {};
 struct NumericLiteral : seq<opt<one<'-'>>, digit, star<sor<alnum, one<'.'>>>> {};
 struct Value
     : sor<Apply<&Builder::push_literal, sor<Ipv6Literal, NumericLiteral, seq<Word, opt<one<'*'>>>>>,
           Apply<&Builder::push_variable, one<'$'>, Word>,
+          Apply<&Builder::push_stored_set, one<'$'>, plus<digit>>,
           Quoted<Capture<&Builder::push_literal, StringContent>>,
           seq<Punctuation<'['>, Apply<&Builder::push_literal, Ipv6Literal>,
               Require<Punctuation<']'>>>> {
   static constexpr auto kError = "expected a value";
 };
-struct Element : seq<Value, opt<sor<Apply<&Builder::reduce_prefix, one<'/'>, Require<Value>>,
-                                    Apply<&Builder::reduce_range, one<'-'>, Require<Value>>>>> {};
+struct Element
+    : sor<Apply<&Builder::push_prefix, sor<Ipv6Literal, NumericLiteral>, one<'/'>, NumericLiteral>,
+          seq<Value, opt<sor<Apply<&Builder::reduce_prefix, one<'/'>, Require<Value>>,
+                             Apply<&Builder::reduce_range, one<'-'>, Require<Value>>>>>> {
+  static constexpr auto kError = Value::kError;
+};
+struct Concatenation
+    : seq<Element, star<Apply<&Builder::reduce_concatenation, one<'.'>, Require<Element>>>> {};
+struct SimpleVerdict
+    : sor<Keyword<"accept">, Keyword<"drop">, Keyword<"return">, Keyword<"continue">> {};
+struct ChainVerdict : sor<Keyword<"jump">, Keyword<"goto">> {};
+struct ChainName : seq<Value> {
+  static constexpr auto kError = "expected the name of a chain";
+};
+struct Verdict : sor<Apply<&Builder::push_verdict, SimpleVerdict>,
+                     Apply<&Builder::reduce_chain_verdict, ChainVerdict, Require<ChainName>>> {
+  static constexpr auto kError = "expected accept, drop, jump, goto, return or continue";
+};
 struct AnonymousSet;
-struct SetMember : seq<sor<AnonymousSet, Element>, star<sor<Counter, CommentOption>>, SkipLines> {};
+struct ElementOptions : star<sor<Counter, CommentOption>> {};
+/// Only a verdict is supported, but a variable for an ignored chain may have any value.
+struct MappedValue : sor<Verdict, Concatenation> {
+  static constexpr auto kError = Verdict::kError;
+};
+struct SetMember
+    : seq<sor<AnonymousSet, Concatenation>, ElementOptions,
+          opt<Apply<&Builder::reduce_mapping, one<':'>, Require<MappedValue>>, ElementOptions>,
+          SkipLines> {};
 struct SetEnd : one<'}'> {
   static constexpr auto kError = "unsupported in a set: expected a value, ',' or '}'";
 };
@@ -98,11 +164,11 @@ struct AnonymousSet
     : Apply<&Builder::reduce_anonymous_set, Capture<&Builder::begin_anonymous_set, one<'{'>>,
             SkipLines, opt<list_tail<SetMember, SetComma>>, Require<SetEnd>> {};
 struct FlagList
-    : seq<Element, star<Apply<&Builder::reduce_flag_list, one<',', '|'>, Require<Value>>>> {};
+    : seq<Concatenation, star<Apply<&Builder::reduce_flag_list, one<',', '|'>, Require<Value>>>> {};
 struct Operand : sor<AnonymousSet, Apply<&Builder::push_set_reference, one<'@'>, Word>,
-                     seq<not_at<sor<Keyword<"vmap">, Keyword<"map">, Keyword<"set">>>, FlagList>> {
+                     seq<not_at<sor<Keyword<"map">, Keyword<"set">>>, FlagList>> {
   static constexpr auto kError =
-      "expected a value or a set: maps, concatenations, masks and assignments are unsupported";
+      "expected a value or a set: data maps, masks and assignments are unsupported";
 };
 
 // Rules.
@@ -110,39 +176,59 @@ struct UnqualifiedMetaKey
     : seq<one<'i', 'o'>, ExactText<"if">, opt<sor<ExactText<"name">, ExactText<"group">>>,
           not_at<WordCharacter>> {};
 struct SelectorName
-    : sor<Apply<&Builder::begin_meta_match, UnqualifiedMetaKey>,
-          seq<Apply<&Builder::save_name, Word>, Apply<&Builder::begin_match, opt<Word>>>> {
+    : sor<Apply<&Builder::add_meta_selector, UnqualifiedMetaKey>,
+          seq<Apply<&Builder::save_name, Word>, Apply<&Builder::add_selector, opt<Word>>>> {
   static constexpr auto kError = "expected a packet field";
 };
-struct Comparison : sor<seq<one<'!', '<', '>'>, opt<one<'='>>>, two<'='>, Keyword<"eq">,
-                        Keyword<"ne">, Keyword<"lt">, Keyword<"le">, Keyword<"gt">, Keyword<"ge">> {
-};
-struct Verdict : sor<Keyword<"accept">, Keyword<"drop">> {};
+struct FurtherSelectors : star<Punctuation<'.'>, Require<SelectorName>> {};
+struct Comparison
+    : sor<seq<one<'!', '<', '>'>, opt<one<'='>>>, two<'='>, Keyword<"eq">, Keyword<"ne">,
+          Keyword<"lt">, Keyword<"le">, Keyword<"gt">, Keyword<"ge">, Keyword<"vmap">> {};
 struct MatchStatement
-    : Apply<&Builder::add_match, not_at<sor<Verdict, Keyword<"comment">>>, SelectorName,
-            opt<Apply<&Builder::set_operator, Comparison>>, Require<Operand>> {};
-struct RuleBody : Apply<&Builder::add_rule, at<Word>, star<sor<Counter, MatchStatement>>,
-                        opt<Apply<&Builder::set_verdict, Verdict>>, opt<CommentOption>> {
-  static constexpr auto kError = "expected a rule";
+    : Apply<&Builder::add_match,
+            not_at<sor<SimpleVerdict, ChainVerdict, Keyword<"reject">, Keyword<"comment">>>,
+            SelectorName, FurtherSelectors, opt<Apply<&Builder::set_operator, Comparison>>,
+            Require<Operand>> {};
+struct RejectReply
+    : sor<seq<Apply<&Builder::set_reject_protocol, Keyword<"tcp">, at<Keyword<"reset">>>, Argument>,
+          seq<Apply<&Builder::set_reject_protocol,
+                    sor<Keyword<"icmp">, Keyword<"icmpv6">, Keyword<"icmpx">>>,
+              opt<Keyword<"type">>, Require<Argument>>> {
+  static constexpr auto kError = "expected icmp, icmpv6, icmpx or 'tcp reset'";
 };
+struct Reject : seq<Apply<&Builder::push_reject, Keyword<"reject">>,
+                    opt<Keyword<"with">, Require<RejectReply>>> {};
+struct StatementEnd : seq<Skip, at<Terminator>> {
+  static constexpr auto kError = "unsupported here: expected the end of the statement";
+};
+struct RuleStart : at<Word> {
+  static constexpr auto kError = "unsupported in a chain: expected a rule";
+};
+struct RuleBody
+    : Recover<&Builder::add_rule_error,
+              Apply<&Builder::set_rule_source, Require<RuleStart>,
+                    star<Skip, sor<Annotation, MatchStatement>>,
+                    opt<Apply<&Builder::set_verdict, sor<Verdict, Reject>>>, opt<CommentOption>>,
+              Capture<&Builder::add_rule, Require<StatementEnd>>> {};
 
 // Statement lists.
 struct Define : seq<Keyword<"define">, Require<Name<&Builder::save_name>>,
                     Require<Punctuation<'='>>, Apply<&Builder::define_variable, Require<Operand>>> {
 };
+struct ExpandedInclude : failure {
+  static constexpr auto kError = "only the flowring command reads files: load the policy with it";
+};
+struct Include : seq<at<Keyword<"include">>, Require<ExpandedInclude>> {};
 struct Separator : seq<Skip, sor<one<';'>, eol>> {};
-struct StatementEnd : seq<Skip, at<sor<one<';', '}'>, eolf>>> {
-  static constexpr auto kError = "unsupported here: expected the end of the statement";
-};
-template <typename Statement>
-struct Statements : star<sor<Separator, seq<sor<Define, Statement>, Require<StatementEnd>>>> {};
-template <typename Statement>
-struct BlockEnd : Punctuation<'}'> {
-  static constexpr auto kError = Statement::kError;
-};
-template <typename Statement>
-struct Block : seq<Apply<&Builder::open_scope, one<'{'>>, Statements<sor<CommentOption, Statement>>,
-                   Apply<&Builder::close_scope, Require<BlockEnd<Statement>>>> {};
+template <typename Statement, auto kHandler = &Builder::add_error>
+struct Statements
+    : star<sor<Separator,
+               seq<not_at<StatementEnd>,
+                   Recover<kHandler, sor<Define, Include, Statement>, Require<StatementEnd>>>>> {};
+template <typename Statement, auto kHandler = &Builder::add_error>
+struct Block : seq<Apply<&Builder::open_scope, one<'{'>>,
+                   Statements<sor<CommentOption, Require<Statement>>, kHandler>,
+                   Apply<&Builder::close_scope, opt<one<'}'>>>> {};
 
 // Chains.
 struct Hook : seq<Keyword<"hook">, Require<Name<&Builder::set_chain_hook>>> {
@@ -152,62 +238,99 @@ struct Priority : seq<Keyword<"priority">, Apply<&Builder::check_chain_priority,
                       opt<Skip, one<'+', '-'>, Require<Number>>> {
   static constexpr auto kError = "expected priority";
 };
+/// A chain within a chain is no rule, whose error an input chain would hide.
 struct ChainStatement
     : sor<seq<Keyword<"type">, Require<Name<&Builder::save_name>>, Require<Hook>,
               Require<Priority>>,
-          seq<Keyword<"policy">, Apply<&Builder::set_chain_policy, Require<Value>>>, RuleBody> {
+          seq<Keyword<"policy">, Apply<&Builder::set_chain_policy, Require<Value>>>,
+          seq<not_at<sor<Keyword<"chain">, Keyword<"table">>>, RuleBody>> {
   static constexpr auto kError = "unsupported in a chain: expected a rule or '}'";
 };
 struct Chain : seq<Require<Name<&Builder::declare_chain>>, opt<Block<ChainStatement>>> {};
 
-// Named sets. `size`, `policy` and the flags only select a representation in the kernel.
+// Named sets and maps. `size`, `policy` and the flags only select a representation in the kernel.
 struct SetFlag : sor<Keyword<"interval">, Keyword<"constant">> {
   static constexpr auto kError = "unsupported set flag: expected interval or constant";
 };
-struct SetStatement
-    : sor<seq<Keyword<"type">, Require<Name<&Builder::set_type_by_name>>>,
-          seq<Keyword<"typeof">, Apply<&Builder::set_type_by_selector, Require<SelectorName>>>,
-          seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
-          seq<Keyword<"elements">, Require<Punctuation<'='>>,
-              Apply<&Builder::add_elements, Require<Operand>>>,
-          seq<Keyword<"size">, Require<Number>>,
-          seq<Keyword<"policy">, sor<Keyword<"performance">, Keyword<"memory">>>,
-          Keyword<"auto-merge">, Counter> {
+struct MappedType : Apply<&Builder::set_verdict_type, Keyword<"verdict">> {
+  static constexpr auto kError = "unsupported map: expected verdict";
+};
+struct SetType
+    : sor<seq<Keyword<"type">, Apply<&Builder::assign_set_types,
+                                     list<Require<Name<&Builder::add_type>>, Punctuation<'.'>>>>,
+          seq<Keyword<"typeof">,
+              Apply<&Builder::assign_set_types, Require<SelectorName>, FurtherSelectors>>> {};
+struct SetStatement : sor<seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
+                          seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
+                          Apply<&Builder::add_elements, Keyword<"elements">,
+                                Require<Punctuation<'='>>, Require<Operand>>,
+                          seq<Keyword<"size">, Require<Number>>,
+                          seq<Keyword<"policy">, sor<Keyword<"performance">, Keyword<"memory">>>,
+                          Keyword<"auto-merge">, Counter> {
   static constexpr auto kError =
       "unsupported in a named set: expected type, flags, elements or '}'";
 };
-struct NamedSet : seq<Require<Name<&Builder::declare_set>>, opt<Block<SetStatement>>> {};
+struct SetKeyword : sor<Keyword<"set">, Keyword<"map">> {};
+struct NamedSet
+    : seq<Require<Name<&Builder::declare_set>>, opt<Block<SetStatement, &Builder::add_set_error>>> {
+};
 
 // Tables and commands.
-struct TableStatement : sor<seq<Keyword<"chain">, Chain>, seq<Keyword<"set">, NamedSet>> {
-  static constexpr auto kError = "unsupported in a table: expected chain, set or '}'";
+struct CounterStatement : plus<CounterValue> {
+  static constexpr auto kError = "unsupported in a counter: expected packets, bytes or '}'";
+};
+struct CounterObject : seq<Require<Name<&Builder::declare_counter>>,
+                           sor<Block<CounterStatement>, star<CounterValue>>> {};
+/// Has an effect only through a rule, which then gets its own error or warning.
+struct IgnoredObject : seq<sor<Keyword<"flowtable">, Keyword<"ct">, Keyword<"limit">,
+                               Keyword<"quota">, Keyword<"synproxy">, Keyword<"secmark">>,
+                           StatementRemainder> {};
+/// `Parent` names the table in a command.
+template <typename Parent>
+struct TableObject : sor<seq<Keyword<"chain">, Parent, Chain>, seq<SetKeyword, Parent, NamedSet>,
+                         seq<Keyword<"counter">, Parent, CounterObject>, IgnoredObject> {
+  static constexpr auto kError = "unsupported in a table: expected chain, set, map, counter or '}'";
 };
 struct Family : sor<Keyword<"inet">, Keyword<"ip">, Keyword<"ip6">, Keyword<"arp">,
                     Keyword<"bridge">, Keyword<"netdev">> {};
 template <auto kAction>
 struct TableName : seq<Apply<&Builder::set_family, opt<Family>>, Require<Name<kAction>>> {};
 struct ParentTable : TableName<&Builder::select_table> {};
-struct AddedObject
-    : sor<seq<Keyword<"table">, TableName<&Builder::declare_table>, opt<Block<TableStatement>>>,
-          seq<Keyword<"chain">, ParentTable, Chain>, seq<Keyword<"set">, ParentTable, NamedSet>,
-          seq<Keyword<"rule">, ParentTable, Require<Name<&Builder::select_chain>>,
-              Require<RuleBody>>,
-          seq<Keyword<"element">, ParentTable, Require<Name<&Builder::select_set>>,
-              Apply<&Builder::add_elements, Require<Operand>>>> {
-  static constexpr auto kError = "unsupported object: expected table, chain, rule, set or element";
+struct RuleCommand
+    : seq<Keyword<"rule">, ParentTable, Require<Name<&Builder::select_chain>>, RuleBody> {};
+struct AddedObject : sor<seq<Keyword<"table">, TableName<&Builder::declare_table>,
+                             opt<Block<TableObject<success>>>>,
+                         TableObject<ParentTable>, RuleCommand> {
+  static constexpr auto kError =
+      "unsupported object: expected table, chain, rule, set, map, element or counter";
 };
 struct FlushedObject : sor<Apply<&Builder::flush_ruleset, Keyword<"ruleset">>,
-                           seq<Keyword<"table">, TableName<&Builder::flush_table>>> {
-  static constexpr auto kError = "unsupported object: expected ruleset or table";
+                           seq<Keyword<"table">, TableName<&Builder::flush_table>>,
+                           seq<Keyword<"chain">, ParentTable, Require<Name<&Builder::flush_chain>>>,
+                           seq<SetKeyword, ParentTable, Require<Name<&Builder::flush_set>>>> {
+  static constexpr auto kError = "unsupported object: expected ruleset, table, chain, set or map";
 };
-struct Command : sor<AddedObject, seq<Keyword<"add">, Require<AddedObject>>,
+struct Command : sor<Apply<&Builder::add_elements, opt<Keyword<"add">>, Keyword<"element">,
+                           ParentTable, Require<Name<&Builder::select_set>>, Require<Operand>>,
+                     AddedObject, seq<Keyword<"add">, Require<AddedObject>>,
+                     seq<Apply<&Builder::begin_insertion, Keyword<"insert">, at<Keyword<"rule">>>,
+                         RuleCommand>,
                      seq<Keyword<"flush">, Require<FlushedObject>>,
                      seq<sor<Keyword<"delete">, Keyword<"destroy">>, Keyword<"table">,
-                         TableName<&Builder::delete_table>>> {};
-struct FileEnd : seq<Skip, eof> {
-  static constexpr auto kError = "unsupported command: expected table, define, add or flush";
+                         TableName<&Builder::delete_table>>> {
+  static constexpr auto kError =
+      "unsupported command: expected table, define, add, insert or flush";
 };
-struct File : seq<opt<utf8::bom>, Statements<Command>, Require<FileEnd>> {};
+struct File
+    : seq<opt<utf8::bom>,
+          list<Statements<Require<Command>>, Apply<&Builder::report_stray_brace, one<'}'>>>> {};
+
+/// The input of `flowring policy add` and `flowring policy delete`.
+struct ListedElement : seq<Require<Element>, opt<Punctuation<','>>> {};
+struct ElementFile
+    : seq<opt<utf8::bom>,
+          Capture<&Builder::reduce_anonymous_set, Capture<&Builder::begin_anonymous_set>, SkipLines,
+                  until<eof, ListedElement, SkipLines>>> {};
 
 /// The longest prefix that is UTF-8 text with LF or CRLF line endings.
 struct ValidText : star<sor<eol, utf8::not_one<U'\0', U'\r'>>> {};

@@ -4,8 +4,7 @@
 
 namespace flowring::policy {
 
-IntervalSet::IntervalSet(const Intervals& intervals)
-    : intervals_(intervals.begin(), intervals.end()) {
+IntervalSet::IntervalSet(Intervals intervals) : intervals_(std::move(intervals)) {
   if (intervals_.empty()) {
     return;
   }
@@ -41,10 +40,13 @@ IntervalSet IntervalSet::compute_complement(FieldValue max_value) const {
   if (!contains(max_value)) {
     gaps.push_back({next_value, max_value});
   }
-  return IntervalSet(gaps);
+  return IntervalSet(std::move(gaps));
 }
 
 void IntervalSet::intersect_with(const IntervalSet& other) {
+  if (other.is_universal()) {
+    return;
+  }
   Intervals intersection;
   auto left = intervals_.cbegin();
   auto right = other.intervals_.cbegin();

@@ -1,6 +1,14 @@
 #pragma once
 
+// GCC 12 wrongly reports an overread in the move constructor of small_vector.
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wstringop-overread"
+#endif
 #include <boost/container/small_vector.hpp>
+#pragma GCC diagnostic pop
+
+#include <compare>
 
 namespace flowring::policy {
 
@@ -18,7 +26,7 @@ struct Interval {
   FieldValue first;
   FieldValue last;
 
-  bool operator==(const Interval&) const = default;
+  auto operator<=>(const Interval&) const = default;
 };
 
 /// Most fields of a rule are one interval, which then needs no allocation.
@@ -31,10 +39,11 @@ class IntervalSet {
   IntervalSet() : IntervalSet(0, kMaxFieldValue) {}
   IntervalSet(FieldValue first, FieldValue last) : intervals_{{first, last}} {}
   /// The union of `intervals`, which may be in any order.
-  explicit IntervalSet(const Intervals& intervals);
+  explicit IntervalSet(Intervals intervals);
 
   const Intervals& get_intervals() const { return intervals_; }
   bool is_empty() const { return intervals_.empty(); }
+  bool is_universal() const { return !is_empty() && intervals_[0] == Interval{0, kMaxFieldValue}; }
   bool contains(FieldValue first, FieldValue last) const;
   bool contains(FieldValue value) const { return contains(value, value); }
 

@@ -45,17 +45,25 @@ void check_encoding(std::string_view text) {
   }
 }
 
-}  // namespace
-
-Script parse_script(std::string_view text) {
-  check_limit({"policy", 1}, "byte_count", text.size(), kMaxPolicyBytes);
+template <typename Root>
+Script parse_text(std::string_view text, ErrorList& errors) {
   check_encoding(text);
   Script script;
-  ScriptBuilder builder(script);
+  ScriptBuilder builder(script, errors);
   Input input(text.data(), text.size(), "");
-  pegtl::parse<grammar::File, Action>(input, builder);
+  pegtl::parse<Root, Action>(input, builder);
   script.line_count = input.line() - (text.ends_with('\n') ? 1 : 0);
   return script;
+}
+
+}  // namespace
+
+Script parse_script(std::string_view text, ErrorList& errors) {
+  return parse_text<grammar::File>(text, errors);
+}
+
+Script parse_element_list(std::string_view text, ErrorList& errors) {
+  return parse_text<grammar::ElementFile>(text, errors);
 }
 
 }  // namespace flowring::policy

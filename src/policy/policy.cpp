@@ -24,31 +24,35 @@ struct EstablishedHandling {
 };
 
 bool is_unconditional_except_state(const Rule& rule) {
-  return !rule.tests_fields(policy::kSourceAddress, policy::kProtocol) && !rule.tests_devices();
+  return !rule.tests_fields(policy::kSourceAddress, policy::kProtocol) && !rule.tests_devices() &&
+         rule.set_tests.empty();
 }
 
 EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::size_t family_index) {
   bool can_drop = false;
   bool has_conditional_rule = false;
-  bool is_remainder_accepted = ruleset.is_accepted_by_default[family_index];
-  std::uint32_t rule_index = 0;
-  for (; rule_index < ruleset.rules.size(); ++rule_index) {
-    const Rule& rule = ruleset.rules[rule_index];
+  PolicyMatch remainder{ruleset.is_accepted_by_default[family_index],
+                        static_cast<std::uint32_t>(ruleset.sources.size())};
+  for (std::size_t index = 0; index < ruleset.rules.size();) {
+    const Rule& rule = ruleset.rules[index++];
     if (!rule.applies_to_family(policy::kAddressFamilies[family_index]) ||
         !rule.fields[policy::kState].contains(static_cast<unsigned>(TrackingState::kEstablished))) {
       continue;
     }
-    if (is_unconditional_except_state(rule)) {
-      is_remainder_accepted = *rule.is_accepted;
+    if (!is_unconditional_except_state(rule)) {
+      can_drop = can_drop || rule.is_accepted == false || rule.next_index != 0;
+      has_conditional_rule = true;
+    } else if (rule.next_index != 0) {
+      index = rule.next_index;
+    } else {
+      remainder = {rule.is_accepted == true, rule.source_index};
       break;
     }
-    can_drop = can_drop || !*rule.is_accepted;
-    has_conditional_rule = true;
   }
-  if (!is_remainder_accepted) {
+  if (!remainder.is_accepted) {
     return {std::nullopt, true};
   }
-  return {rule_index, can_drop, has_conditional_rule};
+  return {remainder.rule_index, can_drop, has_conditional_rule};
 }
 
 /// Appends a rule's text as one line: each continuation, with its comment lines, becomes a space.
@@ -83,7 +87,8 @@ Policy::Policy(const Ruleset& ruleset)
     : classifiers_(std::make_unique<const Classifiers>(ruleset)), warnings_(ruleset.warnings) {
   constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
   is_small_ =
-      ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes;
+      ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes &&
+      std::ranges::all_of(ruleset.rules, [](const Rule& rule) { return rule.set_tests.empty(); });
   const auto ipv4 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv4Address>);
   const auto ipv6 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv6Address>);
   can_drop_established_ = ipv4.can_drop || ipv6.can_drop;
@@ -96,12 +101,16 @@ Policy::Policy(const Ruleset& ruleset)
         earlier != later || ipv4.has_conditional_rule || ipv6.has_conditional_rule;
   }
 
-  rule_sources_.reserve(ruleset.rules.size());
-  for (const Rule& rule : ruleset.rules) {
+  rule_sources_.reserve(ruleset.sources.size());
+  for (const policy::Token& source : ruleset.sources) {
+    const auto [file, line] = ruleset.line_map.find_position(source.line);
+    if (files_.empty() || files_.back() != file) {
+      files_.emplace_back(file);
+    }
     const std::size_t offset = rule_texts_.size();
-    append_joined_lines(rule.source.text, rule_texts_);
-    rule_sources_.push_back({static_cast<std::uint32_t>(rule.source.line),
-                             static_cast<std::uint32_t>(offset),
+    append_joined_lines(source.text, rule_texts_);
+    rule_sources_.push_back({static_cast<std::uint32_t>(files_.size() - 1),
+                             static_cast<std::uint32_t>(line), static_cast<std::uint32_t>(offset),
                              static_cast<std::uint32_t>(rule_texts_.size() - offset)});
   }
   rule_texts_.shrink_to_fit();
@@ -121,6 +130,10 @@ std::size_t Policy::get_rule_line(std::uint32_t rule_index) const {
   return rule_sources_.at(rule_index).line;
 }
 
+std::string_view Policy::get_rule_file(std::uint32_t rule_index) const {
+  return files_[rule_sources_.at(rule_index).file_index];
+}
+
 std::string_view Policy::get_rule_text(std::uint32_t rule_index) const {
   const RuleSource& source = rule_sources_.at(rule_index);
   return std::string_view(rule_texts_).substr(source.text_offset, source.text_length);
@@ -138,30 +151,41 @@ void Policy::prefetch_classifier() const {
   }
 }
 
-std::shared_ptr<const Policy> compile_policy(std::string_view text) {
-  return std::make_shared<const Policy>(policy::parse_ruleset(text));
+std::shared_ptr<const Policy> compile_policy(std::string_view text, const StoredSets& sets) {
+  return std::make_shared<const Policy>(policy::parse_ruleset(text, sets));
 }
 
 struct policy::ParsedText {
-  explicit ParsedText(std::string_view source_text) : text(source_text) {}
+  ParsedText(std::string_view source_text, StoredSets stored_sets)
+      : text(source_text), sets(std::move(stored_sets)) {}
 
   std::string text;
-  Ruleset ruleset = parse_ruleset(text);
+  StoredSets sets;
+  Ruleset ruleset = parse_ruleset(text, sets);
 };
 
-PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text) {
+PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text,
+                                   const StoredSets& sets) {
   constexpr std::size_t kMinRuleCountRatio = 4;
   PolicyChange change;
-  change.source = std::make_shared<const policy::ParsedText>(text);
+  change.source = std::make_shared<const policy::ParsedText>(text, sets);
   const Ruleset& ruleset = change.source->ruleset;
   change.policy = std::make_shared<const Policy>(ruleset);
   if (!previous.source) {
     return change;
   }
-  const Ruleset filter = make_retention_filter(previous.source->ruleset, ruleset);
+  std::optional<Ruleset> filter;
+  if (text == previous.source->text) {
+    filter = policy::make_element_filter(previous.source->sets, sets);
+  }
+  change.retains_matches = filter.has_value();
+  if (!filter) {
+    filter = make_retention_filter(previous.source->ruleset, ruleset);
+  }
   try {
-    if (filter.rules.size() * kMinRuleCountRatio <= ruleset.rules.size()) {
-      change.retention_filter = std::make_shared<const Policy>(filter);
+    if (change.retains_matches ||
+        filter->rules.size() * kMinRuleCountRatio <= ruleset.rules.size()) {
+      change.retention_filter = std::make_shared<const Policy>(*filter);
     }
   } catch (const PolicyError&) {
     // The sets of two policies together can exceed the memory limit of one.

@@ -4,18 +4,16 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/device_path.h"
 #include "flowring/descriptor.h"
+#include "policy/policy_error.h"
+#include "policy/stored_set.h"
 
 namespace flowring {
-
-/// The largest policy text that compile_policy() accepts.
-inline constexpr std::size_t kMaxPolicyBytes = std::size_t{1} << 20U;
 
 /// The value of `ct state`.
 enum class TrackingState : std::uint8_t { kNew, kEstablished, kRelated, kInvalid, kUntracked };
@@ -39,21 +37,10 @@ struct PolicyQuery {
 
 struct PolicyMatch {
   bool is_accepted;
-  /// The first matching rule, or Policy::get_rule_count() for the chain's default verdict.
+  /// The deciding rule, or Policy::get_rule_count() for a chain's default verdict.
   std::uint32_t rule_index;
 
   bool operator==(const PolicyMatch&) const = default;
-};
-
-/// Invalid or unsupported policy text. what() is `line N: 'construct': reason`.
-class PolicyError : public std::runtime_error {
- public:
-  PolicyError(std::size_t line, std::string_view construct, std::string_view reason);
-
-  std::size_t get_line() const { return line_; }
-
- private:
-  std::size_t line_;
 };
 
 namespace policy {
@@ -74,6 +61,8 @@ class Policy {
   std::uint32_t get_rule_count() const { return static_cast<std::uint32_t>(rule_sources_.size()); }
   /// `rule_index` must be less than get_rule_count().
   std::size_t get_rule_line(std::uint32_t rule_index) const;
+  /// The path of an included file, or empty for the main file.
+  std::string_view get_rule_file(std::uint32_t rule_index) const;
   std::string_view get_rule_text(std::uint32_t rule_index) const;
 
   /// The first rule, or the default, that accepts every established packet that reaches it.
@@ -90,12 +79,14 @@ class Policy {
   bool reaches_established_rule(PolicyQuery<Address> query) const {
     query.state = TrackingState::kEstablished;
     query.device_path = nullptr;
-    return !filters_established_ || evaluate(query).rule_index == established_rule_index_;
+    return !filters_established_ ||
+           (established_rule_index_ &&
+            evaluate(query) == PolicyMatch{true, *established_rule_index_});
   }
 
   /// Valid constructs whose effect the author may not expect, for display to the operator.
-  const std::vector<std::string>& get_warnings() const { return warnings_; }
-  /// The heap memory of the lookup structures.
+  const std::vector<PolicyMessage>& get_warnings() const { return warnings_; }
+  /// The heap memory of the lookup structures, without that of large sets.
   std::size_t get_classifier_bytes() const;
   /// Loads them into the cache, unless they are far too large for it. That is several times as fast
   /// as the dependent cache misses of a long series of evaluate() calls.
@@ -106,6 +97,7 @@ class Policy {
  private:
   struct Classifiers;
   struct RuleSource {
+    std::uint32_t file_index;
     std::uint32_t line;
     std::uint32_t text_offset;
     std::uint32_t text_length;
@@ -118,24 +110,29 @@ class Policy {
   bool is_small_ = false;
   std::vector<RuleSource> rule_sources_;
   std::string rule_texts_;
-  std::vector<std::string> warnings_;
+  std::vector<std::string> files_;
+  std::vector<PolicyMessage> warnings_;
 };
 
 /// Compiles the nftables subset of docs/policy.md. Throws PolicyError. The result depends only on
-/// `text`: no file, name service or clock is read.
-std::shared_ptr<const Policy> compile_policy(std::string_view text);
+/// the arguments: no file, name service or clock is read.
+std::shared_ptr<const Policy> compile_policy(std::string_view text, const StoredSets& sets = {});
 
 struct PolicyChange {
   std::shared_ptr<const Policy> policy;
   /// If it and the previous policy accept a query, so does `policy`. It is nullptr unless it is
   /// much smaller than `policy`.
   std::shared_ptr<const Policy> retention_filter;
+  /// If so, the same rule decides in both policies what the filter accepts, in any state and in
+  /// both directions.
+  bool retains_matches = false;
   /// Saves the next change from parsing this text again.
   std::shared_ptr<const policy::ParsedText> source;
 };
 
 /// As compile_policy(), for a `text` that replaces `previous`, which is empty for a first policy.
-PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text);
+PolicyChange compile_policy_change(const PolicyChange& previous, std::string_view text,
+                                   const StoredSets& sets = {});
 
 /// The text of examples/mobile_core.nft, the policy of a cluster started without one.
 std::string_view get_example_policy_text();

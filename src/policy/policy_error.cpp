@@ -1,6 +1,6 @@
-#include <fmt/core.h>
+#include "policy/policy_error.h"
 
-#include "policy/policy.h"
+#include <fmt/core.h>
 
 namespace flowring {
 namespace {
@@ -11,7 +11,8 @@ constexpr std::size_t kMaxConstructLength = 80;
 /// which also exposes characters such as the no-break space.
 std::string abbreviate_construct(std::string_view construct) {
   const std::string_view start =
-      construct.substr(0, construct.find_first_of("\r\n")).substr(0, kMaxConstructLength);
+      construct.substr(0, std::min(kMaxConstructLength,
+                                   construct.substr(0, kMaxConstructLength).find_first_of("\r\n")));
   std::string result;
   for (const char character : start) {
     if (character == '\t' || (character >= ' ' && character <= '~')) {
@@ -23,11 +24,33 @@ std::string abbreviate_construct(std::string_view construct) {
   return start.size() < construct.size() ? result + "..." : result;
 }
 
+std::string format_messages(const std::vector<PolicyMessage>& messages,
+                            std::string_view main_file) {
+  std::string text;
+  for (const PolicyMessage& message : messages) {
+    text.append(text.empty() ? "" : "\n").append(message.format(main_file));
+  }
+  return text;
+}
+
 }  // namespace
 
-PolicyError::PolicyError(std::size_t line, std::string_view construct, std::string_view reason)
-    : std::runtime_error(
-          fmt::format("line {}: '{}': {}", line, abbreviate_construct(construct), reason)),
-      line_(line) {}
+std::string PolicyMessage::format(std::string_view main_file) const {
+  const std::string_view path = file.empty() ? main_file : file;
+  return fmt::format("{}{}{}{}", path, path.empty() ? "" : ": ",
+                     line == 0 ? "" : fmt::format("line {}: ", line), text);
+}
+
+PolicyMessage make_policy_message(std::size_t line, std::string_view construct,
+                                  std::string_view reason) {
+  return {{}, line, fmt::format("'{}': {}", abbreviate_construct(construct), reason)};
+}
+
+PolicyError::PolicyError(std::vector<PolicyMessage> messages)
+    : std::runtime_error(format_messages(messages, {})), messages_(std::move(messages)) {}
+
+std::string PolicyError::format(std::string_view main_file) const {
+  return format_messages(messages_, main_file);
+}
 
 }  // namespace flowring

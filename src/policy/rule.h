@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "policy/interval_set.h"
+#include "policy/policy.h"
 #include "policy/token.h"
 
 namespace flowring::policy {
@@ -44,19 +47,43 @@ constexpr PolicyMatch decode_result(std::uint32_t result) {
 /// The value of both port fields in a packet without a transport header.
 inline constexpr std::uint32_t kAbsentPort = 1U << 16U;
 
-/// Matches a packet if every field's value is in the corresponding set.
-struct Rule {
-  std::array<IntervalSet, kFieldCount> fields;
-  /// Empty for a rule without a verdict, which decides no packet.
-  std::optional<bool> is_accepted;
-  Token source;
+class SetIndex;
 
+/// Tests whether an address is in any of `sets`, which are too large for the classifier.
+struct SetTest {
+  Field field;
+  bool is_negated;
+  std::vector<std::shared_ptr<const SetIndex>> sets;
+
+  bool operator==(const SetTest& other) const;
+};
+
+/// Holds for a packet if every field's value is in the corresponding set, and every test passes.
+struct Condition {
+  std::array<IntervalSet, kFieldCount> fields;
+  std::vector<SetTest> set_tests;
+
+  void intersect_with(const Condition& other);
+  std::size_t count_values() const;
+  bool is_contradictory() const { return std::ranges::any_of(fields, &IntervalSet::is_empty); }
   /// True if any field from `first` to `last` excludes a value.
   bool tests_fields(Field first, Field last) const {
-    return !std::all_of(&fields[first], &fields[last] + 1,
-                        [](const IntervalSet& set) { return set.contains(0, kMaxFieldValue); });
+    return !std::ranges::all_of(&fields[first], &fields[last] + 1, &IntervalSet::is_universal);
   }
   bool tests_devices() const { return tests_fields(kInputName, kOutputGroup); }
+
+  bool operator==(const Condition&) const = default;
+};
+
+/// A written rule, or one of several that it expands to.
+struct Rule : Condition {
+  /// Empty for a rule without a verdict, which decides no packet.
+  std::optional<bool> is_accepted = {};
+  /// If not 0, a match decides nothing, and the search continues from this later rule.
+  std::uint32_t next_index = 0;
+  /// PolicyMatch::rule_index of the packets that it decides.
+  std::uint32_t source_index = 0;
+  Token source = {};
 
   bool applies_to_family(std::uint8_t family) const {
     return is_accepted.has_value() && fields[kFamily].contains(family);

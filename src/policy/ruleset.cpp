@@ -1,17 +1,15 @@
 #include "policy/ruleset.h"
 
 #include <fmt/core.h>
-#include <netinet/in.h>
 
 #include <algorithm>
 
-#include "policy/expression_evaluator.h"
-#include "policy/script.h"
+#include "policy/chain_flattener.h"
 
 namespace flowring::policy {
 namespace {
 
-constexpr std::size_t kMaxRuleWarningCount = 20;
+constexpr std::size_t kMaxWarningCount = 100;
 constexpr std::array<std::string_view, kAddressFamilies.size()> kFamilyNames{"IPv4", "IPv6"};
 
 IntervalSet get_table_families(std::string_view table_family) {
@@ -22,174 +20,183 @@ IntervalSet get_table_families(std::string_view table_family) {
   return {family, family};
 }
 
-bool is_icmp_selector(const Selector& selector) {
-  return selector.protocol == IPPROTO_ICMP || selector.protocol == IPPROTO_ICMPV6;
+bool has_effect(const ChainDeclaration& chain) {
+  return !chain.rules.empty() || !chain.rule_errors.empty() || !chain.is_accepted_by_default;
 }
 
-/// Whether nft derives a network or transport protocol context from `match`.
-bool sets_protocol_context(const Match& match) {
-  const Selector& selector = *match.selector;
-  if (selector.family != 0 || selector.protocol != 0) {
-    return true;
-  }
-  return (selector.field == kProtocol || selector.field == kFamily) &&
-         (match.comparison == Operator::kImplicit || match.comparison == Operator::kEqual) &&
-         (match.expression->kind == Expression::Kind::kLiteral ||
-          match.expression->kind == Expression::Kind::kSet);
-}
-
-void add_dependency(const Match& match, IntervalSet& field, const IntervalSet& required_values) {
-  field.intersect_with(required_values);
-  if (field.is_empty()) {
-    throw_error(match.source, "conflicts with the protocol of an earlier match or of the table");
-  }
-}
-
-/// Converts ICMP types or codes to values of the field kSourcePort.
-IntervalSet encode_icmp_values(const Selector& selector, const IntervalSet& values) {
-  Intervals intervals;
-  for (const auto& [first, last] : values.get_intervals()) {
-    if (selector.name == "type") {
-      intervals.push_back({first << 8U, last << 8U | UINT8_MAX});
-      continue;
-    }
-    for (FieldValue type = 0; type <= UINT8_MAX; ++type) {
-      intervals.push_back({type << 8U | first, type << 8U | last});
-    }
-  }
-  return IntervalSet(intervals);
-}
-
+/// Checks the chains that forwarded packets reach, and skips the others.
 class RulesetBuilder {
  public:
+  RulesetBuilder(const StoredSets& stored_sets, ErrorList& errors)
+      : errors_(errors), evaluator_(stored_sets, errors) {}
+
   Ruleset build_ruleset(const Script& script) && {
     for (const auto& [key, table] : script.tables) {
-      evaluator_.load_sets(table);
-      for (const auto& [name, chain] : table.chains) {
-        add_chain(chain, get_table_families(key.first));
-      }
+      add_table(table, get_table_families(key.first));
+    }
+    if (!errors_.is_empty()) {
+      return {};
     }
     if (!has_forward_chain_) {
       throw_error({"end of file", script.line_count},
                   "the policy has no chain with 'hook forward'");
     }
-    for (std::size_t index = 0; index < chain_lines_.size(); ++index) {
-      if (chain_lines_[index] == 0) {
-        ruleset_.warnings.push_back(fmt::format(
-            "no chain filters {0}, so every {0} packet is accepted", kFamilyNames[index]));
+    for (std::size_t index = 0; index < kAddressFamilies.size(); ++index) {
+      if (std::ranges::none_of(forward_chains_, [&](const ResolvedChain* chain) {
+            return chain->families.contains(kAddressFamilies[index]);
+          })) {
+        warnings_.push_back({{},
+                             0,
+                             fmt::format("no chain filters {0}, so every {0} packet is accepted",
+                                         kFamilyNames[index])});
       }
     }
-    return std::move(ruleset_);
+    Ruleset ruleset = flatten_chains(forward_chains_, evaluator_);
+    ruleset.warnings = std::move(warnings_);
+    return ruleset;
   }
 
  private:
-  void add_chain(const ChainDeclaration& chain, const IntervalSet& families) {
-    const bool is_forward_chain = chain.hook.text == "forward";
-    has_forward_chain_ = has_forward_chain_ || is_forward_chain;
-    if (chain.rules.empty() && chain.is_accepted_by_default) {
+  void add_table(const TableDeclaration& table, const IntervalSet& families) {
+    table_ = &table;
+    families_ = families;
+    evaluator_.load_sets(table);
+    for (const auto& [name, chain] : table.chains) {
+      has_forward_chain_ = has_forward_chain_ || chain.hook.text == "forward";
+      if (chain.hook.text == "forward" && has_effect(chain)) {
+        forward_chains_.push_back(&resolve_chain(chain, 1));
+      } else if (chain.hook.text == "prerouting" || chain.hook.text == "postrouting") {
+        report_drops(resolve_chain(chain, 1), chain.hook.text);
+      }
+    }
+    for (const auto& [name, chain] : table.chains) {
+      if (has_effect(chain) && !chains_.contains(&chain)) {
+        warnings_.push_back(make_policy_message(
+            chain.name.line, fmt::format("chain {}", name),
+            chain.hook.text.empty()
+                ? "skipped: no chain that sees forwarded packets jumps to it"
+                : fmt::format("skipped: hook {} sees no forwarded packet", chain.hook.text)));
+      }
+    }
+  }
+
+  /// `depth` counts the chains from the base chain to this one.
+  const ResolvedChain& resolve_chain(const ChainDeclaration& declaration, std::size_t depth) {
+    ResolvedChain& chain = chains_[&declaration];
+    if (chain.declaration != nullptr) {
+      return chain;
+    }
+    chain.declaration = &declaration;
+    chain.families = families_;
+    for (const PolicyMessage& error : declaration.rule_errors) {
+      errors_.add_error(error);
+    }
+    for (const RuleDeclaration& rule : declaration.rules) {
+      errors_.record_failure([&] { add_rule(rule, chain, depth); });
+    }
+    chain.height = 1;
+    for (const auto& [name, target] : chain.targets) {
+      chain.height = std::max(chain.height, 1 + target->height);
+    }
+    return chain;
+  }
+
+  void add_rule(const RuleDeclaration& declaration, ResolvedChain& chain, std::size_t depth) {
+    for (const Token& name : declaration.counter_names) {
+      if (!table_->counter_names.contains(name.text)) {
+        errors_.add_error(make_message(name, "the table has no such counter"));
+      }
+    }
+    const ExpandedRule& rule =
+        chain.rules.emplace_back(expand_rule(declaration, families_, evaluator_, warnings_));
+    expanded_rule_count_ += rule.exclusions.size() + rule.branches.size();
+    check_limit(declaration.source, "expanded_rule_count", expanded_rule_count_, kMaxRuleCount);
+    warnings_.insert(warnings_.end(), declaration.warnings.begin(), declaration.warnings.end());
+    if (declaration.warnings.empty() && !rule.branches.empty() &&
+        rule.branches[0].verdict == nullptr) {
+      warnings_.push_back(make_message(
+          declaration.source, "the rule has no verdict, so it decides and counts no packet"));
+    }
+    for (const Branch& branch : rule.branches) {
+      if (branch.verdict != nullptr && !branch.verdict->operands.empty()) {
+        add_target(*branch.verdict, chain, depth);
+      }
+    }
+  }
+
+  void add_target(const Expression& verdict, ResolvedChain& chain, std::size_t depth) {
+    const auto entry = table_->chains.find(verdict.operands[0]->source.text);
+    if (entry == table_->chains.end()) {
+      throw_error(verdict.source, "the table has no such chain");
+    }
+    if (!entry->second.hook.text.empty() || !entry->second.is_accepted_by_default) {
+      throw_error(verdict.source, "the target has a hook or a policy: expected a regular chain");
+    }
+    check_limit(verdict.source, "nesting_depth", depth + 1, kMaxNestingDepth);
+    const ResolvedChain& target = resolve_chain(entry->second, depth + 1);
+    if (target.height == 0) {
+      throw_error(verdict.source, "the jumps form a loop");
+    }
+    check_limit(verdict.source, "nesting_depth", depth + target.height, kMaxNestingDepth);
+    chain.targets.emplace(entry->first, &target);
+  }
+
+  /// On the other hooks of a forwarded packet, `ct state` and the devices have other values.
+  void report_drops(const ResolvedChain& chain, std::string_view hook) {
+    if (!chains_checked_for_drops_.insert(&chain).second) {
       return;
     }
-    if (chain.hook.text.empty()) {
-      throw PolicyError(chain.name.line, fmt::format("chain {}", chain.name.text),
-                        "unsupported chain without 'type filter hook forward'");
+    const std::string reason = fmt::format("unsupported on hook {}: drop in a forward chain", hook);
+    if (!chain.declaration->is_accepted_by_default) {
+      errors_.add_error(make_message({"policy drop", chain.declaration->hook.line}, reason));
     }
-    if (!is_forward_chain) {
-      throw PolicyError(chain.hook.line, fmt::format("hook {}", chain.hook.text),
-                        "unsupported hook: only a forward chain may have rules or 'policy drop'");
-    }
-    claim_families(chain, families);
-    ruleset_.rules.reserve(ruleset_.rules.size() + chain.rules.size());
-    for (const RuleDeclaration& declaration : chain.rules) {
-      add_rule(declaration, families);
-    }
-  }
-
-  void claim_families(const ChainDeclaration& chain, const IntervalSet& families) {
-    for (std::size_t index = 0; index < chain_lines_.size(); ++index) {
-      if (!families.contains(kAddressFamilies[index])) {
-        continue;
-      }
-      if (chain_lines_[index] != 0) {
-        const auto [first_line, second_line] = std::minmax(chain_lines_[index], chain.hook.line);
-        throw_error({"hook forward", second_line},
-                    fmt::format("unsupported second forward chain for {}: the first is on line {}",
-                                kFamilyNames[index], first_line));
-      }
-      chain_lines_[index] = chain.hook.line;
-      ruleset_.is_accepted_by_default[index] = chain.is_accepted_by_default;
-    }
-  }
-
-  void add_rule(const RuleDeclaration& declaration, const IntervalSet& families) {
-    Rule& rule = ruleset_.rules.emplace_back();
-    rule.source = declaration.source;
-    rule.is_accepted = declaration.is_accepted;
-    rule.fields[kFamily] = families;
-    bool has_protocol_context = !families.contains(kIpv4Family, kIpv6Family);
-    for (const Match& match : declaration.matches) {
-      add_dependencies(rule, match, has_protocol_context);
-      add_match(rule, match);
-      has_protocol_context = has_protocol_context || sets_protocol_context(match);
-    }
-    for (const Match& match : declaration.matches) {
-      if (match.selector->header == "th") {
-        restrict_to_port_protocols(rule, match);
+    for (const ExpandedRule& rule : chain.rules) {
+      const auto drop = std::ranges::find_if(rule.branches, [](const Branch& branch) {
+        return branch.verdict != nullptr && branch.verdict->source.text == "drop";
+      });
+      if (drop != rule.branches.end()) {
+        errors_.add_error(make_message(drop->verdict->source, reason));
       }
     }
-    if (!rule.is_accepted) {
-      add_warning(rule.source, "the rule has no verdict, so it decides and counts no packet");
+    for (const auto& [name, target] : chain.targets) {
+      report_drops(*target, hook);
     }
   }
 
-  /// In nft, `icmp type` implies IPv4 only if nothing before it names a protocol.
-  static void add_dependencies(Rule& rule, const Match& match, bool has_protocol_context) {
-    const Selector& selector = *match.selector;
-    if (selector.family != 0 && !(is_icmp_selector(selector) && has_protocol_context)) {
-      add_dependency(match, rule.fields[kFamily], {selector.family, selector.family});
-    }
-    if (selector.protocol != 0) {
-      add_dependency(match, rule.fields[kProtocol], {selector.protocol, selector.protocol});
-    }
-  }
-
-  void add_match(Rule& rule, const Match& match) {
-    IntervalSet values = evaluator_.evaluate_match(match);
-    if (is_icmp_selector(*match.selector)) {
-      values = encode_icmp_values(*match.selector, values);
-      evaluator_.count_values(match.source, values.get_intervals().size());
-    }
-    rule.fields[match.selector->field].intersect_with(values);
-  }
-
-  /// A descriptor has no raw header bytes for `th` to read in other protocols.
-  void restrict_to_port_protocols(Rule& rule, const Match& match) {
-    const IntervalSet written_protocols = rule.fields[kProtocol];
-    add_dependency(match, rule.fields[kProtocol],
-                   IntervalSet({{IPPROTO_TCP, IPPROTO_TCP},
-                                {IPPROTO_UDP, IPPROTO_UDP},
-                                {IPPROTO_SCTP, IPPROTO_SCTP}}));
-    if (rule.fields[kProtocol] != written_protocols) {
-      add_warning(match.source, "matches only TCP, UDP and SCTP: state this with 'meta l4proto'");
-    }
-  }
-
-  void add_warning(const Token& source, std::string_view reason) {
-    if (ruleset_.warnings.size() < kMaxRuleWarningCount) {
-      ruleset_.warnings.emplace_back(PolicyError(source.line, source.text, reason).what());
-    }
-  }
-
-  Ruleset ruleset_;
+  ErrorList& errors_;
   ExpressionEvaluator evaluator_;
-  /// The line of each family's forward chain, or 0.
-  std::array<std::size_t, kAddressFamilies.size()> chain_lines_{};
+  std::vector<PolicyMessage> warnings_;
+  std::map<const ChainDeclaration*, ResolvedChain> chains_;
+  std::vector<const ResolvedChain*> forward_chains_;
+  std::set<const ResolvedChain*> chains_checked_for_drops_;
+  std::size_t expanded_rule_count_ = 0;
   bool has_forward_chain_ = false;
+  const TableDeclaration* table_ = nullptr;
+  IntervalSet families_;
 };
 
 }  // namespace
 
-Ruleset parse_ruleset(std::string_view text) {
-  return RulesetBuilder().build_ruleset(parse_script(text));
+bool Ruleset::is_first_match_list() const {
+  return rules.size() == sources.size() && std::ranges::all_of(rules, [&](const Rule& rule) {
+           return rule.next_index == 0 && rule.set_tests.empty() &&
+                  rule.source_index == &rule - rules.data();
+         });
+}
+
+Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets) {
+  Ruleset ruleset = ErrorList::run_or_throw(text, [&](ErrorList& errors) {
+    return RulesetBuilder(stored_sets, errors).build_ruleset(parse_script(text, errors));
+  });
+  ruleset.line_map = LineMap(text);
+  std::vector<PolicyMessage>& warnings = ruleset.warnings;
+  warnings = ruleset.line_map.locate_messages(std::move(warnings));
+  if (warnings.size() > kMaxWarningCount + 1) {
+    warnings[kMaxWarningCount] = {
+        {}, 0, fmt::format("{} more warnings", warnings.size() - kMaxWarningCount)};
+    warnings.resize(kMaxWarningCount + 1);
+  }
+  return ruleset;
 }
 
 }  // namespace flowring::policy

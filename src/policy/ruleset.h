@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "policy/data_type.h"
+#include "policy/line_map.h"
 #include "policy/rule.h"
+#include "policy/stored_set.h"
 
 namespace flowring::policy {
 
@@ -14,14 +16,21 @@ inline constexpr std::array<std::uint8_t, 2> kAddressFamilies{kIpv4Family, kIpv6
 template <typename Address>
 inline constexpr std::size_t kFamilyIndex = sizeof(Address) == sizeof(Ipv4Address) ? 0 : 1;
 
-/// The meaning of a policy text, which must outlive it: the first matching rule decides.
+/// The meaning of a policy text, which must outlive it: all its chains as one list, in which the
+/// first matching rule decides or names the rule from which the search continues.
 struct Ruleset {
+  /// True if the first rule whose fields match always decides, under its own index.
+  bool is_first_match_list() const;
+
   std::vector<Rule> rules;
   std::array<bool, kAddressFamilies.size()> is_accepted_by_default{true, true};
-  std::vector<std::string> warnings;
+  /// The written rules that forwarded packets can reach.
+  std::vector<Token> sources;
+  LineMap line_map{""};
+  std::vector<PolicyMessage> warnings;
 };
 
-/// Throws PolicyError.
-Ruleset parse_ruleset(std::string_view text);
+/// Throws a PolicyError with all errors of `text`.
+Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets = {});
 
 }  // namespace flowring::policy

@@ -4,10 +4,12 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "policy/error_list.h"
 #include "policy/selector.h"
 #include "policy/token.h"
 
@@ -15,7 +17,18 @@ namespace flowring::policy {
 
 /// An untyped value. Variables are already resolved, so expressions share operands.
 struct Expression {
-  enum class Kind : std::uint8_t { kLiteral, kPrefix, kRange, kSet, kFlagList, kSetReference };
+  enum class Kind : std::uint8_t {
+    kLiteral,
+    kPrefix,  ///< Has no operands if `source` is `ADDRESS/LENGTH`, as in a long list.
+    kRange,
+    kSet,
+    kFlagList,
+    kSetReference,
+    kStoredSet,      ///< `$N`
+    kConcatenation,  ///< `left . right`, where `left` may be another.
+    kMapping,        ///< `key : verdict`
+    kVerdict,        ///< `jump` and `goto` have the chain as their operand.
+  };
 
   Kind kind;
   std::uint8_t depth;
@@ -34,11 +47,13 @@ enum class Operator : std::uint8_t {
   kGreater,
   kGreaterOrEqual,
   kNoFlagSet,  ///< `ct state ! new,related`
+  kVerdictMap,
 };
 
 struct Match {
   Token source;
-  const Selector* selector = nullptr;
+  /// More than one in a concatenation.
+  boost::container::small_vector<const Selector*, 1> selectors;
   Operator comparison = Operator::kImplicit;
   const Expression* expression = nullptr;
 };
@@ -46,25 +61,49 @@ struct Match {
 struct RuleDeclaration {
   Token source;
   std::vector<Match> matches;
-  std::optional<bool> is_accepted;
+  const Expression* verdict = nullptr;
+  /// The word after `reject with`, which restricts the rule to that protocol's packets.
+  Token reject_protocol;
+  Token rate_limit;
+  std::vector<Token> counter_names;
+  std::vector<PolicyMessage> warnings;
 };
 
 struct ChainDeclaration {
   Token name;
+  /// Empty for a regular chain.
   Token hook;
   bool is_accepted_by_default = true;
-  std::vector<RuleDeclaration> rules;
+  std::deque<RuleDeclaration> rules;
+  /// Of the rules that could not be parsed. They count only if a forwarded packet can reach them.
+  std::vector<PolicyMessage> rule_errors;
 };
 
+/// A named set or map.
 struct SetDeclaration {
+  /// Returns the expression `$N` if that holds all elements.
+  const Expression* find_stored_set() const {
+    const bool is_stored =
+        element_lists.size() == 1 && element_lists[0]->kind == Expression::Kind::kStoredSet;
+    return is_stored ? element_lists[0] : nullptr;
+  }
+
   Token name;
-  const DataType* type = nullptr;
+  std::vector<const DataType*> types;
+  bool is_verdict_map = false;
   std::vector<const Expression*> element_lists;
+  /// The statements that added elements, including those that were flushed since.
+  std::vector<Token> element_statements;
+  /// Of the statements that could not be parsed. They count only if a rule uses the set.
+  std::vector<PolicyMessage> errors;
 };
 
 struct TableDeclaration {
   std::map<std::string_view, SetDeclaration> sets;
   std::map<std::string_view, ChainDeclaration> chains;
+  std::set<std::string_view> counter_names;
+  /// The sets that a rule of any chain changes, as in `add @NAME { ip saddr }`.
+  std::set<std::string_view> dynamic_set_names;
 };
 
 /// The objects that exist after the last command of a policy text, which must outlive this.
@@ -72,13 +111,20 @@ struct Script {
   /// The family and the name.
   using TableKey = std::pair<std::string_view, std::string_view>;
 
+  Script() = default;
+  /// A copy would point to the original's expressions.
+  Script(Script&&) = default;
+
   std::map<TableKey, TableDeclaration> tables;
-  /// Owns every expression.
+  /// Owns every expression. Operands precede the expression that has them.
   std::deque<Expression> expressions;
   std::size_t line_count = 1;
 };
 
-/// Throws PolicyError.
-Script parse_script(std::string_view text);
+// These continue after an error, which they add to `errors`. They throw PolicyError for a wrong
+// encoding and beyond a limit.
+Script parse_script(std::string_view text, ErrorList& errors);
+/// Parses values that commas or line ends separate. The last expression is the set of them.
+Script parse_element_list(std::string_view text, ErrorList& errors);
 
 }  // namespace flowring::policy

@@ -24,6 +24,7 @@ constexpr std::pair<std::string_view, Operator> kOperators[] = {
     {">=", Operator::kGreaterOrEqual},
     {"ge", Operator::kGreaterOrEqual},
     {"!", Operator::kNoFlagSet},
+    {"vmap", Operator::kVerdictMap},
 };
 
 bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
@@ -39,7 +40,40 @@ auto* get_declaration(Map& declarations, const typename Map::key_type& key, cons
   return &entry->second;
 }
 
+void clear_rules(ChainDeclaration& chain) {
+  chain.rules.clear();
+  chain.rule_errors.clear();
+}
+
 }  // namespace
+
+void ScriptBuilder::discard_statement() {
+  stack_.clear();
+  anonymous_set_starts_.clear();
+  types_.clear();
+  rule_ = {};
+  match_ = {};
+  is_insertion_ = false;
+}
+
+void ScriptBuilder::add_error(const PolicyMessage& error, const Token& /*statement*/) {
+  errors_.add_error(error);
+}
+
+void ScriptBuilder::add_rule_error(const PolicyMessage& error, const Token& statement) {
+  check_limit(statement, "rule_count", ++rule_count_, kMaxRuleCount);
+  chain_->rule_errors.push_back(error);
+  table_->dynamic_set_names.merge(std::exchange(dynamic_set_names_, {}));
+}
+
+void ScriptBuilder::add_set_error(const PolicyMessage& error, const Token& statement) {
+  check_limit(statement, "error_count", ++set_error_count_, kMaxErrorCount);
+  set_->errors.push_back(error);
+}
+
+void ScriptBuilder::report_stray_brace(const Token& token) {
+  errors_.add_error(make_message(token, "closes no block"));
+}
 
 const Expression* ScriptBuilder::pop_expression() {
   const Expression* expression = stack_.back().expression;
@@ -51,13 +85,14 @@ void ScriptBuilder::reduce_expression(Kind kind, const Token& source, std::size_
   std::vector<const Expression*> operands(operand_count);
   std::generate(operands.rbegin(), operands.rend(), [this] { return pop_expression(); });
   std::size_t depth = 0;
-  std::size_t value_count = operands.empty() ? 1 : 0;
+  std::size_t value_count = operands.empty() && kind != Kind::kSet ? 1 : 0;
+  literal_count_ += operands.empty() ? 1 : 0;
   for (const Expression* operand : operands) {
     depth = std::max<std::size_t>(depth, operand->depth + 1);
     value_count += operand->value_count;
   }
   check_limit(source, "nesting_depth", depth, kMaxNestingDepth);
-  check_limit(source, "value_count", value_count, kMaxValueCount);
+  check_limit(source, "value_count", std::max(value_count, literal_count_), kMaxLiteralCount);
   script_.expressions.push_back({kind, static_cast<std::uint8_t>(depth),
                                  static_cast<std::uint32_t>(value_count), source,
                                  std::move(operands)});
@@ -71,9 +106,10 @@ void ScriptBuilder::reduce_binary_expression(Kind kind, const Token& suffix) {
 }
 
 void ScriptBuilder::push_literal(const Token& token) {
-  check_limit(token, "value_count", ++literal_count_, kMaxValueCount);
   reduce_expression(Kind::kLiteral, token, 0);
 }
+
+void ScriptBuilder::push_prefix(const Token& token) { reduce_expression(Kind::kPrefix, token, 0); }
 
 void ScriptBuilder::push_variable(const Token& token) {
   for (auto scope = scopes_.rbegin(); scope != scopes_.rend(); ++scope) {
@@ -87,6 +123,26 @@ void ScriptBuilder::push_variable(const Token& token) {
 
 void ScriptBuilder::push_set_reference(const Token& token) {
   reduce_expression(Kind::kSetReference, token, 0);
+}
+
+void ScriptBuilder::push_stored_set(const Token& token) {
+  reduce_expression(Kind::kStoredSet, token, 0);
+}
+
+void ScriptBuilder::push_verdict(const Token& token) {
+  reduce_expression(Kind::kVerdict, token, 0);
+}
+
+void ScriptBuilder::reduce_chain_verdict(const Token& token) {
+  reduce_expression(Kind::kVerdict, token, 1);
+}
+
+void ScriptBuilder::reduce_concatenation(const Token& suffix) {
+  reduce_binary_expression(Kind::kConcatenation, suffix);
+}
+
+void ScriptBuilder::reduce_mapping(const Token& suffix) {
+  reduce_binary_expression(Kind::kMapping, suffix);
 }
 
 void ScriptBuilder::reduce_prefix(const Token& suffix) {
@@ -117,6 +173,13 @@ void ScriptBuilder::define_variable(const Token& /*token*/) {
   }
 }
 
+void ScriptBuilder::close_scope(const Token& brace) {
+  scopes_.pop_back();
+  if (brace.text.empty() && !std::exchange(is_truncated_, true)) {
+    errors_.add_error(make_message({"end of file", brace.line}, "expected '}'"));
+  }
+}
+
 void ScriptBuilder::set_family(const Token& token) {
   family_ = token.text.empty() ? "ip" : token.text;
   if (!is_any_of(family_, {"inet", "ip", "ip6"})) {
@@ -135,7 +198,7 @@ void ScriptBuilder::select_table(const Token& name) {
 void ScriptBuilder::flush_table(const Token& name) {
   select_table(name);
   for (auto& [chain_name, chain] : table_->chains) {
-    chain.rules.clear();
+    clear_rules(chain);
   }
 }
 
@@ -150,23 +213,25 @@ void ScriptBuilder::select_set(const Token& name) {
   set_ = get_declaration(table_->sets, name.text, name);
 }
 
-void ScriptBuilder::assign_set_type(const Token& token, const DataType& type) {
-  if (set_->type != nullptr && set_->type != &type) {
+void ScriptBuilder::flush_set(const Token& name) {
+  select_set(name);
+  set_->element_lists.clear();
+}
+
+void ScriptBuilder::assign_set_types(const Token& token) {
+  for (const Selector* selector : match_.selectors) {
+    types_.push_back(selector->type);
+  }
+  match_ = {};
+  if (!set_->types.empty() && set_->types != types_) {
     throw_error(token, "the set already has another type");
   }
-  set_->type = &type;
+  set_->types = std::exchange(types_, {});
 }
 
-void ScriptBuilder::set_type_by_name(const Token& name) {
-  assign_set_type(name, parse_data_type(name));
-}
-
-void ScriptBuilder::set_type_by_selector(const Token& token) {
-  assign_set_type(token, *match_.selector->type);
-}
-
-void ScriptBuilder::add_elements(const Token& /*token*/) {
+void ScriptBuilder::add_elements(const Token& statement) {
   set_->element_lists.push_back(pop_expression());
+  set_->element_statements.push_back(statement);
 }
 
 void ScriptBuilder::declare_chain(const Token& name) {
@@ -177,6 +242,11 @@ void ScriptBuilder::declare_chain(const Token& name) {
 
 void ScriptBuilder::select_chain(const Token& name) {
   chain_ = get_declaration(table_->chains, name.text, name);
+}
+
+void ScriptBuilder::flush_chain(const Token& name) {
+  select_chain(name);
+  clear_rules(*chain_);
 }
 
 void ScriptBuilder::set_chain_hook(const Token& token) {
@@ -193,7 +263,7 @@ void ScriptBuilder::set_chain_hook(const Token& token) {
   chain_->hook = token;
 }
 
-// A priority only orders chains, and each address family has one.
+// Every chain must accept a packet, so their order changes no verdict.
 void ScriptBuilder::check_chain_priority(const Token& /*token*/) {
   const Token& value = pop_expression()->source;
   if (value.text.find_first_not_of("-0123456789") != std::string_view::npos &&
@@ -210,14 +280,14 @@ void ScriptBuilder::set_chain_policy(const Token& /*token*/) {
   chain_->is_accepted_by_default = value.text == "accept";
 }
 
-void ScriptBuilder::begin_match(const Token& selector_name) {
-  match_ = {};
-  match_.selector = &parse_selector(name_, selector_name.text);
+void ScriptBuilder::add_selector(const Token& selector_name) {
+  match_.selectors.push_back(&parse_selector(name_, selector_name.text));
+  check_limit(name_, "field_count", match_.selectors.size(), kMaxNestingDepth);
 }
 
-void ScriptBuilder::begin_meta_match(const Token& key) {
+void ScriptBuilder::add_meta_selector(const Token& key) {
   name_ = {"meta", key.line};
-  begin_match(key);
+  add_selector(key);
 }
 
 void ScriptBuilder::set_operator(const Token& token) {
@@ -228,17 +298,50 @@ void ScriptBuilder::set_operator(const Token& token) {
   }
 }
 
+bool ScriptBuilder::has_verdict_map() const {
+  return !rule_.matches.empty() && rule_.matches.back().comparison == Operator::kVerdictMap;
+}
+
+void ScriptBuilder::check_no_verdict_map(const Token& token) const {
+  if (has_verdict_map()) {
+    throw_error(token, "unsupported after a verdict map: write a second rule");
+  }
+}
+
 void ScriptBuilder::add_match(const Token& token) {
+  check_no_verdict_map(token);
   match_.source = token;
   match_.expression = pop_expression();
-  rule_.matches.push_back(match_);
+  rule_.matches.push_back(std::exchange(match_, {}));
   check_limit(token, "match_count", rule_.matches.size(), kMaxMatchCount);
 }
 
-void ScriptBuilder::add_rule(const Token& token) {
-  check_limit(token, "rule_count", ++rule_count_, kMaxRuleCount);
-  rule_.source = token;
-  chain_->rules.push_back(std::exchange(rule_, {}));
+void ScriptBuilder::add_log_warning(const Token& token) {
+  rule_.warnings.push_back(make_message(token, "has no effect: no packet is logged"));
+}
+
+void ScriptBuilder::add_offload_warning(const Token& token) {
+  rule_.warnings.push_back(make_message(token, "has no effect: no packet bypasses the policy"));
+}
+
+void ScriptBuilder::push_reject(const Token& token) {
+  rule_.warnings.push_back(make_message(token, "drops the packet, and no reply is sent"));
+  push_verdict({"drop", token.line});
+}
+
+void ScriptBuilder::set_verdict(const Token& token) {
+  check_no_verdict_map(token);
+  rule_.verdict = pop_expression();
+}
+
+void ScriptBuilder::add_rule(const Token& /*token*/) {
+  if (!rule_.rate_limit.text.empty() && (rule_.verdict != nullptr || has_verdict_map())) {
+    throw_error(rule_.rate_limit, "unsupported in a rule with a verdict");
+  }
+  check_limit(rule_.source, "rule_count", ++rule_count_, kMaxRuleCount);
+  auto& rules = chain_->rules;
+  rules.insert(std::exchange(is_insertion_, false) ? rules.begin() : rules.end(),
+               std::exchange(rule_, {}));
 }
 
 }  // namespace flowring::policy

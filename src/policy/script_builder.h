@@ -12,12 +12,25 @@ namespace flowring::policy {
 /// may throw PolicyError.
 class ScriptBuilder {
  public:
-  explicit ScriptBuilder(Script& script) : script_(script) {}
+  ScriptBuilder(Script& script, ErrorList& errors) : script_(script), errors_(errors) {}
+
+  // Error recovery.
+  void discard_statement();
+  void add_error(const PolicyMessage& error, const Token& statement);
+  void add_rule_error(const PolicyMessage& error, const Token& statement);
+  void add_set_error(const PolicyMessage& error, const Token& statement);
+  void report_stray_brace(const Token& token);
 
   // Expressions, built on a stack.
   void push_literal(const Token& token);
+  void push_prefix(const Token& token);
   void push_variable(const Token& token);
   void push_set_reference(const Token& token);
+  void push_stored_set(const Token& token);
+  void push_verdict(const Token& token);
+  void reduce_chain_verdict(const Token& token);
+  void reduce_concatenation(const Token& suffix);
+  void reduce_mapping(const Token& suffix);
   void reduce_prefix(const Token& suffix);
   void reduce_range(const Token& suffix);
   void reduce_flag_list(const Token& suffix);
@@ -28,7 +41,7 @@ class ScriptBuilder {
   void save_name(const Token& token) { name_ = token; }
   void define_variable(const Token& token);
   void open_scope(const Token& /*token*/) { scopes_.emplace_back(); }
-  void close_scope(const Token& /*token*/) { scopes_.pop_back(); }
+  void close_scope(const Token& brace);
 
   // Tables. `declare` creates an absent object; `select` requires that it exists.
   void flush_ruleset(const Token& /*token*/) { script_.tables.clear(); }
@@ -37,32 +50,46 @@ class ScriptBuilder {
   void select_table(const Token& name);
   void flush_table(const Token& name);
   void delete_table(const Token& name);
+  void declare_counter(const Token& name) { table_->counter_names.insert(name.text); }
 
   // Named sets.
   void declare_set(const Token& name);
   void select_set(const Token& name);
-  void set_type_by_name(const Token& name);
-  void set_type_by_selector(const Token& token);
-  void add_elements(const Token& token);
+  void mark_dynamic_set(const Token& name) { dynamic_set_names_.insert(name.text); }
+  void flush_set(const Token& name);
+  void add_type(const Token& name) { types_.push_back(&parse_data_type(name)); }
+  void assign_set_types(const Token& token);
+  void set_verdict_type(const Token& /*token*/) { set_->is_verdict_map = true; }
+  void add_elements(const Token& statement);
 
   // Chains and rules.
   void declare_chain(const Token& name);
   void select_chain(const Token& name);
+  void flush_chain(const Token& name);
   void set_chain_hook(const Token& token);
   void check_chain_priority(const Token& token);
   void set_chain_policy(const Token& token);
-  void begin_match(const Token& selector_name);
-  void begin_meta_match(const Token& key);
+  void begin_insertion(const Token& /*token*/) { is_insertion_ = true; }
+  void add_selector(const Token& selector_name);
+  void add_meta_selector(const Token& key);
   void set_operator(const Token& token);
   void add_match(const Token& token);
-  void set_verdict(const Token& token) { rule_.is_accepted = token.text == "accept"; }
+  void add_counter_reference(const Token& name) { rule_.counter_names.push_back(name); }
+  void add_log_warning(const Token& token);
+  void add_offload_warning(const Token& token);
+  void set_rate_limit(const Token& token) { rule_.rate_limit = token; }
+  void push_reject(const Token& token);
+  void set_reject_protocol(const Token& token) { rule_.reject_protocol = token; }
+  void set_verdict(const Token& token);
+  void set_rule_source(const Token& token) { rule_.source = token; }
   void add_rule(const Token& token);
 
  private:
   const Expression* pop_expression();
   void reduce_expression(Expression::Kind kind, const Token& source, std::size_t operand_count);
   void reduce_binary_expression(Expression::Kind kind, const Token& suffix);
-  void assign_set_type(const Token& token, const DataType& type);
+  bool has_verdict_map() const;
+  void check_no_verdict_map(const Token& token) const;
 
   struct StackEntry {
     const Expression* expression;
@@ -71,11 +98,13 @@ class ScriptBuilder {
   };
 
   Script& script_;
+  ErrorList& errors_;
   std::vector<StackEntry> stack_;
   std::vector<std::size_t> anonymous_set_starts_;
   std::vector<std::map<std::string_view, const Expression*>> scopes_{1};
   std::size_t literal_count_ = 0;
   std::size_t rule_count_ = 0;
+  std::size_t set_error_count_ = 0;
 
   Token name_;
   std::string_view family_;
@@ -84,6 +113,10 @@ class ScriptBuilder {
   ChainDeclaration* chain_ = nullptr;
   RuleDeclaration rule_;
   Match match_;
+  std::vector<const DataType*> types_;
+  std::set<std::string_view> dynamic_set_names_;
+  bool is_insertion_ = false;
+  bool is_truncated_ = false;
 };
 
 }  // namespace flowring::policy

@@ -39,11 +39,12 @@ constexpr Selector kSelectors[] = {
     {"meta", "oifgroup", kOutputGroup, &kDeviceGroupType},
 };
 
-constexpr std::string_view kChainAdvice = "a policy has one chain";
+constexpr std::string_view kNatAdvice = "Flowring changes no packet, so it does no NAT";
 constexpr std::pair<std::string_view, std::string_view> kAdviceByConstruct[] = {
-    {"jump", kChainAdvice},
-    {"goto", kChainAdvice},
-    {"reject", "use 'drop'"},
+    {"masquerade", kNatAdvice},
+    {"snat", kNatAdvice},
+    {"dnat", kNatAdvice},
+    {"redirect", kNatAdvice},
     {"ip6 nexthdr", "use 'meta l4proto', which skips extension headers"},
     {"meta protocol", "use 'meta nfproto'"},
 };

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <string_view>
 
-#include "policy/policy.h"
+#include "policy/policy_error.h"
 
 namespace flowring::policy {
 
@@ -12,6 +12,10 @@ struct Token {
   std::string_view text;
   std::size_t line = 0;
 };
+
+inline PolicyMessage make_message(const Token& token, std::string_view reason) {
+  return make_policy_message(token.line, token.text, reason);
+}
 
 [[noreturn]] inline void throw_error(const Token& token, std::string_view reason) {
   throw PolicyError(token.line, token.text, reason);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "policy/policy_source.h"
 #include "unit/policy/linear_evaluation.h"
 #include "unit/policy/synthetic_policy.h"
 
@@ -18,14 +19,18 @@ void check_classifier(const Policy& policy, const Ruleset& ruleset, std::uint64_
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view text(reinterpret_cast<const char*>(data), size);
   try {
-    const Ruleset ruleset = parse_ruleset({reinterpret_cast<const char*>(data), size});
-    const Policy policy(ruleset);
-    check_classifier<Ipv4Address>(policy, ruleset, size);
-    check_classifier<Ipv6Address>(policy, ruleset, size);
+    const auto [source, policy] = check_policy(text);
+    const Ruleset ruleset = parse_ruleset(text);
+    check_classifier<Ipv4Address>(*policy, ruleset, size);
+    check_classifier<Ipv6Address>(*policy, ruleset, size);
   } catch (const PolicyError& error) {
     const std::size_t line_count = std::count(data, data + size, '\n') + 1;
-    FLOWRING_CHECK(error.get_line() >= 1 && error.get_line() <= line_count);
+    for (const PolicyMessage& message : error.get_messages()) {
+      FLOWRING_CHECK(message.line >= 1 && (message.line <= line_count ||
+                                           text.find(kLineMarkerPrefix) != std::string_view::npos));
+    }
   }
   return 0;
 }

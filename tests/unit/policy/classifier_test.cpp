@@ -4,6 +4,7 @@
 #include "policy/field_index.h"
 #include "policy/policy_limits.h"
 #include "unit/policy/linear_evaluation.h"
+#include "unit/policy/random_script.h"
 #include "unit/policy/synthetic_policy.h"
 
 namespace flowring::policy {
@@ -50,11 +51,36 @@ TYPED_TEST(ClassifierTest, equals_linear_evaluation_at_block_boundaries_and_1000
   }
 }
 
+TYPED_TEST(ClassifierTest, established_rule_decides_on_every_path_if_it_is_reached) {
+  int reached_count = 0;
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    RandomScript generator(seed);
+    const std::string text = generator.generate_text(seed % 50 == 0 ? 200 : 0);
+    const Ruleset ruleset = parse_ruleset(text);
+    const Policy policy(ruleset);
+    for (int index = 0; index < 100; ++index) {
+      auto query = generator.generate_query<TypeParam>();
+      ASSERT_EQ(policy.evaluate(query), evaluate_linearly(ruleset, query)) << "seed=" << seed;
+      if (policy.reaches_established_rule(query)) {
+        ++reached_count;
+        query.state = TrackingState::kEstablished;
+        for (const DevicePath& path : generator.get_paths()) {
+          query.device_path = &path;
+          const PolicyMatch match = policy.evaluate(query);
+          ASSERT_TRUE(match.is_accepted && match.rule_index == policy.get_established_rule_index())
+              << "seed=" << seed;
+        }
+      }
+    }
+  }
+  EXPECT_GT(reached_count, 1000);
+}
+
 TYPED_TEST(ClassifierTest, comparison_detects_reordered_rules) {
   const std::string text = SyntheticPolicy<TypeParam>(1).generate_text(RuleShape::kRealistic, 20);
   Ruleset ruleset = parse_ruleset(text);
   const Policy policy(ruleset);
-  std::swap(ruleset.rules[5], ruleset.rules[6]);
+  std::swap(ruleset.rules[5].fields, ruleset.rules[6].fields);
   EXPECT_GT(TestFixture::count_differences(policy, ruleset, 1), 0);
 }
 

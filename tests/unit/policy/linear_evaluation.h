@@ -7,6 +7,7 @@
 #include "policy/address_value.h"
 #include "policy/policy.h"
 #include "policy/ruleset.h"
+#include "policy/set_index.h"
 
 namespace flowring::policy {
 
@@ -29,16 +30,26 @@ PolicyMatch evaluate_linearly(const Ruleset& ruleset, const PolicyQuery<Address>
   values[kInputGroup] = query.device_path->input.group;
   values[kOutputName] = get_address_value(query.device_path->output.name);
   values[kOutputGroup] = query.device_path->output.group;
-  std::uint32_t rule_index = 0;
-  for (const Rule& rule : ruleset.rules) {
+  const auto passes_test = [&](const SetTest& test) {
+    const auto address = static_cast<decltype(get_address_value(Address{}))>(values[test.field]);
+    return std::ranges::none_of(test.sets, [&](const auto& set) {
+             return set->contains(address);
+           }) == test.is_negated;
+  };
+  for (std::size_t index = 0; index < ruleset.rules.size();) {
+    const Rule& rule = ruleset.rules[index++];
     if (rule.is_accepted &&
         std::equal(rule.fields.begin(), rule.fields.end(), values.begin(),
-                   [](const IntervalSet& set, FieldValue value) { return set.contains(value); })) {
-      return {*rule.is_accepted, rule_index};
+                   [](const IntervalSet& set, FieldValue value) { return set.contains(value); }) &&
+        std::ranges::all_of(rule.set_tests, passes_test)) {
+      if (rule.next_index == 0) {
+        return {*rule.is_accepted, rule.source_index};
+      }
+      index = rule.next_index;
     }
-    ++rule_index;
   }
-  return {ruleset.is_accepted_by_default[kFamilyIndex<Address>], rule_index};
+  return {ruleset.is_accepted_by_default[kFamilyIndex<Address>],
+          static_cast<std::uint32_t>(ruleset.sources.size())};
 }
 
 }  // namespace flowring::policy

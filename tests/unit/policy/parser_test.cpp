@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "policy/policy.h"
 #include "policy/policy_limits.h"
+#include "policy/policy_source.h"
 #include "unit/policy/synthetic_policy.h"
 
 namespace flowring::policy {
@@ -12,7 +12,7 @@ using testing::StartsWith;
 
 std::string get_error_message(std::string_view text) {
   try {
-    compile_policy(text);
+    check_policy(text);
   } catch (const PolicyError& error) {
     return error.what();
   }
@@ -79,13 +79,15 @@ TEST(ParserTest, invalid_rule_names_its_line_and_construct) {
       {"tcp flags syn drop", "tcp flags"},
       {"ip6 nexthdr tcp accept", "ip6 nexthdr"},
       {"tcp dport 22 limit rate 1/second accept", "limit"},
-      {"log", "log"},
-      {"reject", "reject"},
-      {"jump other", "jump"},
-      {"counter name total", "name"},
-      {"ct state vmap { new : accept }", "vmap"},
+      {"udp dport 1 reject with tcp reset", "tcp"},
+      {"jump other", "jump other"},
+      {"goto c", "goto c"},
+      {"counter name total", "total"},
+      {"ct state vmap { new }", "new"},
+      {"ct state vmap { new : accept } drop", "drop"},
+      {"tcp dport vmap { 1-5 : accept, 5 : drop }", "drop"},
       {"ct zone set 1", "set"},
-      {"ip saddr . tcp dport { 1.1.1.1 . 1 } accept", "."},
+      {"ip saddr . tcp dport { 1.1.1.1 } accept", "1.1.1.1"},
       {"ip saddr & 0.0.0.1 == 0.0.0.1 accept", "&"},
       {"accept tcp dport 22", "tcp"},
       {"tcp dport", "end of line"},
@@ -122,14 +124,21 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"include \"other.nft\"", "include"},
       {"table bridge b {}", "bridge"},
       {"table u { flags dormant; }", "flags"},
-      {"table u { map m {}; }", "map"},
-      {"table u { set s { type mark; }; }", "mark"},
-      {"table u { set s { type ipv4_addr; flags timeout; }; }", "timeout"},
+      {"table u { map m {}; }", "m"},
+      {"set inet t s { type mark; }; rule inet t c ct zone @s", "mark"},
+      {"set inet t s { type ipv4_addr; flags timeout; }; rule inet t c ip saddr @s", "timeout"},
+      {"table inet t { set s { type ipv4_addr; }; chain c { ip saddr @s drop; }; "
+       "chain i { type filter hook input priority 0; add @s { ip saddr }; }; }",
+       "s"},
       {"table u { set s { type ipv4_addr; elements = { 1 }; }; }", "1"},
       {"table u { set s {}; }", "s"},
-      {"table u { chain other { drop; }; }", "chain other"},
-      {"table u { chain i { type filter hook input priority 0; policy drop; }; }", "hook input"},
-      {"table u { chain f { type filter hook forward priority 1; drop; }; }", "hook forward"},
+      {"table inet t { chain a { jump a; }; chain c { jump a; }; }", "jump a"},
+      {"table u { chain i { type filter hook input priority 0; chain f {}; }; }", "chain"},
+      {"table u { chain n { type nat hook postrouting priority 0; masquerade; }; }", "masquerade"},
+      {"add rule inet t c ip saddr $0 drop", "$0"},
+      {"table u { chain i { type filter hook postrouting priority 0; policy drop; }; }",
+       "policy drop"},
+      {"table u { chain f { type filter hook prerouting priority 1; drop; }; }", "drop"},
       {"table u { chain f { type nat hook forward priority 1; }; }", "nat"},
       {"set inet t s { type ipv4_addr; }; rule inet t c tcp dport @s", "tcp dport @s"},
       {"add rule inet t absent drop", "absent"},
@@ -145,6 +154,42 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
   }
 }
 
+TEST(ParserTest, reports_every_error_in_line_order) {
+  const std::string text =
+      "nonsense {\n}\n" +
+      make_policy_text("tcp flags { syn,\nack } drop\ntcp dport { 1, x,\ny } accept\njump absent") +
+      "}\n";
+  EXPECT_THAT(get_error_message(text),
+              testing::MatchesRegex(
+                  "line 1: 'nonsense'[^\n]*\nline 4: 'tcp flags'[^\n]*\nline 6: 'x'[^\n]*\n"
+                  "line 7: 'y'[^\n]*\nline 8: 'jump absent'[^\n]*\nline 11: '\\}'[^\n]*"));
+}
+
+TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
+  const auto policy = compile_policy(R"(table inet t {
+    counter total { packets 1 bytes 2 }
+    flowtable fast { hook ingress priority 0; devices = { eth0 }; }
+    set recent { type ether_addr; flags dynamic; }
+    chain input { type filter hook input priority 0; policy drop; tcp flags & (syn | ack) == syn jump local; }
+    chain local { limit rate 1/second accept; }
+    chain early { type filter hook prerouting priority 0; iifname eth0 accept; }
+    chain forward { type filter hook forward priority 0;
+      flow add @fast
+      limit rate 5/minute burst 2 packets log prefix "a; }" flags tcp sequence,options level warn
+      counter name "total" reject with icmpx admin-prohibited
+    }
+  })");
+  const auto has_text = [](std::size_t line, const char* start) {
+    return testing::FieldsAre("", line, StartsWith(start));
+  };
+  EXPECT_THAT(policy->get_warnings(),
+              testing::ElementsAre(has_text(5, "'chain input': skipped"),
+                                   has_text(6, "'chain local': skipped"),
+                                   has_text(9, "'flow add @fast'"), has_text(10, "'log'"),
+                                   has_text(11, "'reject': drops the packet, and no reply")));
+  EXPECT_EQ(policy->evaluate(PolicyQuery<Ipv4Address>{}), (PolicyMatch{false, 2}));
+}
+
 TEST(ParserTest, every_truncation_is_an_error) {
   for (std::size_t length = 0; length < kAnnotatedText.size(); ++length) {
     EXPECT_THAT(get_error_message(kAnnotatedText.substr(0, length)), StartsWith("line ")) << length;
@@ -153,7 +198,14 @@ TEST(ParserTest, every_truncation_is_an_error) {
 
 TEST(ParserTest, input_beyond_a_limit_is_refused) {
   const std::pair<std::string, const char*> cases[] = {
-      {std::string(kMaxPolicyBytes + 1, ' '), "byte_count="},
+      {make_policy_text(std::string(kMaxPolicyBytes, ' ')), "byte_count="},
+      {repeat_format("x\n", 2 * kMaxErrorCount), "error_count="},
+      {make_policy_text("jump c0") + repeat_format("chain inet t c{0} {{ jump c{1}; }}\n", 99),
+       "nesting_depth="},
+      {make_policy_text("jump c0") + "chain inet t c14\n" +
+           repeat_format("chain inet t c{0} {{ jump c{1}; jump c{1}; jump c{1}; jump c{1}; }}\n",
+                         14),
+       "value_count="},
       {make_policy_text(repeat_format("drop\n", kMaxRuleCount + 1)), "rule_count="},
       {make_policy_text(repeat_format("ct zone 1 ", kMaxMatchCount + 1)), "match_count="},
       {"table t\n" + repeat_format("chain t c{0}\n", kMaxChainCount + 1), "chain_count="},

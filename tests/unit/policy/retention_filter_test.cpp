@@ -5,6 +5,7 @@
 #include <random>
 
 #include "unit/policy/linear_evaluation.h"
+#include "unit/policy/random_script.h"
 #include "unit/policy/synthetic_policy.h"
 
 namespace flowring::policy {
@@ -33,9 +34,31 @@ void edit_ruleset(Ruleset& ruleset, const Ruleset& other, std::mt19937& random) 
   }
 }
 
-TEST(RetentionFilterTest, drops_every_query_that_the_change_denies) {
+struct FilterTally {
+  /// Returns false if `filter` retains a query that the change denies.
+  bool check_query(const Ruleset& previous, const Ruleset& next, const Policy& filter,
+                   const PolicyQuery<Ipv4Address>& query) {
+    if (!evaluate_linearly(previous, query).is_accepted) {
+      return true;
+    }
+    const bool is_denied = !evaluate_linearly(next, query).is_accepted;
+    const bool is_retained = filter.evaluate(query).is_accepted;
+    denied_count += is_denied ? 1 : 0;
+    retained_count += is_retained ? 1 : 0;
+    return !(is_denied && is_retained);
+  }
+
+  void expect_both_outcomes() const {
+    EXPECT_GT(denied_count, 1000);
+    EXPECT_GT(retained_count, 3 * denied_count);
+  }
+
   int denied_count = 0;
   int retained_count = 0;
+};
+
+TEST(RetentionFilterTest, drops_every_query_that_the_change_denies) {
+  FilterTally tally;
   for (std::uint32_t seed = 0; seed < 2000; ++seed) {
     std::mt19937 random(seed);
     SyntheticPolicy<Ipv4Address> generator(seed);
@@ -50,17 +73,29 @@ TEST(RetentionFilterTest, drops_every_query_that_the_change_denies) {
     }
     const Policy filter(make_retention_filter(previous, next));
     for (const auto& query : generator.generate_queries(previous, 100)) {
-      if (evaluate_linearly(previous, query).is_accepted) {
-        const bool is_denied = !evaluate_linearly(next, query).is_accepted;
-        const bool is_retained = filter.evaluate(query).is_accepted;
-        ASSERT_FALSE(is_denied && is_retained) << "seed=" << seed;
-        denied_count += is_denied ? 1 : 0;
-        retained_count += is_retained ? 1 : 0;
-      }
+      ASSERT_TRUE(tally.check_query(previous, next, filter, query)) << "seed=" << seed;
     }
   }
-  EXPECT_GT(denied_count, 1000);
-  EXPECT_GT(retained_count, 3 * denied_count);
+  tally.expect_both_outcomes();
+}
+
+TEST(RetentionFilterTest, drops_every_query_that_a_change_of_several_chains_denies) {
+  FilterTally tally;
+  for (std::uint32_t seed = 0; seed < 1500; ++seed) {
+    RandomScript generator(seed);
+    std::array<std::string, 2> texts;
+    texts.fill(generator.generate_text());
+    const std::size_t start = texts[0].find('\t', generator.draw_below(texts[0].rfind('\t')));
+    texts[seed % 2].erase(start, texts[0].find('\n', start) - start);
+    const Ruleset previous = parse_ruleset(texts[0]);
+    const Ruleset next = parse_ruleset(texts[1]);
+    const Policy filter(make_retention_filter(previous, next));
+    for (int index = 0; index < 200; ++index) {
+      const auto query = generator.generate_query<Ipv4Address>();
+      ASSERT_TRUE(tally.check_query(previous, next, filter, query)) << "seed=" << seed;
+    }
+  }
+  tally.expect_both_outcomes();
 }
 
 TEST(RetentionFilterTest, has_only_the_changed_rules_and_is_omitted_for_a_large_change) {

@@ -8,6 +8,7 @@ namespace flowring::policy {
 namespace {
 
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::HasSubstr;
 
 /// For ICMP, the ports are the type and the code.
@@ -159,7 +160,8 @@ TEST(SemanticsTest, first_rule_with_a_verdict_decides) {
       make_policy_text("counter\nudp dport 53 accept\ntcp dport 443 drop; tcp dport 443 accept");
   EXPECT_EQ(evaluate_text(text, {}), (PolicyMatch{false, 2}));
   EXPECT_EQ(evaluate_text(text, {.destination_port = 1}), (PolicyMatch{false, 4}));
-  EXPECT_THAT(compile_policy(text)->get_warnings(), ElementsAre(HasSubstr("line 2: 'counter'")));
+  EXPECT_THAT(compile_policy(text)->get_warnings(),
+              ElementsAre(FieldsAre("", 2, HasSubstr("'counter'"))));
 }
 
 TEST(SemanticsTest, each_family_has_its_own_chain) {
@@ -167,19 +169,46 @@ TEST(SemanticsTest, each_family_has_its_own_chain) {
   EXPECT_FALSE(evaluate_text(ipv4_text, {}).is_accepted);
   EXPECT_TRUE(evaluate_text(ipv4_text, kIpv6Packet).is_accepted);
   EXPECT_THAT(compile_policy(ipv4_text)->get_warnings(),
-              ElementsAre(HasSubstr("every IPv6 packet")));
+              ElementsAre(FieldsAre("", 0, HasSubstr("every IPv6 packet"))));
   const std::string text = ipv4_text + make_policy_text("tcp dport 443 accept", "ip6");
   EXPECT_EQ(evaluate_text(text, {}), (PolicyMatch{false, 2}));
   EXPECT_EQ(evaluate_text(text, kIpv6Packet), (PolicyMatch{true, 1}));
 }
 
+TEST(SemanticsTest, jump_continues_in_the_caller_and_goto_does_not) {
+  const auto get_deciding_rule = [](const std::string& verb, std::uint16_t port) {
+    const std::string text = make_policy_text(verb + " web\nct zone 7 accept") +
+                             "chain inet t web { tcp dport 80 return; tcp dport 80-81 drop; }";
+    const std::uint32_t index = evaluate_text(text, {.destination_port = port}).rule_index;
+    return index == 4 ? "policy" : std::string(compile_policy(text)->get_rule_text(index));
+  };
+  EXPECT_EQ(get_deciding_rule("jump", 80), "ct zone 7 accept");
+  EXPECT_EQ(get_deciding_rule("jump", 81), "tcp dport 80-81 drop");
+  EXPECT_EQ(get_deciding_rule("goto", 80), "policy");
+  EXPECT_EQ(get_deciding_rule("goto", 82), "policy");
+}
+
+TEST(SemanticsTest, established_rule_is_found_through_jumps_maps_and_earlier_chains) {
+  const auto policy = compile_policy(
+      make_policy_text("jump common") +
+      "chain inet t common { ct state vmap { established : accept, invalid : drop }; }\n"
+      "chain inet t a { type filter hook forward priority 9; ct state established accept; drop; }");
+  EXPECT_FALSE(policy->filters_established());
+  EXPECT_THAT(policy->get_rule_text(policy->get_established_rule_index().value_or(0)),
+              HasSubstr("vmap"));
+}
+
 TEST(SemanticsTest, commands_apply_in_order) {
-  for (const char* command : {"flush ruleset\n", "flush table inet t\n", "delete table inet t\n"}) {
+  for (const char* command : {"flush ruleset\n", "flush table inet t\n", "flush chain inet t c\n",
+                              "delete table inet t\n"}) {
     const std::string text = make_policy_text("drop") + command + make_policy_text("") +
                              "add set inet t ports { type inet_service; }\n"
                              "add rule inet t c tcp dport @ports accept\n";
     EXPECT_EQ(evaluate_text(text, {}), (PolicyMatch{false, 1}));
     EXPECT_EQ(evaluate_text(text + "add element inet t ports { 443 }", {}), (PolicyMatch{true, 0}));
+    EXPECT_EQ(evaluate_text(text + "add element inet t ports { 443 }; flush set inet t ports", {}),
+              (PolicyMatch{false, 1}));
+    EXPECT_EQ(evaluate_text(text + "insert rule inet t c accept", {}), (PolicyMatch{true, 0}));
   }
 }
 

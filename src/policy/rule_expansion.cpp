@@ -1,0 +1,221 @@
+#include "policy/rule_expansion.h"
+
+#include <netinet/in.h>
+
+#include "policy/set_index.h"
+
+namespace flowring::policy {
+namespace {
+
+bool is_icmp_selector(const Selector& selector) {
+  return selector.protocol == IPPROTO_ICMP || selector.protocol == IPPROTO_ICMPV6;
+}
+
+/// Whether nft derives a network or transport protocol context from `selector` in `match`.
+bool sets_protocol_context(const Selector& selector, const Match& match) {
+  if (selector.family != 0 || selector.protocol != 0) {
+    return true;
+  }
+  return (selector.field == kProtocol || selector.field == kFamily) &&
+         match.selectors.size() == 1 &&
+         (match.comparison == Operator::kImplicit || match.comparison == Operator::kEqual) &&
+         (match.expression->kind == Expression::Kind::kLiteral ||
+          match.expression->kind == Expression::Kind::kSet);
+}
+
+void add_dependency(const Token& source, IntervalSet& field, const IntervalSet& required_values) {
+  const bool was_empty = field.is_empty();
+  field.intersect_with(required_values);
+  if (field.is_empty() && !was_empty) {
+    throw_error(source, "conflicts with the protocol of an earlier match or of the table");
+  }
+}
+
+/// Converts ICMP types or codes to values of the field kSourcePort.
+IntervalSet encode_icmp_values(const Selector& selector, const IntervalSet& values) {
+  Intervals intervals;
+  for (const auto& [first, last] : values.get_intervals()) {
+    if (selector.name == "type") {
+      intervals.push_back({first << 8U, last << 8U | UINT8_MAX});
+      continue;
+    }
+    for (FieldValue type = 0; type <= UINT8_MAX; ++type) {
+      intervals.push_back({type << 8U | first, type << 8U | last});
+    }
+  }
+  return IntervalSet(intervals);
+}
+
+void check_flag_operator(const Match& match) {
+  const bool is_state = match.selectors[0]->type == &kStateType;
+  if (match.comparison == Operator::kNoFlagSet && !is_state) {
+    throw_error(match.source, "'!' applies only to 'ct state': use '!='");
+  }
+  // nft compares the state with the union of the flags, which no packet's state equals.
+  if (is_state && match.expression->kind == Expression::Kind::kFlagList &&
+      (match.comparison == Operator::kEqual || match.comparison == Operator::kNotEqual)) {
+    throw_error(match.source,
+                "has the same result for every packet in nftables: put the states in braces");
+  }
+}
+
+class RuleExpander {
+ public:
+  RuleExpander(const RuleDeclaration& declaration, const IntervalSet& families,
+               ExpressionEvaluator& evaluator)
+      : declaration_(declaration),
+        evaluator_(evaluator),
+        has_protocol_context_(!families.contains(kIpv4Family, kIpv6Family)) {
+    Branch& branch = rule_.branches.emplace_back();
+    branch.condition.fields[kFamily] = families;
+    branch.verdict = declaration.verdict;
+  }
+
+  ExpandedRule expand_rule(std::vector<PolicyMessage>& warnings) && {
+    Condition& condition = rule_.branches[0].condition;
+    for (const Match& match : declaration_.matches) {
+      add_dependencies(match, condition);
+      if (!has_groups(match)) {
+        add_match(match, condition);
+      }
+    }
+    add_reject_dependency(condition);
+    for (const Match& match : declaration_.matches) {
+      if (has_groups(match)) {
+        add_groups(match);
+      }
+    }
+    if (raw_port_match_ != nullptr) {
+      restrict_to_port_protocols(raw_port_match_->source, warnings);
+    }
+    return std::move(rule_);
+  }
+
+ private:
+  static bool has_groups(const Match& match) {
+    return match.selectors.size() > 1 || match.comparison == Operator::kVerdictMap;
+  }
+
+  /// In nft, `icmp type` implies IPv4 only if nothing before it names a protocol.
+  void add_dependencies(const Match& match, Condition& condition) {
+    for (const Selector* selector : match.selectors) {
+      if (selector->family != 0 && !(is_icmp_selector(*selector) && has_protocol_context_)) {
+        add_dependency(match.source, condition.fields[kFamily],
+                       {selector->family, selector->family});
+      }
+      if (selector->protocol != 0) {
+        add_dependency(match.source, condition.fields[kProtocol],
+                       {selector->protocol, selector->protocol});
+      }
+      has_protocol_context_ = has_protocol_context_ || sets_protocol_context(*selector, match);
+      if (selector->header == "th" && raw_port_match_ == nullptr) {
+        raw_port_match_ = &match;
+      }
+    }
+  }
+
+  void add_reject_dependency(Condition& condition) const {
+    const Token& protocol = declaration_.reject_protocol;
+    if (protocol.text == "tcp") {
+      add_dependency(protocol, condition.fields[kProtocol], {IPPROTO_TCP, IPPROTO_TCP});
+    } else if (protocol.text == "icmp" || protocol.text == "icmpv6") {
+      const std::uint8_t family = protocol.text == "icmp" ? kIpv4Family : kIpv6Family;
+      add_dependency(protocol, condition.fields[kFamily], {family, family});
+    }
+  }
+
+  void restrict_field(const Selector& selector, IntervalSet values, Condition& condition) {
+    if (is_icmp_selector(selector)) {
+      values = encode_icmp_values(selector, values);
+      evaluator_.count_values(declaration_.source, values.get_intervals().size());
+    }
+    condition.fields[selector.field].intersect_with(values);
+  }
+
+  void add_match(const Match& match, Condition& condition) {
+    check_flag_operator(match);
+    const Selector& selector = *match.selectors[0];
+    if (match.comparison >= Operator::kLess && match.comparison <= Operator::kGreaterOrEqual) {
+      restrict_field(selector, evaluate_ordering(match), condition);
+      return;
+    }
+    auto [values, large_sets] = evaluator_.evaluate_values(match);
+    const bool is_negated =
+        match.comparison == Operator::kNotEqual || match.comparison == Operator::kNoFlagSet;
+    if (is_negated) {
+      values = values.compute_complement(
+          selector.type == &kDeviceGroupType ? kNoDeviceGroup : selector.type->get_max_value());
+    }
+    if (is_negated || large_sets.empty()) {
+      restrict_field(selector, std::move(values), condition);
+    } else if (!values.is_empty()) {
+      large_sets.push_back(std::make_shared<const SetIndex>(
+          update_stored_set({large_sets[0]->get_set().type}, values, true)));
+    }
+    if (!large_sets.empty()) {
+      condition.set_tests.push_back({selector.field, is_negated, std::move(large_sets)});
+    }
+  }
+
+  void add_groups(const Match& match) {
+    if (match.comparison > Operator::kNotEqual && match.comparison != Operator::kVerdictMap) {
+      throw_error(match.source, "a concatenation supports only '==' and '!='");
+    }
+    std::vector<Branch> branches;
+    for (const ElementGroup& group : evaluator_.evaluate_groups(match)) {
+      Condition condition;
+      for (std::size_t index = 0; index < group.keys.size(); ++index) {
+        restrict_field(*match.selectors[index], group.keys[index], condition);
+      }
+      if (match.comparison == Operator::kNotEqual) {
+        evaluator_.count_values(match.source, condition.count_values());
+        rule_.exclusions.push_back(std::move(condition));
+        continue;
+      }
+      for (const Branch& parent : rule_.branches) {
+        Branch& branch = branches.emplace_back(parent);
+        branch.condition.intersect_with(condition);
+        branch.verdict = group.verdict != nullptr ? group.verdict : parent.verdict;
+        evaluator_.count_values(match.source, branch.condition.count_values());
+        check_limit(match.source, "expanded_rule_count", branches.size(), kMaxRuleCount);
+      }
+    }
+    if (match.comparison != Operator::kNotEqual) {
+      rule_.branches = std::move(branches);
+    }
+  }
+
+  /// A descriptor has no raw header bytes for `th` to read in other protocols.
+  void restrict_to_port_protocols(const Token& source, std::vector<PolicyMessage>& warnings) {
+    bool is_restricted = false;
+    for (Branch& branch : rule_.branches) {
+      IntervalSet& protocols = branch.condition.fields[kProtocol];
+      const IntervalSet written_protocols = protocols;
+      add_dependency(source, protocols,
+                     IntervalSet({{IPPROTO_TCP, IPPROTO_TCP},
+                                  {IPPROTO_UDP, IPPROTO_UDP},
+                                  {IPPROTO_SCTP, IPPROTO_SCTP}}));
+      is_restricted = is_restricted || protocols != written_protocols;
+    }
+    if (is_restricted) {
+      warnings.push_back(
+          make_message(source, "matches only TCP, UDP and SCTP: state this with 'meta l4proto'"));
+    }
+  }
+
+  const RuleDeclaration& declaration_;
+  ExpressionEvaluator& evaluator_;
+  bool has_protocol_context_;
+  /// The first match of `th sport` or `th dport`.
+  const Match* raw_port_match_ = nullptr;
+  ExpandedRule rule_;
+};
+
+}  // namespace
+
+ExpandedRule expand_rule(const RuleDeclaration& declaration, const IntervalSet& families,
+                         ExpressionEvaluator& evaluator, std::vector<PolicyMessage>& warnings) {
+  return RuleExpander(declaration, families, evaluator).expand_rule(warnings);
+}
+
+}  // namespace flowring::policy

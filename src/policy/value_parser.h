@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+
+#include "policy/interval_set.h"
+#include "policy/script.h"
+#include "policy/stored_set.h"
+
+// Gives expressions their values, for one data type at a time.
+
+namespace flowring::policy {
+
+/// The union of some values and some stored sets.
+struct ValueList {
+  /// Adds each invalid value to `errors`, and skips it.
+  void append_values(const Expression& expression, ErrorList& errors);
+
+  const DataType& type;
+  const StoredSets& stored_sets;
+  Intervals intervals = {};
+  std::set<std::size_t> stored_set_indexes = {};
+};
+
+/// Returns N for `$N`. Throws PolicyError if there is no such set.
+std::size_t parse_stored_set_index(const Expression& expression, const StoredSets& stored_sets);
+
+/// Returns the values for which a match with `<`, `<=`, `>` or `>=` holds. Throws PolicyError.
+IntervalSet evaluate_ordering(const Match& match);
+
+}  // namespace flowring::policy
