@@ -44,6 +44,9 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
             state_.get_active_policy().version, statistics.rule_hit_counts);
       }
     }
+    if (message.probe().requests_load()) {
+      *reply.mutable_probe_reply()->mutable_load() = encode_statistics(collect_statistics(false));
+    }
     channel_.send_message(sender, reply);
   }
 }
@@ -117,6 +120,16 @@ bool ControllerSession::report_overdue(NodeId peer, TimePoint now) {
   overdue_nodes_.push_back(peer);
   has_failure_to_report_ = true;
   return true;
+}
+
+void ControllerSession::report_backlogs(std::span<const Backlog> backlogs) {
+  proto::ControlMessage message;
+  for (const Backlog& backlog : backlogs) {
+    proto::Backlog& item = *message.mutable_failure_report()->add_backlogs();
+    item.set_node(backlog.node);
+    item.set_duration_ms(backlog.duration / std::chrono::milliseconds(1));
+  }
+  send_to_controllers(message);
 }
 
 TimePoint ControllerSession::process_timeouts(TimePoint now) {

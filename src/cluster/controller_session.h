@@ -32,6 +32,7 @@ class ControllerSession {
 
   /// Returns false if the rate limit suppressed the report.
   bool report_overdue(NodeId peer, TimePoint now);
+  void report_backlogs(std::span<const Backlog> backlogs);
   void request_heartbeat() { heartbeat_time_ = TimePoint::min(); }
   /// Skips a controller whose link is full.
   void send_to_controllers(proto::ControlMessage& message);

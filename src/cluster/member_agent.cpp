@@ -153,6 +153,13 @@ void MemberAgent::report_overdue(NodeId peer, TimePoint now) {
   }
 }
 
+void MemberAgent::report_backlogs(std::span<const Backlog> backlogs) {
+  if (!backlogs.empty()) {
+    implementation_->get_session().report_backlogs(backlogs);
+    next_timeout_ = TimePoint::min();
+  }
+}
+
 void MemberAgent::send_report(const PartitionReport& report) {
   proto::ControlMessage message;
   *message.mutable_partition_report() = encode_partition_report(report);

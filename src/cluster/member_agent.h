@@ -72,6 +72,8 @@ class MemberAgent {
   /// at least four times per timeout while that holds; four calls resolve a cut link sooner.
   /// The agent limits the rate.
   void report_overdue(NodeId peer, TimePoint now);
+  /// Call at least twice per `slow_delay` while any of them lasts.
+  void report_backlogs(std::span<const Backlog> backlogs);
 
   /// Best effort: the card repeats each item until the log answers it.
   void send_report(const PartitionReport& report);

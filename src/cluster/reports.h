@@ -53,6 +53,15 @@ struct PartitionLoad {
 
 inline constexpr Duration kSlowLinkDelay = std::chrono::milliseconds(50);
 
+/// An interface card's report that packets wait `slow_delay` for `node`, which may be itself.
+struct Backlog {
+  NodeId node = kNoNode;
+  /// For how long that has held without interruption.
+  Duration duration{};
+
+  bool operator==(const Backlog&) const = default;
+};
+
 /// One card's figures. Counts and seconds are totals since the incarnation started.
 struct CardStatistics {
   /// Set by the caller of fill_statistics(): true for a status request, false for a heartbeat.

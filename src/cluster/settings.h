@@ -21,6 +21,9 @@ struct Settings {
   Duration heartbeat_timeout = std::chrono::seconds(1);
   Duration fragment_timeout = std::chrono::milliseconds(500);
   Duration rejoin_delay = std::chrono::milliseconds(500);
+  Duration max_stall = std::chrono::milliseconds(250);
+  Duration slow_delay = std::chrono::milliseconds(50);
+  Duration slow_rejoin_delay = std::chrono::seconds(5);
   Duration dead_member_retention = std::chrono::minutes(10);
   Timeouts timeouts;
   std::uint32_t unconfirmed_quota_percent = 33;

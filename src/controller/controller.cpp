@@ -144,17 +144,18 @@ class Controller::Implementation {
     }
     session_.handle_message(sender, message);
     replicator_.handle_message(sender, message, now);
+    if (failure_detector_) {
+      failure_detector_->handle_message(sender, message, now);
+    }
     if (message.has_heartbeat()) {
       send_heartbeat_reply(sender, find_removal_reason(sender, message), now);
       if (message.heartbeat().is_seeking_leader() || state_.get_staged_policy().version != 0) {
         request_paced_decision();
       }
     } else if (message.has_failure_report()) {
-      handle_failure_report(sender, message.failure_report(), now);
+      handle_failure_report(message.failure_report());
     } else if (message.probe_reply().has_statistics()) {
       status_poller_.handle_probe_reply(sender, message.probe_reply());
-    } else if (message.has_probe_reply() && failure_detector_) {
-      failure_detector_->handle_probe_reply(sender, message.probe_reply().id(), now);
     } else if (message.has_partition_report() && is_leader()) {
       rebalancer_.get_report_queue().add_report(sender, message.ring_version(),
                                                 std::move(*message.mutable_partition_report()));
@@ -195,14 +196,13 @@ class Controller::Implementation {
     }
   }
 
-  void handle_failure_report(NodeId sender, const proto::FailureReport& report, TimePoint now) {
+  void handle_failure_report(const proto::FailureReport& report) {
     for (const NodeId node : report.exited_nodes()) {
       peers_.record_exit(node);
     }
-    if (failure_detector_) {
-      for (const NodeId node : report.overdue_nodes()) {
-        failure_detector_->handle_overdue_report(sender, node, now);
-      }
+    if (!report.backlogs().empty() && is_leader()) {
+      request_paced_decision();
+    } else if (is_leader()) {
       request_immediate_decision();
     }
   }
@@ -355,7 +355,7 @@ class Controller::Implementation {
   const ControllerContext context_{config_, state_, peers_, membership_, rebalancer_};
   PolicyActivator policy_activator_{context_};
   AdminQueue admin_queue_{context_, listener_};
-  StatusPoller status_poller_{context_, session_, store_, channel_, listener_};
+  StatusPoller status_poller_{context_, failure_detector_, session_, store_, channel_, listener_};
   EventReporter event_reporter_{state_, listener_};
 
   bool has_untransmitted_entry_ = false;

@@ -145,6 +145,9 @@ MemberStatus StatusPoller::make_member_status(const Member& member, TimePoint no
   status.member = member;
   status.state = get_state_name(member, now);
   status.failure_reason = member.failure_reason;
+  if (failure_detector_) {
+    status.slowness_reason = failure_detector_->describe_slowness(member, now);
+  }
   status.ring_version = member.node_id == context_.config.member.node_id
                             ? context_.state.get_version()
                             : record.ring_version;

@@ -7,6 +7,7 @@
 #include "cluster/control_channel.h"
 #include "cluster/controller_session.h"
 #include "controller/controller_context.h"
+#include "controller/failure/failure_detector.h"
 #include "controller/log/store_session.h"
 
 namespace flowring {
@@ -16,9 +17,12 @@ namespace flowring {
 class StatusPoller {
  public:
   /// The references must outlive the poller.
-  StatusPoller(const ControllerContext& context, const ControllerSession& session,
-               const StoreSession& store, ControlChannel& channel, Controller::Listener& listener)
+  StatusPoller(const ControllerContext& context,
+               const std::optional<FailureDetector>& failure_detector,
+               const ControllerSession& session, const StoreSession& store, ControlChannel& channel,
+               Controller::Listener& listener)
       : context_(context),
+        failure_detector_(failure_detector),
         session_(session),
         store_(store),
         channel_(channel),
@@ -38,6 +42,7 @@ class StatusPoller {
   std::string get_state_name(const Member& member, TimePoint now) const;
 
   const ControllerContext& context_;
+  const std::optional<FailureDetector>& failure_detector_;
   const ControllerSession& session_;
   const StoreSession& store_;
   ControlChannel& channel_;

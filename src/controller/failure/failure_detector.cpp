@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "controller/failure/slow_part.h"
+
 namespace flowring {
 namespace {
 
@@ -15,6 +17,29 @@ constexpr double kMinHeardFractionForSilence = 0.5;
 std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
 
 }  // namespace
+
+void FailureDetector::handle_message(NodeId sender, const proto::ControlMessage& message,
+                                     TimePoint now) {
+  slow_card_monitor_.handle_message(sender, message, now);
+  for (const NodeId node : message.failure_report().overdue_nodes()) {
+    handle_overdue_report(sender, node, now);
+  }
+  // The ids of status polls are independent of the verifier's.
+  if (message.has_probe_reply() && !message.probe_reply().has_statistics()) {
+    verifier_.handle_probe_reply(sender, message.probe_reply().id(), now);
+  }
+}
+
+std::string FailureDetector::describe_slowness(const Member& member, TimePoint now) const {
+  if (is_suspected_for_slowness(member)) {
+    return member.failure_reason;
+  }
+  if (member.is_reachable() && slow_card_monitor_.has_recurring_backlog(member.node_id, now)) {
+    return fmt::format("packets keep waiting over {} ms for it",
+                       to_milliseconds(state_.get_settings().slow_delay));
+  }
+  return {};
+}
 
 void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
   if (state_.is_confirmed_dead(reporter) || !state_.is_reachable(peer) || peer == self_ ||
@@ -49,6 +74,7 @@ void FailureDetector::update_histories(TimePoint now) {
 void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
   update_histories(now);
   verifier_.update_evidence(now);
+  slow_card_monitor_.send_probes(now);
   add_deaths(builder);
   for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
@@ -99,6 +125,9 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
     if (suspicions.size() > silent_members.size()) {
       verifier_.raise_link_backoff();
     }
+  }
+  if (suspicions.empty() && members.get_members() == state_.get_members()) {
+    suspicions = select_slow_part(state_, slow_card_monitor_, now);
   }
   for (const auto& [node, reason] : suspicions) {
     rejoin_policy_.record_suspicion(node, silent_members.contains(node));

@@ -12,7 +12,7 @@
 namespace flowring {
 
 /// Turns exits, overdue reports, probes and heartbeats into deaths, suspicions and rejoins. Only
-/// the leader has one. docs/protocol.md describes the rules.
+/// the leader has one. docs/control-plane.md describes the rules.
 class FailureDetector {
  public:
   /// The references must outlive the detector. Silence before `now` does not count.
@@ -21,16 +21,14 @@ class FailureDetector {
       : self_(self),
         state_(state),
         peers_(peers),
-        rejoin_policy_(state, peers),
+        slow_card_monitor_(self, state, channel),
+        rejoin_policy_(state, peers, slow_card_monitor_),
         verifier_(self, state, peers, rejoin_policy_, channel, std::move(read_process_state)),
         host_monitor_(self, state, peers, channel),
         observation_time_(now) {}
 
-  /// Probes both cards.
-  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
-  void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
-    verifier_.handle_probe_reply(sender, probe_id, now);
-  }
+  /// Call for every control message.
+  void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
   /// Discounts the silence during `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration, TimePoint now);
   /// Lowers the stall allowance as the cluster recovers. Call before update_members().
@@ -40,6 +38,8 @@ class FailureDetector {
   void update_members(EntryBuilder& builder, TimePoint now);
   /// Returns the first probe deadline after `now`.
   TimePoint get_next_deadline(TimePoint now) const { return verifier_.get_next_deadline(now); }
+  /// Returns MemberStatus::slowness_reason.
+  std::string describe_slowness(const Member& member, TimePoint now) const;
 
  private:
   struct History {
@@ -48,6 +48,7 @@ class FailureDetector {
     std::optional<TimePoint> leader_loss_time = std::nullopt;
   };
 
+  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
   void update_histories(TimePoint now);
   void add_deaths(EntryBuilder& builder) const;
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
@@ -58,6 +59,7 @@ class FailureDetector {
   NodeId self_;
   const ClusterState& state_;
   const PeerRecordTable& peers_;
+  SlowCardMonitor slow_card_monitor_;
   RejoinPolicy rejoin_policy_;
   ReportVerifier verifier_;
   HostIsolationMonitor host_monitor_;

@@ -5,10 +5,10 @@
 namespace flowring {
 namespace {
 
-constexpr int kMaxBackoffExponent = 5;
+constexpr int kMaxBackoffFactor = 32;
 /// This many entries may be in transit to a card that rejoins.
 constexpr int kMaxMissingEntryCount = 4;
-/// The back-off ends when a card stays unsuspected for this multiple of `rejoin_delay`.
+/// The back-off ends when a card stays unsuspected for this multiple of the initial one.
 constexpr int kBackoffResetFactor = 20;
 
 }  // namespace
@@ -55,7 +55,8 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     // A card that is still applying the entries that it missed would grant its leases late.
     const bool is_current =
         peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
-    if (is_needed || (is_current && has_backoff_elapsed(history, now))) {
+    if (is_needed || (is_current && has_backoff_elapsed(history, now) &&
+                      !slow_card_monitor_.answers_late(member.node_id))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.failure_reason.clear();
@@ -70,10 +71,12 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
     return history;
   }
   if (member.is_suspected) {
-    const bool is_repeated =
-        history.transition_time > now - kBackoffResetFactor * state_.get_settings().rejoin_delay;
-    history.backoff_exponent =
-        is_repeated ? std::min(history.backoff_exponent + 1, kMaxBackoffExponent) : 0;
+    const Settings& settings = state_.get_settings();
+    const Duration delay =
+        is_suspected_for_slowness(member) ? settings.slow_rejoin_delay : settings.rejoin_delay;
+    const bool is_repeated = history.transition_time > now - kBackoffResetFactor * delay;
+    history.backoff =
+        is_repeated ? std::clamp(2 * history.backoff, delay, kMaxBackoffFactor * delay) : delay;
   }
   history.is_suspected = member.is_suspected;
   history.transition_time = now;
@@ -84,7 +87,7 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
 bool RejoinPolicy::has_backoff_elapsed(const History& history, TimePoint now) const {
   const Duration delay = state_.get_settings().rejoin_delay;
   return history.overdue_report_time < now - delay &&
-         now - history.transition_time >= delay * (1 << history.backoff_exponent);
+         now - history.transition_time >= history.backoff;
 }
 
 }  // namespace flowring

@@ -3,6 +3,8 @@
 #include <map>
 
 #include "cluster/entry_builder.h"
+#include "controller/failure/slow_card_monitor.h"
+#include "controller/failure/suspicions.h"
 #include "controller/membership/peer_record_table.h"
 
 namespace flowring {
@@ -15,8 +17,9 @@ inline constexpr int kMaxStallAllowanceFactor = 4;
 class RejoinPolicy {
  public:
   /// The references must outlive the policy.
-  RejoinPolicy(const ClusterState& state, const PeerRecordTable& peers)
-      : state_(state), peers_(peers) {}
+  RejoinPolicy(const ClusterState& state, const PeerRecordTable& peers,
+               const SlowCardMonitor& slow_card_monitor)
+      : state_(state), peers_(peers), slow_card_monitor_(slow_card_monitor) {}
 
   void record_overdue_report(NodeId reporter, TimePoint now) {
     histories_[reporter].overdue_report_time = now;
@@ -39,7 +42,8 @@ class RejoinPolicy {
     /// The last change of `is_suspected`.
     TimePoint transition_time = TimePoint::min();
     RingVersion transition_version = 0;
-    int backoff_exponent = 0;
+    /// The minimum duration of the latest suspicion.
+    Duration backoff{};
     /// Its latest suspicion was for silence, not for a failed link.
     bool was_silent = false;
   };
@@ -50,6 +54,7 @@ class RejoinPolicy {
 
   const ClusterState& state_;
   const PeerRecordTable& peers_;
+  const SlowCardMonitor& slow_card_monitor_;
   Duration stall_allowance_{};
   /// Suspicions up to this version were made with a lower allowance.
   RingVersion allowance_version_ = 0;

@@ -12,9 +12,6 @@
 
 namespace flowring {
 
-/// The reason for each member.
-using Suspicions = std::map<NodeId, std::string>;
-
 /// Probes both ends of each link that a card reports as overdue, and finds the end that has failed.
 /// Not thread-safe.
 class ReportVerifier {

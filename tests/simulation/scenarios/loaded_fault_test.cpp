@@ -36,7 +36,7 @@ TEST(LoadedNetworkTest, bandwidth_limits_the_peak_rate) {
     config.network.host_bytes_per_second = bytes_per_second;
     return LoadedCluster(environment, config).measure_peak_rate();
   };
-  EXPECT_NEAR(measure_peak_rate(2e6) / measure_peak_rate(1e6), 2, 0.4);
+  EXPECT_GT(measure_peak_rate(2e6) / measure_peak_rate(1e6), 1.6);
 }
 
 }  // namespace

@@ -1,0 +1,242 @@
+#include "controller/failure/slow_card_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A backlogged card is slow below this fraction of a healthy card's rate.
+constexpr double kMinRateFraction = 2.0 / 3;
+/// The limits of the interval over which that is measured, as multiples of `slow_delay`.
+constexpr int kMinMeasurementFactor = 2;
+constexpr int kMaxMeasurementFactor = 10;
+constexpr double kPeakHalfLifeSeconds = 5;
+constexpr Duration kRecurrenceInterval = 1s;
+
+/// Returns 0 for no values.
+double find_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return values.empty() ? 0 : *middle;
+}
+
+}  // namespace
+
+SlowCardMonitor::LoadSample SlowCardMonitor::make_sample(const proto::CardStatistics& statistics,
+                                                         TimePoint now) {
+  return {now, statistics.clock_seconds(), statistics.busy_seconds(),
+          static_cast<double>(statistics.packet_count())};
+}
+
+void SlowCardMonitor::handle_message(NodeId sender, const proto::ControlMessage& message,
+                                     TimePoint now) {
+  if (state_.is_confirmed_dead(sender)) {
+    return;
+  }
+  if (message.heartbeat().has_statistics()) {
+    record_heartbeat(*state_.find_member(sender),
+                     make_sample(message.heartbeat().statistics(), now));
+  } else if (message.probe_reply().has_load()) {
+    record_reply(sender, make_sample(message.probe_reply().load(), now));
+  } else if (state_.is_reachable(sender)) {
+    for (const proto::Backlog& backlog : message.failure_report().backlogs()) {
+      record_report(sender, backlog, now);
+    }
+  }
+}
+
+void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sample) {
+  CardRecord& record = records_[card.node_id];
+  const double seconds = sample.clock_seconds - record.heartbeat.clock_seconds;
+  // An extra heartbeat would make one burst look like a rate.
+  if (seconds < to_seconds(state_.get_settings().heartbeat_interval) / 2) {
+    return;
+  }
+  const LoadSample previous = std::exchange(record.heartbeat, sample);
+  const double packet_count = (sample.packet_count - previous.packet_count) / card.weight;
+  record.peak_rate = std::max(packet_count / seconds,
+                              record.peak_rate * std::exp2(-seconds / kPeakHalfLifeSeconds));
+  const double busy_seconds = sample.busy_seconds - previous.busy_seconds;
+  record.busy_rate = packet_count > 0 && busy_seconds > 0 ? packet_count / busy_seconds
+                                                          : std::numeric_limits<double>::infinity();
+}
+
+void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now) {
+  CardRecord& record = records_[backlog.node()];
+  const TimePoint start_time = now - backlog.duration_ms() * 1ms;
+  if (reporter != record.reporter && start_time >= record.backlog_start_time &&
+      is_backlogged(backlog.node(), now)) {
+    return;
+  }
+  if (std::exchange(record.last_report_time, now) < now - kRecurrenceInterval) {
+    record.first_report_time = now;
+    record.reference = kNoNode;
+  }
+  record.reporter = reporter;
+  record.backlog_start_time = start_time;
+}
+
+void SlowCardMonitor::record_reply(NodeId sender, const LoadSample& sample) {
+  CardRecord& record = records_[sender];
+  if (!std::exchange(record.is_reply_awaited, false)) {
+    return;
+  }
+  const Duration response_time = sample.time - record.probe_time;
+  record.response_time =
+      std::min(response_time, std::exchange(record.last_response_time, response_time));
+  record.replies.push_back(sample);
+  const TimePoint start_time =
+      sample.time - kMaxMeasurementFactor * state_.get_settings().slow_delay;
+  while (record.replies.size() > 2 && record.replies[1].time <= start_time) {
+    record.replies.pop_front();
+  }
+}
+
+bool SlowCardMonitor::is_backlogged(NodeId node, TimePoint now) const {
+  const auto found = records_.find(node);
+  return found != records_.end() &&
+         found->second.last_report_time > now - state_.get_settings().slow_delay &&
+         state_.is_reachable(node);
+}
+
+bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
+  const auto found = records_.find(node);
+  return found != records_.end() && found->second.last_report_time > now - kRecurrenceInterval &&
+         found->second.last_report_time - found->second.first_report_time > kRecurrenceInterval;
+}
+
+std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, record] : records_) {
+    if (is_backlogged(node, now)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void SlowCardMonitor::send_probes(TimePoint now) {
+  std::erase_if(records_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+  for (auto& [node, record] : records_) {
+    const Member& card = *state_.find_member(node);
+    // A suspected card is probed once per heartbeat, so a silent one is not probed.
+    if (card.is_suspected ? record.heartbeat.time > record.probe_time : is_backlogged(node, now)) {
+      if (!state_.is_reachable(record.reference) || is_backlogged(record.reference, now)) {
+        record.reference = select_reference(card, record.reporter, now);
+      }
+      send_probe(node, now);
+      send_probe(record.reference, now);
+    }
+  }
+}
+
+/// Prefers a card whose replies cross the network, but neither end of the reported link.
+NodeId SlowCardMonitor::select_reference(const Member& card, NodeId reporter, TimePoint now) const {
+  const auto get_rank = [&](const Member& member) {
+    const auto is_apart_from = [&](NodeId node) {
+      const Member* other = state_.find_member(node);
+      return other == nullptr || other->address.host != member.address.host;
+    };
+    return std::pair(is_apart_from(card.node_id) && is_apart_from(reporter), is_apart_from(self_));
+  };
+  const Member* best = &card;
+  for (const Member& member : state_.get_members()) {
+    if (member.role == MemberRole::kServiceCard && member.is_reachable() &&
+        !is_backlogged(member.node_id, now) &&
+        (best == &card || get_rank(member) > get_rank(*best))) {
+      best = &member;
+    }
+  }
+  return best->node_id;
+}
+
+void SlowCardMonitor::send_probe(NodeId node, TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  CardRecord& record = records_[node];
+  // The earlier replies are obsolete, or a link reset has lost the probe.
+  if (record.probe_time < now - settings.heartbeat_timeout) {
+    record.is_reply_awaited = false;
+    record.response_time = record.last_response_time = {};
+  }
+  if (!record.is_reply_awaited && record.probe_time <= now - settings.slow_delay / 4) {
+    record.probe_time = now;
+    record.is_reply_awaited = true;
+    proto::ControlMessage message;
+    message.mutable_probe()->set_requests_load(true);
+    channel_.send_message(node, message);
+  }
+}
+
+Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
+  const auto record = records_.find(node);
+  if (record == records_.end() || !records_.contains(record->second.reference)) {
+    return {};
+  }
+  const CardRecord& own = record->second;
+  const CardRecord& reference = records_.at(own.reference);
+  const auto is_local = [&](NodeId card) {
+    return state_.find_member(card)->address.host == state_.find_member(self_)->address.host;
+  };
+  // From within a distant host, it is the other hosts that answer late.
+  return std::max(own.response_time - reference.last_response_time,
+                  is_local(node) && !is_local(own.reference)
+                      ? reference.response_time - own.last_response_time
+                      : Duration{});
+}
+
+/// The card had packets waiting throughout, so this is the most that it can decide.
+std::optional<double> SlowCardMonitor::measure_backlogged_rate(const Member& card) const {
+  const CardRecord& record = records_.at(card.node_id);
+  const auto first =
+      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  if (first == record.replies.end()) {
+    return std::nullopt;
+  }
+  const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
+  if (seconds < kMinMeasurementFactor * to_seconds(state_.get_settings().slow_delay)) {
+    return std::nullopt;
+  }
+  return (record.replies.back().packet_count - first->packet_count) / card.weight / seconds;
+}
+
+/// Returns a rate that cards have recently reached, and for which the others still have the time.
+/// Without the first condition a saturated network would make a card look slow, and without the
+/// second a change to costlier packets would.
+double SlowCardMonitor::estimate_healthy_rate(const Member& card, TimePoint now) const {
+  std::vector<double> peak_rates;
+  std::vector<double> busy_rates;
+  for (const auto& [node, record] : records_) {
+    if (state_.is_reachable(node) && state_.find_member(node)->role == card.role &&
+        !is_backlogged(node, now)) {
+      peak_rates.push_back(record.peak_rate);
+      busy_rates.push_back(record.busy_rate);
+    }
+  }
+  return std::min(std::max(records_.at(card.node_id).peak_rate, find_median(peak_rates)),
+                  find_median(busy_rates));
+}
+
+std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
+  if (answers_late(node)) {
+    return fmt::format("its round trip is {} ms longer than that of other cards",
+                       compute_excess_response_time(node) / 1ms);
+  }
+  const Member& card = *state_.find_member(node);
+  if (const std::optional<double> rate = measure_backlogged_rate(card)) {
+    const double healthy_rate = estimate_healthy_rate(card, now);
+    if (*rate < kMinRateFraction * healthy_rate) {
+      return fmt::format("it decides {:.0f}% of the packets that a healthy card does",
+                         100 * *rate / healthy_rate);
+    }
+  }
+  return {};
+}
+
+}  // namespace flowring

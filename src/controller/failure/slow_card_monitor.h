@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/control_channel.h"
+
+namespace flowring {
+
+/// Tells a slow card from an overloaded one. Not thread-safe.
+///
+/// A card is **backlogged** while an interface card reports that packets wait `slow_delay` for it.
+/// It is **slow** if its load does not explain that: it decides far fewer packets than healthy
+/// cards can, or answers probes, which never queue behind packets, `slow_delay` later than they do.
+/// See journal/slow-parts.md.
+class SlowCardMonitor {
+ public:
+  /// The references must outlive the monitor.
+  SlowCardMonitor(NodeId self, const ClusterState& state, ControlChannel& channel)
+      : self_(self), state_(state), channel_(channel) {}
+
+  /// Reads heartbeats, backlog reports and the replies to its own probes.
+  void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
+  /// Probes the backlogged cards and the suspected ones. Call before the methods below.
+  void send_probes(TimePoint now);
+
+  /// Returns only unsuspected cards, in ascending order.
+  std::vector<NodeId> list_backlogged_cards(TimePoint now) const;
+  /// Returns why the backlogged card `node` is slow, or an empty string.
+  std::string find_slowness(NodeId node, TimePoint now) const;
+  /// Returns whether the backlogged or suspected card `node` answers probes `slow_delay` late.
+  bool answers_late(NodeId node) const {
+    return compute_excess_response_time(node) > state_.get_settings().slow_delay;
+  }
+  /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
+  bool has_recurring_backlog(NodeId node, TimePoint now) const;
+
+ private:
+  /// The fields of CardStatistics, and when they arrived.
+  struct LoadSample {
+    TimePoint time = TimePoint::min();
+    double clock_seconds = 0;
+    double busy_seconds = 0;
+    double packet_count = 0;
+  };
+
+  struct CardRecord {
+    LoadSample heartbeat;
+    // Packets per unit of weight.
+    /// The highest recent rate.
+    double peak_rate = 0;
+    /// The latest rate per busy second, which is infinite without packets.
+    double busy_rate = 0;
+
+    /// Of the reports that were at most a second apart.
+    TimePoint first_report_time = TimePoint::min();
+    TimePoint last_report_time = TimePoint::min();
+    /// The interface card with the longest uninterrupted backlog, and the start of that.
+    NodeId reporter = kNoNode;
+    TimePoint backlog_start_time;
+    /// The healthy card that is probed for comparison.
+    NodeId reference = kNoNode;
+
+    TimePoint probe_time = TimePoint::min();
+    bool is_reply_awaited = false;
+    Duration last_response_time{};
+    /// The shorter of the last two, which one stall cannot lengthen.
+    Duration response_time{};
+    std::deque<LoadSample> replies;
+  };
+
+  static LoadSample make_sample(const proto::CardStatistics& statistics, TimePoint now);
+  void record_heartbeat(const Member& card, const LoadSample& sample);
+  void record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now);
+  void record_reply(NodeId sender, const LoadSample& sample);
+  bool is_backlogged(NodeId node, TimePoint now) const;
+  NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
+  void send_probe(NodeId node, TimePoint now);
+  Duration compute_excess_response_time(NodeId node) const;
+  std::optional<double> measure_backlogged_rate(const Member& card) const;
+  double estimate_healthy_rate(const Member& card, TimePoint now) const;
+
+  NodeId self_;
+  const ClusterState& state_;
+  ControlChannel& channel_;
+  std::map<NodeId, CardRecord> records_;
+};
+
+}  // namespace flowring

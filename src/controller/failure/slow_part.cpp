@@ -1,0 +1,86 @@
+#include "controller/failure/slow_part.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace flowring {
+namespace {
+
+/// Returns how many more of the unsuspected cards with `role` match than do not.
+template <typename Predicate>
+int count_majority(const ClusterState& state, MemberRole role, const Predicate& matches) {
+  int majority = 0;
+  for (const Member& member : state.get_members()) {
+    if (member.role == role && member.is_reachable()) {
+      majority += matches(member) ? 1 : -1;
+    }
+  }
+  return majority;
+}
+
+bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards) {
+  return std::ranges::any_of(state.get_assignments().get_runs(), [&](const AssignmentRun& run) {
+    const auto has_copy = [&](bool is_in_part) {
+      const auto matches = [&](const Copy& copy) {
+        return copy.is_complete && cards.contains(copy.holder) == is_in_part &&
+               state.is_reachable(copy.holder);
+      };
+      return matches(run.assignment.owner) || std::ranges::any_of(run.assignment.replicas, matches);
+    };
+    return has_copy(true) && !has_copy(false);
+  });
+}
+
+/// Returns none if another part is suspected for slowness.
+Suspicions list_part(const ClusterState& state, const Member& slow_card, const std::string& reason,
+                     const std::vector<NodeId>& backlogged_nodes) {
+  const auto shares_host = [&](const Member& member) {
+    return member.address.host == slow_card.address.host;
+  };
+  const bool is_host = count_majority(state, MemberRole::kServiceCard, shares_host) < 0;
+  Suspicions part{{slow_card.node_id, reason}};
+  for (const Member& member : state.get_members()) {
+    if (is_host && shares_host(member)) {
+      if (std::ranges::binary_search(backlogged_nodes, member.node_id)) {
+        part.emplace(member.node_id,
+                     fmt::format("{} on its host is slow", format_member_name(slow_card)));
+      }
+    } else if (is_suspected_for_slowness(member)) {
+      return {};
+    }
+  }
+  return part;
+}
+
+}  // namespace
+
+Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
+                            TimePoint now) {
+  const std::vector<NodeId> nodes = monitor.list_backlogged_cards(now);
+  const auto is_backlogged = [&](const Member& member) {
+    return std::ranges::binary_search(nodes, member.node_id);
+  };
+  if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0 ||
+      count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0) {
+    return {};
+  }
+  for (const NodeId node : nodes) {
+    const std::string slowness = monitor.find_slowness(node, now);
+    if (slowness.empty()) {
+      continue;
+    }
+    Suspicions part = list_part(state, *state.find_member(node), slowness, nodes);
+    if (!part.empty() && !holds_last_complete_copy(state, part)) {
+      for (auto& [card, reason] : part) {
+        reason =
+            fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,
+                        state.get_settings().slow_delay / std::chrono::milliseconds(1), reason);
+      }
+      return part;
+    }
+  }
+  return {};
+}
+
+}  // namespace flowring

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/member.h"
+
+namespace flowring {
+
+/// The reason for each member.
+using Suspicions = std::map<NodeId, std::string>;
+
+/// Starts the Member::failure_reason of a card that was failed over for slowness.
+inline constexpr std::string_view kSlownessReasonPrefix = "packets kept waiting";
+
+inline bool is_suspected_for_slowness(const Member& member) {
+  return member.failure_reason.starts_with(kSlownessReasonPrefix);
+}
+
+}  // namespace flowring
