@@ -24,7 +24,9 @@ enum class PacketKind : std::uint8_t {
   kUnrelated,      ///< Step 2 without a record: decided as `ct state invalid`, reason `unknown`.
   kInvalid,        ///< Decided by the policy as `ct state invalid`.
   kUntracked,      ///< Decided by the policy as `ct state untracked`.
-  kDeleteRecord,   ///< Not a packet: deletes the tuple's record. `accept` means that it existed.
+  /// Not a packet: deletes the tuple's record. `drop` means that there was none. One that was sent
+  /// again in a failover always gets `accept`.
+  kDeleteRecord,
   kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
   kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
   kSctpInitAck,    ///< `sequence` is the initiate tag.

@@ -43,7 +43,13 @@ constexpr RecordState make_record_state(SctpState state, bool is_assured = false
 
 /// The mutable part of a record.
 struct RecordValue {
-  /// Bits of `local_flags`. Bits 0 and 1 say that `max_ack[0]` and `max_ack[1]` are known.
+  /// Bits of `local_flags`. Bits 0 to 4 belong to the protocol's state machine.
+  /// kVolatileFlags: those that a packet may change without a write.
+  static constexpr std::uint8_t kVolatileFlags = 0x0F;
+  /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.
+  static constexpr std::uint8_t kRestartedTimerFlag = 0x20;
+  /// kCarriedFlags: those that travel with the record to other cards.
+  static constexpr std::uint8_t kCarriedFlags = 0x3F;
   /// kSteadyFlag: under `policy_generation`, a kData packet in either direction is accepted as
   /// established and changes only `max_ack` and `last_seen_ms`.
   static constexpr std::uint8_t kSteadyFlag = 0x40;
@@ -61,19 +67,30 @@ struct RecordValue {
   /// fragment has this bit.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
-  /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Not replicated.
+  /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
+  /// carries it, but most changes cause none: see is_same_sequence_range().
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
   RecordState state;               ///< Replicated.
   std::uint8_t shared_flags;       ///< Replicated.
-  std::uint8_t local_flags;        ///< Not replicated: 0 on a new owner.
+  std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Not replicated. 0 means that no policy was evaluated.
 
   bool is_live() const { return state > RecordState::kTombstone; }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
   bool is_reply_seen() const { return (shared_flags & kReplySeenFlag) != 0; }
-  bool has_exact_age() const { return (shared_flags & kExactAgeFlag) != 0; }
+  /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
+  bool has_exact_age() const {
+    return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;
+  }
+
+  /// Rule 9: allows for packets that a failed owner applied until `end_ms` without a write.
+  void assume_lost_packets(std::uint32_t end_ms) {
+    last_seen_ms = end_ms;
+    shared_flags &= ~kExactAgeFlag;
+    local_flags = (local_flags & ~(kVolatileFlags | kSteadyFlag)) | kRestartedTimerFlag;
+  }
 };
 
 /// A record or a tombstone.

@@ -26,7 +26,8 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
     return default_ms;
   };
 
-  if (value.state == RecordState::kEstablished) {
+  if (value.state == RecordState::kEstablished ||
+      (has_unverified_reset(value) && (value.shared_flags & tcp_flags::kFinSeenPair) == 0)) {
     return apply_override(timeouts.tcp_established_ms);
   }
   if (is_sctp_state(value.state)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "conntrack/record.h"
@@ -14,17 +15,24 @@ inline constexpr std::uint8_t kFinSeenPair = 0x0C;
 /// Only in kEstablished, which has seen no FIN: packets are decided as in kSynReceived.
 inline constexpr std::uint8_t kRestarted = 0x04;
 inline constexpr std::uint8_t kSimultaneousOpen = 0x10;
+/// Only in kClosed: Linux would have closed the connection on an RST that may be wrong. Packets are
+/// decided as in kClosed, but the record keeps the timeout of an open connection.
+inline constexpr std::uint8_t kUnverifiedReset = 0x10;
 /// The last packet was a SYN that left the state unchanged. A SYN-ACK now restarts the connection.
 inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
 /// The last packet was an RST in the original direction. A SYN now reuses the tuple.
 inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 
 // Bits of `local_flags`.
-inline constexpr std::uint8_t kAckKnownPair = 0x03;
+/// `max_ack` of this direction is current. Otherwise it is a lower bound that a failed owner has
+/// replicated, or 0 if it is unknown.
+inline constexpr std::uint8_t kAckCurrentPair = 0x03;
 /// The last packet was a kData segment in this direction.
 inline constexpr std::uint8_t kLastWasDataPair = 0x0C;
-/// An RST in this direction closed the connection with a plausible but inexact sequence number.
-inline constexpr std::uint8_t kInexactResetPair = 0x30;
+/// An RST that is probably right closed the connection. Another segment of either side undoes that.
+inline constexpr std::uint8_t kProvisionalReset = 0x10;
+
+static_assert((kAckCurrentPair | kLastWasDataPair) == RecordValue::kVolatileFlags);
 
 }  // namespace tcp_flags
 
@@ -33,32 +41,34 @@ constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed)
   return static_cast<std::uint8_t>((pair & pair >> 1U) << static_cast<unsigned>(is_reversed));
 }
 
-/// Returns true after an RST, or after a FIN from each side. The state alone does not say that: a
-/// retransmitted FIN advances it.
+inline bool has_unverified_reset(const RecordValue& value) {
+  return value.state == RecordState::kClosed &&
+         (value.shared_flags & tcp_flags::kUnverifiedReset) != 0;
+}
+
+/// Returns true after a credible RST, or after a FIN from each side. The state alone does not say
+/// that: a retransmitted FIN advances it.
 inline bool is_fully_closed(const RecordValue& value) {
-  return value.state == RecordState::kClosed ||
+  return (value.state == RecordState::kClosed && !has_unverified_reset(value)) ||
          (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
 }
 
-/// Advances `max_ack`, unless `acknowledgement` is further ahead than TCP's largest window.
-inline void record_acknowledgement(RecordValue& value, bool is_reversed,
-                                   std::uint32_t acknowledgement) {
-  constexpr std::uint32_t kMaxWindow = 1U << 30U;
-  const auto direction = static_cast<unsigned>(is_reversed);
-  const std::uint32_t flags = value.local_flags;
-  const std::uint32_t is_known =
-      flags >> direction & select_direction_bit(tcp_flags::kAckKnownPair, false);
-  const std::uint32_t advance = acknowledgement - value.max_ack[direction];
-  const auto is_applied = static_cast<std::uint32_t>((advance & -is_known) < kMaxWindow);
-  value.max_ack[direction] += advance & -is_applied;
-  value.local_flags = flags | select_direction_bit(tcp_flags::kAckKnownPair, is_reversed);
+/// The sequence space has 8 ranges of 512 MiB. `max_ack` is replicated when it enters another, so a
+/// replica's is never so far behind that a comparison with it wraps around.
+constexpr bool is_same_sequence_range(std::uint32_t left, std::uint32_t right) {
+  return (left ^ right) < 1U << 29U;
 }
 
-inline void record_data_segment(RecordValue& value, bool is_reversed,
-                                std::uint32_t acknowledgement) {
-  record_acknowledgement(value, is_reversed, acknowledgement);
-  value.local_flags = (value.local_flags & ~tcp_flags::kLastWasDataPair) |
-                      select_direction_bit(tcp_flags::kLastWasDataPair, is_reversed);
+/// Applies a kData segment whose `acknowledgement` is in the range of `max_ack`. Branch-free.
+inline void record_steady_segment(RecordValue& value, bool is_reversed,
+                                  std::uint32_t acknowledgement) {
+  static_assert(select_direction_bit(tcp_flags::kAckCurrentPair, false) == 1);
+  const auto direction = static_cast<unsigned>(is_reversed);
+  const std::uint32_t max_ack = value.max_ack[direction];
+  const unsigned flags = select_direction_bit(tcp_flags::kLastWasDataPair, false) +
+                         static_cast<unsigned>(acknowledgement >= max_ack);
+  value.max_ack[direction] = std::max(max_ack, acknowledgement);
+  value.local_flags = (value.local_flags & ~tcp_flags::kLastWasDataPair) | flags << direction;
 }
 
 }  // namespace flowring

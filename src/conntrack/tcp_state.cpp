@@ -18,12 +18,56 @@ bool has_shared_flag(const RecordValue& value, std::uint8_t flags) {
 /// Returns true until a SYN-ACK has been seen.
 bool is_opening(const RecordValue& value) { return value.state < RecordState::kSynReceived; }
 
+/// Returns true from the end of the handshake until the connection is fully closed.
+bool is_open(const RecordValue& value) {
+  return value.state >= RecordState::kEstablished && !is_fully_closed(value);
+}
+
+bool has_local_flag(const RecordValue& value, std::uint8_t pair, bool is_reversed) {
+  return (value.local_flags & select_direction_bit(pair, is_reversed)) != 0;
+}
+
+bool is_ack_known(const RecordValue& value, bool is_reversed) {
+  return value.max_ack[static_cast<std::size_t>(is_reversed)] != 0 ||
+         has_local_flag(value, tcp_flags::kAckCurrentPair, is_reversed);
+}
+
+/// Advances `max_ack`, unless the packet's number is further ahead than TCP's largest window.
+void record_acknowledgement(RecordValue& value, const PacketEvent& event) {
+  constexpr std::uint32_t kMaxWindow = 1U << 30U;
+  std::uint32_t& max_ack = value.max_ack[static_cast<std::size_t>(event.is_reversed)];
+  if (!is_ack_known(value, event.is_reversed) || event.sequence - max_ack < kMaxWindow) {
+    max_ack = event.sequence;
+    value.local_flags |= select_direction_bit(tcp_flags::kAckCurrentPair, event.is_reversed);
+  }
+}
+
+/// A host that still sends did not send the RST, or has answered it with a challenge ACK (RFC
+/// 5961). If the segment only crossed a right RST, the RST's sender answers it with an exact one.
+void undo_provisional_reset(RecordValue& value) {
+  if ((value.local_flags & tcp_flags::kProvisionalReset) == 0) {
+    return;
+  }
+  value.local_flags &= ~tcp_flags::kProvisionalReset;
+  if (has_shared_flag(value, tcp_flags::kFinSeenPair)) {
+    value.shared_flags |= tcp_flags::kUnverifiedReset;
+  } else {
+    value.state = RecordState::kEstablished;
+  }
+}
+
 /// Ends every valid transition: replaces the flags that describe the last packet.
 TransitionResult finish_transition(RecordValue& value, std::uint8_t last_packet_flag = 0) {
   value.shared_flags &= ~(tcp_flags::kLastWasIgnoredSyn | tcp_flags::kLastWasOriginalReset);
   value.shared_flags |= last_packet_flag;
   value.local_flags &= ~tcp_flags::kLastWasDataPair;
   return TransitionResult::kValid;
+}
+
+/// Ends the transition of a SYN or SYN-ACK that leaves the state unchanged.
+TransitionResult ignore_handshake_packet(RecordValue& value, std::uint8_t last_packet_flag = 0) {
+  finish_transition(value, last_packet_flag);
+  return is_fully_closed(value) ? TransitionResult::kIgnored : TransitionResult::kValid;
 }
 
 TransitionResult apply_syn(RecordValue& value, const PacketEvent& event) {
@@ -45,8 +89,10 @@ TransitionResult apply_syn(RecordValue& value, const PacketEvent& event) {
     return TransitionResult::kReopen;
   }
   // A duplicate, a forgery or a restarted client: the server's answer shows which.
-  value.shared_flags &= ~tcp_flags::kSimultaneousOpen;
-  return finish_transition(value, tcp_flags::kLastWasIgnoredSyn);
+  if (value.state != RecordState::kClosed) {
+    value.shared_flags &= ~tcp_flags::kSimultaneousOpen;
+  }
+  return ignore_handshake_packet(value, tcp_flags::kLastWasIgnoredSyn);
 }
 
 TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
@@ -56,13 +102,14 @@ TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
     }
   } else if (has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn)) {
     // The server has accepted the SYN, so the record's connection was over.
-    value.shared_flags &= ~tcp_flags::kFinSeenPair;
-    value.local_flags &= ~(tcp_flags::kAckKnownPair | tcp_flags::kInexactResetPair);
+    value.shared_flags &= ~(tcp_flags::kFinSeenPair | tcp_flags::kUnverifiedReset);
+    value.local_flags &= ~(tcp_flags::kAckCurrentPair | tcp_flags::kProvisionalReset);
+    value.max_ack = {};
   } else if (!is_opening(value)) {
-    return finish_transition(value);  // A retransmission.
+    return ignore_handshake_packet(value);  // A retransmission.
   }
   value.state = RecordState::kSynReceived;
-  record_acknowledgement(value, event.is_reversed, event.sequence);
+  record_acknowledgement(value, event);
   return finish_transition(value);
 }
 
@@ -70,6 +117,8 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   if (is_opening(value)) {
     return TransitionResult::kInvalid;
   }
+  undo_provisional_reset(value);
+  record_acknowledgement(value, event);
   const std::uint8_t fin_bit = select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed);
   const bool is_applied = event.is_resent && has_shared_flag(value, fin_bit);
   if (value.state <= RecordState::kEstablished) {
@@ -77,7 +126,7 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   } else if (value.state < RecordState::kLastAck && !is_applied) {
     value.state = RecordState::kLastAck;
   }
-  if (value.state != RecordState::kClosed) {
+  if (!is_fully_closed(value)) {
     value.shared_flags |= fin_bit;
   }
   return finish_transition(value);
@@ -96,12 +145,6 @@ RecordState get_state_after_data(const RecordValue& value, const PacketEvent& ev
       return is_reply(value, event) && has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn)
                  ? value.state
                  : RecordState::kTimeWait;
-    case RecordState::kClosed:
-      // A host that still sends data did not send the RST.
-      return (value.local_flags &
-              select_direction_bit(tcp_flags::kInexactResetPair, event.is_reversed)) != 0
-                 ? RecordState::kEstablished
-                 : value.state;
     default:
       return value.state;
   }
@@ -112,63 +155,75 @@ TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
     // A server that still has an earlier connection answers a SYN with a challenge ACK.
     return is_reply(value, event) ? finish_transition(value) : TransitionResult::kInvalid;
   }
+  undo_provisional_reset(value);
+  record_acknowledgement(value, event);
   value.state = get_state_after_data(value, event);
-  if (value.state == RecordState::kEstablished) {
-    value.local_flags &= ~tcp_flags::kInexactResetPair;
-  }
   finish_transition(value);
-  record_data_segment(value, event.is_reversed, event.sequence);
+  value.local_flags |= select_direction_bit(tcp_flags::kLastWasDataPair, event.is_reversed);
   return TransitionResult::kValid;
 }
 
+/// How an RST's sequence number relates to the acknowledgements of its receiver.
 enum class ResetClass : std::uint8_t {
-  kClosing,    ///< Exact, or there is nothing to compare it with.
-  kAfterData,  ///< Ahead by no more than the data that its sender may just have sent.
-  kAhead,      ///< Passed on for the receiver to judge (RFC 5961). The connection stays open.
-  kStale,      ///< Behind data that the receiver has acknowledged.
+  kExact,
+  /// It answers a SYN, is ahead by no more than its sender may just have sent, or equals a number
+  /// that may have advanced on a failed owner.
+  kPlausible,
+  kUnverified,
+  kStale,  ///< Behind data that the receiver has acknowledged.
 };
 
 ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
-  const bool is_established = value.state == RecordState::kEstablished;
-  const bool is_ack_known =
-      (value.local_flags & select_direction_bit(tcp_flags::kAckKnownPair, !event.is_reversed)) != 0;
-  // An RST that answers a SYN has the sequence number 0, whatever the record has seen.
-  if (value.state > RecordState::kEstablished || !is_ack_known ||
-      has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn) ||
-      (event.sequence == 0 && !is_established)) {
-    return ResetClass::kClosing;
+  if (event.sequence == 0 && is_reply(value, event) &&
+      has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn)) {
+    return ResetClass::kPlausible;
   }
+  if (!is_ack_known(value, !event.is_reversed)) {
+    return ResetClass::kUnverified;
+  }
+  const bool is_ack_current = has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed);
   const std::uint32_t distance =
       event.sequence - value.max_ack[static_cast<std::size_t>(!event.is_reversed)];
   if (distance > INT32_MAX) {
     return ResetClass::kStale;
   }
-  if (distance == 0 || !is_established) {
-    return ResetClass::kClosing;
+  if (distance == 0) {
+    return is_ack_current ? ResetClass::kExact : ResetClass::kPlausible;
   }
-  const bool is_after_data = (value.local_flags & select_direction_bit(tcp_flags::kLastWasDataPair,
-                                                                       event.is_reversed)) != 0;
-  return is_after_data && distance <= kMaxUnacknowledgedBytes ? ResetClass::kAfterData
-                                                              : ResetClass::kAhead;
+  const bool may_have_unacknowledged_bytes =
+      has_local_flag(value, tcp_flags::kLastWasDataPair, event.is_reversed) ||
+      has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed));
+  return is_ack_current && may_have_unacknowledged_bytes && distance <= kMaxUnacknowledgedBytes
+             ? ResetClass::kPlausible
+             : ResetClass::kUnverified;
 }
 
-TransitionResult apply_reset(RecordValue& value, const PacketEvent& event) {
-  switch (classify_reset(value, event)) {
-    case ResetClass::kStale:
-      return TransitionResult::kInvalid;
-    case ResetClass::kAhead:
-      return finish_transition(value);
-    case ResetClass::kAfterData:
-      value.local_flags |= select_direction_bit(tcp_flags::kInexactResetPair, event.is_reversed);
-      break;
-    case ResetClass::kClosing:
-      break;
+TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool was_open) {
+  const ResetClass reset_class = classify_reset(value, event);
+  const bool is_established = value.state == RecordState::kEstablished;
+  const bool is_checked_by_linux = value.state <= RecordState::kEstablished &&
+                                   !has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn) &&
+                                   (is_established || event.sequence != 0);
+  if (is_checked_by_linux && reset_class == ResetClass::kStale) {
+    return TransitionResult::kInvalid;
+  }
+  if (is_checked_by_linux && is_established && reset_class == ResetClass::kUnverified) {
+    return finish_transition(value);  // The receiver judges it (RFC 5961).
   }
   value.state = RecordState::kClosed;
+  value.shared_flags &= ~tcp_flags::kUnverifiedReset;
+  if (reset_class == ResetClass::kExact) {
+    value.local_flags &= ~tcp_flags::kProvisionalReset;
+  } else if (was_open && reset_class == ResetClass::kPlausible) {
+    value.local_flags |= tcp_flags::kProvisionalReset;
+  } else if (was_open) {
+    value.shared_flags |= tcp_flags::kUnverifiedReset;
+  }
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
 }
 
-TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event) {
+TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event,
+                                        bool was_open) {
   const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck;
   if (is_aborted(value)) {
     return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;
@@ -181,7 +236,7 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
     case PacketKind::kTcpFin:
       return apply_fin(value, event);
     default:
-      return is_reset ? apply_reset(value, event) : apply_data(value, event);
+      return is_reset ? apply_reset(value, event, was_open) : apply_data(value, event);
   }
 }
 
@@ -190,12 +245,12 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
 // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
 // handshake. No ACK follows those, so the half-open timeout would end an idle connection.
 TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) {
-  const bool was_open = value.state >= RecordState::kEstablished && !is_fully_closed(value);
+  const bool was_open = is_open(value);
   if (value.state == RecordState::kEstablished && has_shared_flag(value, tcp_flags::kRestarted)) {
     value.state = RecordState::kSynReceived;
     value.shared_flags &= ~tcp_flags::kRestarted;
   }
-  const TransitionResult result = apply_linux_transition(value, event);
+  const TransitionResult result = apply_linux_transition(value, event, was_open);
   if (was_open && value.state == RecordState::kSynReceived) {
     value.state = RecordState::kEstablished;
     value.shared_flags |= tcp_flags::kRestarted;

@@ -138,7 +138,9 @@ class PacketDecider {
         }
         break;
       case PacketKind::kDeleteRecord:
-        decision_.verdict = load_record(existing) ? kFoundVerdict : kNotFoundVerdict;
+        // An earlier attempt may have deleted the record.
+        decision_.verdict =
+            load_record(existing) || event_.is_resent ? kFoundVerdict : kNotFoundVerdict;
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
       case PacketKind::kLaterFragment:
@@ -316,10 +318,9 @@ class PacketDecider {
   Decision& decision_;
 };
 
-bool has_state_change(const RecordValue& before, const RecordValue& after) {
-  return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
-         get_replicated_state(before.state) != get_replicated_state(after.state) ||
-         (is_sctp_state(after.state) && before.max_ack != after.max_ack);
+bool has_ack_range_change(const RecordValue& before, const RecordValue& after) {
+  return !is_same_sequence_range(before.max_ack[0], after.max_ack[0]) ||
+         !is_same_sequence_range(before.max_ack[1], after.max_ack[1]);
 }
 
 /// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
@@ -329,7 +330,7 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
   const bool is_dns = key.low_port == kDnsPort || key.high_port == kDnsPort;
   const bool is_closing = is_sctp_state(value.state)
                               ? get_sctp_state(value.state) != SctpState::kEstablished
-                              : value.state >= RecordState::kTimeWait;
+                              : value.state >= RecordState::kTimeWait && is_fully_closed(value);
   if (is_unconfirmed(value.state) || is_closing ||
       (value.state == RecordState::kReplied && is_dns)) {
     value.shared_flags |= RecordValue::kExactAgeFlag;
@@ -337,6 +338,13 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
 }
 
 }  // namespace
+
+bool has_state_change(const RecordValue& before, const RecordValue& after) {
+  return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
+         ((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 ||
+         get_replicated_state(before.state) != get_replicated_state(after.state) ||
+         (is_sctp_state(after.state) && before.max_ack != after.max_ack);
+}
 
 template <typename Address>
 [[gnu::flatten]] Decision decide_packet(const Request<Address>& request,
@@ -350,11 +358,14 @@ template <typename Address>
     mark_if_transient(request.key, decision.value);
     decision.change = RecordChange::kWrite;
   } else if (existing->has_exact_age()) {
-    if (decision.value.last_seen_ms == existing->last_seen_ms) {
+    if (decision.value.last_seen_ms == existing->last_seen_ms &&
+        decision.value.max_ack == existing->max_ack) {
       mark_if_transient(request.key, decision.value);
     }
     // This write clears the flag, so the next packets need none.
     decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
+  } else if (has_ack_range_change(*existing, decision.value)) {
+    decision.change = RecordChange::kWrite;
   }
   return decision;
 }

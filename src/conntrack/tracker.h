@@ -64,18 +64,28 @@ template <typename Address>
 Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
                        const TrackerRules& rules, std::uint32_t now_ms);
 
-/// Equivalent to decide_packet() for a kData packet whose record has kSteadyFlag and the current
-/// policy generation, and has been idle for less than get_min_steady_timeout_ms(). The verdict is
-/// (accept, established), by the policy's established rule. Branch-free.
+/// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
+bool has_state_change(const RecordValue& before, const RecordValue& after);
+
+/// Returns false if a kData packet's `sequence` may have to be replicated.
+inline bool is_steady_sequence(const RecordValue& value, bool is_reversed, std::uint32_t sequence) {
+  return is_same_sequence_range(value.max_ack[static_cast<std::size_t>(is_reversed)], sequence);
+}
+
+/// Equivalent to decide_packet() for a kData packet with is_steady_sequence(), whose record has
+/// kSteadyFlag and the current policy generation, and has been idle for less than
+/// get_min_steady_timeout_ms(). The verdict is (accept, established), by the policy's established
+/// rule. Branch-free.
 inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint32_t sequence,
                                  std::uint32_t now_ms) {
-  record_data_segment(value, is_reversed, sequence);
+  record_steady_segment(value, is_reversed, sequence);
   value.last_seen_ms = now_ms;
 }
 
 inline void restart_idle_timer(RecordValue& value, std::uint32_t now_ms) {
   value.last_seen_ms = now_ms;
   value.shared_flags &= ~RecordValue::kExactAgeFlag;
+  value.local_flags &= ~RecordValue::kRestartedTimerFlag;
 }
 
 /// Brings a live record to the current policy generation. Returns false, and leaves the record

@@ -30,7 +30,8 @@ def list_store_paths(directory):
 def test_traffic_continues_without_any_process_of_role(tmp_path, role, fault_name, transport):
     with run_scenario(tmp_path, store="etcd", transport=transport) as deployment:
         with FAULTS[fault_name](deployment, deployment.list_processes(role)):
-            check_admission(deployment)
+            for _ in range(3):
+                check_admission(deployment)
         check_failover(deployment)
 
 

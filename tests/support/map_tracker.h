@@ -45,6 +45,9 @@ class MapTracker {
       FLOWRING_CHECK((decision.change == RecordChange::kCreate) == (existing == nullptr));
       replicated_change_count += decision.change == RecordChange::kLocal ? 0 : 1;
       records[key_bytes] = decision.value;
+      if (decision.change != RecordChange::kLocal) {
+        written_values_[key_bytes] = decision.value;
+      }
     }
     if (decision.change == RecordChange::kDelete) {
       records.erase(key_bytes);
@@ -52,10 +55,15 @@ class MapTracker {
     return decision;
   }
 
-  /// Discards what a promoted replica would not have.
-  void clear_local_state() {
+  /// Replaces each record with that of a promoted replica.
+  void fail_over() {
     for (auto& [key, value] : records) {
-      value = {value.max_ack, now_ms, get_replicated_state(value.state), value.shared_flags, 0, 0};
+      value = written_values_.at(key);
+      value.local_flags &= RecordValue::kCarriedFlags;
+      value.policy_generation = 0;
+      if (!value.has_exact_age()) {
+        value.assume_lost_packets(now_ms);
+      }
     }
   }
 
@@ -66,6 +74,7 @@ class MapTracker {
   int replicated_change_count = 0;
 
  private:
+  std::map<std::string, RecordValue> written_values_;
   std::shared_ptr<const Policy> policy_;
   std::uint8_t policy_generation_ = 0;
 };

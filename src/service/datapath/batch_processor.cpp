@@ -31,6 +31,7 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
     if ((value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
         request.get_kind() == PacketKind::kData && is_permitted &&
+        is_steady_sequence(value, request.is_reversed(), request.sequence) &&
         (idle_ms < min_timeout_ms ||
          idle_ms <
              (request.key.protocol == ip_protocol::kTcp ? tcp_timeout_ms : other_timeout_ms)) &&

@@ -17,21 +17,27 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
 Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
-                               const Decision& decision) {
+                               const Decision& decision, bool has_expired) {
+  if (has_expired && !slot.value.has_exact_age()) {
+    slot.value.shared_flags |= RecordValue::kExactAgeFlag;  // No later repair may revive it.
+  }
+  const bool is_write = decision.change == RecordChange::kWrite;
+  const bool changes_state = is_write && has_state_change(slot.value, decision.value);
   // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
-  const bool needs_write =
-      decision.change == RecordChange::kCreate ||
-      (decision.change == RecordChange::kWrite &&
-       (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
-      request.get_kind() == PacketKind::kFragmentVerdict ||
-      request.get_kind() == PacketKind::kDeleteRecord;
+  const bool needs_write = decision.change == RecordChange::kCreate || (is_write && has_expired) ||
+                           (changes_state && (is_unconfirmed(slot.value.state) ||
+                                              is_unconfirmed(decision.value.state))) ||
+                           request.get_kind() == PacketKind::kFragmentVerdict ||
+                           request.get_kind() == PacketKind::kDeleteRecord;
   // The last replica may have failed before it saved the record of an earlier attempt.
   const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
                               (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
   if (needs_write || may_be_unsaved) {
     return make_refusal(request, Reason::kUnavailable);
   }
-  if (decision.change == RecordChange::kLocal) {
+  if (changes_state) {
+    restart_idle_timer(slot.value, decision.value.last_seen_ms);
+  } else if (is_write || decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
     if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
       slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
@@ -111,14 +117,8 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
 
   const std::uint32_t now_ms = to_tick_ms(now);
   const bool has_replica = !partition->remote_copies.empty();
-  if (is_live && has_replica) {
-    // An unconditional store would stall the wider load of the value that follows.
-    const std::uint32_t last_seen_ms = now_ms - partition->get_idle_ms(slot.value, now);
-    if (slot.value.last_seen_ms != last_seen_ms) [[unlikely]] {
-      slot.value.last_seen_ms = last_seen_ms;
-    }
-  } else if (is_live) {
-    restart_idle_timer(slot.value, now_ms);
+  if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
+    slot.value = partition->get_current_value(slot.value, now);
   }
   Decision decision =
       decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);
@@ -146,8 +146,12 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (!needs_record) {
     return decision.verdict;
   }
-  return has_replica ? commit_decision(*partition, request, slot, decision, origin, now)
-                     : answer_without_replica(request, slot, decision);
+  if (!has_replica) [[unlikely]] {
+    return answer_without_replica(
+        request, slot, decision,
+        is_live && is_expired(slot.key, slot.value, *policy_.get_rules().timeouts, now_ms));
+  }
+  return commit_decision(*partition, request, slot, decision, origin, now);
 }
 
 /// Applies `decision` to the table, and defers its verdict if it depends on a dirty entry.
@@ -186,8 +190,11 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     return decision.verdict;
   }
 
+  const WriteNumber write_number = is_unsent
+                                       ? partition.last_write_number
+                                       : replicator_.get_last_write_number(partition, request.hash);
   if (output_commit_.defer_verdict(partition,
-                                   {origin.target, partition.last_write_number, origin.ring_version,
+                                   {origin.target, write_number, origin.ring_version,
                                     static_cast<std::uint16_t>(partition.id), decision.verdict})) {
     return kDeferredReply;
   }

@@ -13,9 +13,8 @@ std::uint32_t compute_remaining_ms(const Partition& partition, Entry<Address> en
   if (!revalidate_policy(entry, rules)) {
     return 0;
   }
-  // An owner without a replica expires nothing.
   const std::uint32_t idle_ms =
-      partition.remote_copies.empty() ? 0 : partition.get_idle_ms(entry.value, now);
+      to_tick_ms(now) - partition.get_current_value(entry.value, now).last_seen_ms;
   const std::uint32_t timeout_ms = get_timeout_ms(entry, *rules.timeouts);
   return timeout_ms - std::min(timeout_ms, idle_ms);
 }

@@ -15,18 +15,35 @@ constexpr std::size_t kGroupSlotCount = 64;
 constexpr Duration kWakeUpSlack = std::chrono::milliseconds(100);
 constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 
-/// A record gets kExactAgeFlag once it has been idle for its timeout, and for the mean lifetime of
-/// a record, over this divisor. The timers that a repair restarts then add about that fraction to
-/// a partition's records, at most. It always gets the flag at half of its timeout, because the mean
-/// lifetime reveals a burst of idle connections only as they expire. See journal/idle-timers.md.
+/// A record gets kExactAgeFlag once it has been idle for its timeout over this divisor, which
+/// bounds how much a failover prolongs it. See journal/idle-timers.md.
 constexpr std::uint32_t kExactAgeDivisor = 8;
+/// The acknowledgement numbers of a TCP connection are replicated once it has been idle this long.
+/// See journal/reset-validation.md.
+constexpr std::uint32_t kAckReplicationAgeMs = 10'000;
 
-/// Returns a bit for each of the at most 64 `slots` that may need work. A replied or established
-/// record needs none while it is idle for less than `min_idle_ms`.
+/// The idle times below which a replied or established record needs no work.
+struct MinIdleTimes {
+  std::uint32_t steady_ms;
+  std::uint32_t other_ms;
+};
+
+MinIdleTimes compute_min_idle_times(const Timeouts& timeouts, std::uint32_t promotion_age_ms) {
+  return {std::min({get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp) / kExactAgeDivisor,
+                    get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp) / kExactAgeDivisor,
+                    kAckReplicationAgeMs}),
+          std::min({get_min_open_timeout_ms(timeouts) / kExactAgeDivisor, kAckReplicationAgeMs,
+                    promotion_age_ms})};
+}
+
+/// Returns a bit for each of the at most 64 `slots` that may need work.
 /// Branch-free, because the content of a slot is unpredictable.
 template <typename Address>
-std::uint64_t find_candidates(std::span<const Slot<Address>> slots, std::uint32_t min_idle_ms,
+std::uint64_t find_candidates(std::span<const Slot<Address>> slots, MinIdleTimes min_idle_times,
                               std::uint32_t now_ms) {
+  // Indexed by kRestartedTimerFlag and kSteadyFlag.
+  static_assert(RecordValue::kSteadyFlag == 2 * RecordValue::kRestartedTimerFlag);
+  const std::array min_idle_ms = {min_idle_times.other_ms, 0U, min_idle_times.steady_ms, 0U};
   constexpr std::uintptr_t kPrefetchByteCount = 32 * kCacheLineSize;
   constexpr unsigned kUsedStates = ~(1U << static_cast<unsigned>(RecordState::kEmpty));
   constexpr unsigned kOpenStates = 1U << static_cast<unsigned>(RecordState::kReplied) |
@@ -35,7 +52,10 @@ std::uint64_t find_candidates(std::span<const Slot<Address>> slots, std::uint32_
   for (std::size_t index = 0; index < slots.size(); ++index) {
     const RecordValue& value = slots[index].value;
     prefetch_line(reinterpret_cast<const std::byte*>(&value) + kPrefetchByteCount);
-    const auto is_recent = static_cast<unsigned>(now_ms - value.last_seen_ms < min_idle_ms);
+    const std::size_t flag_index =
+        value.local_flags / RecordValue::kRestartedTimerFlag % min_idle_ms.size();
+    const auto is_recent =
+        static_cast<unsigned>(now_ms - value.last_seen_ms < min_idle_ms[flag_index]);
     const unsigned states = kUsedStates & ~(kOpenStates * is_recent);
     mask |= std::uint64_t{states >> static_cast<unsigned>(value.state) % 32 & 1U} << index;
   }
@@ -72,9 +92,6 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
     slot_index_ = 0;
     blocked_since_.reset();
     --slot_budget;
-    if (table_index_ == 0) {
-      finish_pass(now);
-    }
   }
 
   next_step_time_ = std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
@@ -92,35 +109,18 @@ double ExpirySweeper::estimate_pass_slot_count() const {
          2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
 }
 
-// Little's law. A flood must not shorten the estimate, so only confirmed records count.
-void ExpirySweeper::finish_pass(TimePoint now) {
-  const RecordCounts& counts = store_.get_owned_counts();
-  const double pass_ms = 1000 * to_seconds(now - std::exchange(pass_start_time_, now));
-  const auto deleted_count = static_cast<double>(std::exchange(pass_deleted_count_, 0));
-  const auto record_count = static_cast<double>(counts.live_count - counts.unconfirmed_count);
-  mean_lifetime_ms_ = record_count * pass_ms < UINT32_MAX * deleted_count
-                          ? static_cast<std::uint32_t>(record_count * pass_ms / deleted_count)
-                          : UINT32_MAX;
-}
-
-/// Returns the idle time from which a record without kExactAgeFlag is marked or deleted.
-std::uint32_t ExpirySweeper::get_marking_age_ms(RecordState state, std::uint32_t timeout_ms) const {
-  const std::uint32_t lifetime_ms = is_unconfirmed(state) ? 0 : mean_lifetime_ms_;
-  return std::min(timeout_ms / 2, std::max(timeout_ms, lifetime_ms) / kExactAgeDivisor);
-}
-
 /// Returns true if the cursor has reached the end of the table.
 template <typename Address>
 bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now) {
   const RecordTable<Address>& table = partition.copy.tables.get<Address>();
   const std::span slots = table.get_slots();
-  const std::uint32_t min_idle_ms = get_marking_age_ms(
-      RecordState::kEstablished, get_min_open_timeout_ms(state_.get_settings().timeouts));
+  const MinIdleTimes min_idle_times =
+      compute_min_idle_times(state_.get_settings().timeouts, partition.get_promotion_age_ms(now));
   bool can_write = false;
   while (slot_index_ < slots.size() && slot_budget > 0) {
     const std::span group =
         slots.subspan(slot_index_, std::min(kGroupSlotCount, slots.size() - slot_index_));
-    for (std::uint64_t mask = find_candidates<Address>(group, min_idle_ms, to_tick_ms(now));
+    for (std::uint64_t mask = find_candidates<Address>(group, min_idle_times, to_tick_ms(now));
          mask != 0; mask &= mask - 1) {
       Slot<Address>& slot = group[std::countr_zero(mask)];
       if (const std::optional<RecordValue> value = examine_slot(partition, slot, now)) {
@@ -131,7 +131,6 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
         }
         if (!value->is_live()) {
           ++deleted_record_count_;
-          pass_deleted_count_ += is_unconfirmed(slot.value.state) ? 0 : 1;
           pacer_.record_deletion();
         }
         replicator_.write_entry(partition, slot, slot.key, table.get_hash(slot), *value, now);
@@ -160,20 +159,29 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition, Slo
   if (!slot.value.is_live()) {
     return std::nullopt;
   }
-  const std::uint32_t idle_ms = partition.get_idle_ms(slot.value, now);
+  RecordValue value = partition.get_current_value(slot.value, now);
+  const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
   const std::uint32_t timeout_ms = get_timeout_ms<Address>(slot, state_.get_settings().timeouts);
   if (idle_ms >= timeout_ms) {
     return PartitionStore::make_tombstone();
   }
-  if (slot.value.has_exact_age() || slot.value.state == RecordState::kFragment ||
-      idle_ms < get_marking_age_ms(slot.value.state, timeout_ms)) {
+  // Entries that precede a backfill in slot order would make the replica's inserts quadratic.
+  if (value.has_exact_age() || partition.is_repairing) {
     return std::nullopt;
   }
-  RecordValue value = slot.value;
-  value.last_seen_ms = to_tick_ms(now) - idle_ms;
-  value.shared_flags |= RecordValue::kExactAgeFlag;
-  value.local_flags &= ~RecordValue::kSteadyFlag;
-  return value;
+  if (idle_ms >= timeout_ms / kExactAgeDivisor ||
+      (value.local_flags & RecordValue::kRestartedTimerFlag) != 0) {
+    value.shared_flags |= RecordValue::kExactAgeFlag;
+    value.local_flags &= ~RecordValue::kSteadyFlag;
+    return value;
+  }
+  // No data is in flight any more. Without the flag, later passes skip the record.
+  if (idle_ms >= kAckReplicationAgeMs && slot.key.protocol == ip_protocol::kTcp &&
+      (value.local_flags & tcp_flags::kLastWasDataPair) != 0) {
+    value.local_flags &= ~tcp_flags::kLastWasDataPair;
+    return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace flowring

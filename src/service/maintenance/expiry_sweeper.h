@@ -10,7 +10,8 @@ namespace flowring {
 
 /// Scans the owned tables from a cursor, and deletes records that have expired. It only reclaims
 /// memory: a packet that finds such a record treats it as absent.
-/// It also replicates the age of idle records, so that a repair does not prolong them.
+/// It also replicates idle records, so that a failover neither prolongs them nor loses their
+/// acknowledgement numbers.
 class ExpirySweeper {
  public:
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,
@@ -25,8 +26,6 @@ class ExpirySweeper {
 
  private:
   double estimate_pass_slot_count() const;
-  void finish_pass(TimePoint now);
-  std::uint32_t get_marking_age_ms(RecordState state, std::uint32_t timeout_ms) const;
   template <typename Address>
   bool sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now);
   template <typename Address>
@@ -46,12 +45,6 @@ class ExpirySweeper {
   /// Since when the cursor has been waiting for a lease or for room in a stream.
   std::optional<TimePoint> blocked_since_;
   std::uint64_t deleted_record_count_ = 0;
-
-  TimePoint pass_start_time_;
-  /// The confirmed records that this pass has deleted.
-  std::uint64_t pass_deleted_count_ = 0;
-  /// Of confirmed records, as of the last pass.
-  std::uint32_t mean_lifetime_ms_ = UINT32_MAX;
 };
 
 }  // namespace flowring

@@ -55,7 +55,7 @@ TimePoint CopySender::answer_requests(bool are_packets_delayed, TimePoint now) {
                                          peers_.find_queueing_delay(request.requester));
       send_backfill(request, now);
     } else {
-      send_retired_copy(request, *copy);
+      send_retired_copy(request, *copy, now);
     }
   }
   if (!requests_.empty()) {
@@ -88,8 +88,8 @@ const PartitionCopy* CopySender::find_requested_copy(const CopyRequest& request)
 void CopySender::send_backfill(CopyRequest request, TimePoint now) {
   Partition& partition = *store_.find_partition(request.item.partition);
   ServicePeer& peer = peers_.find_or_add_peer(request.requester);
-  send_entries(request, partition.copy, ItemType::kWrite,
-               [&](const RecordValue& value) { return partition.get_idle_ms(value, now); });
+  send_entries(request, partition.copy, ItemType::kWrite, now,
+               [&](const RecordValue& value) { return partition.get_current_value(value, now); });
   request.end_number =
       peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.id, partition.term,
                                               request.item.copy_version));
@@ -102,17 +102,25 @@ void CopySender::send_backfill(CopyRequest request, TimePoint now) {
   unacknowledged_backfills_.push_back(request);
 }
 
-void CopySender::send_retired_copy(const CopyRequest& request, const PartitionCopy& copy) {
+void CopySender::send_retired_copy(const CopyRequest& request, const PartitionCopy& copy,
+                                   TimePoint now) {
   const ItemHeader& item = request.item;
-  send_entries(request, copy, ItemType::kMergeEntry, [](const RecordValue&) { return 0U; });
+  // The last reachable card answered packets without the writes that clear kExactAgeFlag.
+  const bool is_rolled_back = state_.get_assignment(item.partition).is_rolled_back;
+  send_entries(request, copy, ItemType::kMergeEntry, now, [&](RecordValue value) {
+    if (is_rolled_back || !value.has_exact_age()) {
+      value.assume_lost_packets(to_tick_ms(now));
+    }
+    return value;
+  });
   peers_.send_item(peers_.find_or_add_peer(request.requester),
                    make_item_header(ItemType::kMergeEnd, item.partition, copy.covers_from,
                                     item.copy_version, copy.created_version));
 }
 
-template <typename IdleTimeGetter>
+template <typename ValueGetter>
 void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& copy, ItemType type,
-                              IdleTimeGetter&& get_idle_ms) {
+                              TimePoint now, ValueGetter&& get_value) {
   if (copy.get_entry_count() == 0) {
     return;
   }
@@ -124,8 +132,8 @@ void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& c
   peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables.ipv6.get_entry_count()));
   const ItemHeader header = make_header(type, 0);
   copy.visit_entries([&](const auto& table, const auto& slot) {
-    peers_.send_item(peer, make_entry_item(header, slot.key, slot.value, table.get_hash(slot),
-                                           get_idle_ms(slot.value)));
+    peers_.send_item(
+        peer, make_entry_item(header, slot.key, get_value(slot.value), table.get_hash(slot), now));
   });
 }
 

@@ -49,10 +49,10 @@ class CopySender {
   /// Returns the copy that `request` asks for, or nullptr if the request is obsolete.
   const PartitionCopy* find_requested_copy(const CopyRequest& request) const;
   void send_backfill(CopyRequest request, TimePoint now);
-  void send_retired_copy(const CopyRequest& request, const PartitionCopy& copy);
-  template <typename IdleTimeGetter>
+  void send_retired_copy(const CopyRequest& request, const PartitionCopy& copy, TimePoint now);
+  template <typename ValueGetter>
   void send_entries(const CopyRequest& request, const PartitionCopy& copy, ItemType type,
-                    IdleTimeGetter&& get_idle_ms);
+                    TimePoint now, ValueGetter&& get_value);
   bool finish_backfill(const CopyRequest& request);
 
   const ClusterState& state_;

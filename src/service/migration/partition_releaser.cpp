@@ -31,13 +31,14 @@ void PartitionReleaser::release_partition(Partition& partition, TimePoint now) {
   store_.erase_tombstones(partition);
   const WriteNumber first_item_count = peers_.get_sent_item_count();
   partition.copy.visit_entries([&](const auto& table, auto& slot) {
-    const std::uint32_t idle_ms = partition.get_idle_ms(slot.value, now);
+    slot.value = partition.get_current_value(slot.value, now);
+    const std::uint32_t idle_ms = to_tick_ms(now) - slot.value.last_seen_ms;
     if (now - std::chrono::milliseconds(std::int64_t{idle_ms} - 1) >= new_owner.synchronized_at) {
-      peers_.send_item(
-          peer, make_entry_item(header, slot.key, slot.value, table.get_hash(slot), idle_ms));
+      peers_.send_item(peer,
+                       make_entry_item(header, slot.key, slot.value, table.get_hash(slot), now));
     }
     // What only an owner maintains would be stale if this card owned the partition again.
-    slot.value.local_flags = 0;
+    slot.value.local_flags &= RecordValue::kCarriedFlags;
     slot.value.policy_generation = 0;
   });
   network_pacer_.record_copy(peers_.get_sent_item_count() - first_item_count,

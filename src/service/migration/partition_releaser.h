@@ -8,7 +8,7 @@
 namespace flowring {
 
 /// The old owner's side of rule 8: once its writes are acknowledged, it sends the new owner the
-/// idle ages that it lacks, then the release, and becomes a replica.
+/// records that packets have changed locally, then the release, and becomes a replica.
 class PartitionReleaser {
  public:
   PartitionReleaser(const ClusterState& state, PartitionStore& store, PeerTable& peers,

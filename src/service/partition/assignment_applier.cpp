@@ -128,10 +128,8 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
     releaser_.add_partition(partition.id);
   }
 
-  // Rule 9. An owner that had no replica expired nothing, so its timers restart too.
-  if (role == PartitionRole::kOwner &&
-      (partition.role != PartitionRole::kOwner || partition.remote_copies.empty())) {
-    partition.timers_restarted_at = now;
+  if (role == PartitionRole::kOwner && partition.role != PartitionRole::kOwner) {
+    partition.promoted_at = now;
   }
   if (role != PartitionRole::kReleasing) {
     partition.remote_copies.clear();

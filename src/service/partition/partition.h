@@ -131,12 +131,23 @@ struct alignas(kCacheLineSize) Partition {
     return found == remote_copies.end() ? nullptr : &*found;
   }
 
-  /// Returns the idle time of a record, which a restart of the idle timers limits (rule 9).
-  std::uint32_t get_idle_ms(const RecordValue& value, TimePoint now) const {
-    const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-    return !value.has_exact_age() && timers_restarted_at > now - std::chrono::milliseconds(idle_ms)
-               ? to_tick_ms(now) - to_tick_ms(timers_restarted_at)
-               : idle_ms;
+  /// Returns the idle time from which a record has had no packet since `promoted_at`.
+  std::uint32_t get_promotion_age_ms(TimePoint now) const {
+    return promoted_at > now - std::chrono::milliseconds(INT32_MAX)
+               ? to_tick_ms(now) - to_tick_ms(promoted_at)
+               : UINT32_MAX;
+  }
+  /// Returns true if a failed owner may have applied packets to the record that `value` lacks.
+  bool may_lack_packets(const RecordValue& value, TimePoint now) const {
+    return to_tick_ms(now) - value.last_seen_ms >= get_promotion_age_ms(now) &&
+           !value.has_exact_age();
+  }
+  /// Rule 9. A promotion visits no record, so each reader applies it to the stored value.
+  RecordValue get_current_value(RecordValue value, TimePoint now) const {
+    if (may_lack_packets(value, now)) {
+      value.assume_lost_packets(to_tick_ms(promoted_at));
+    }
+    return value;
   }
 
   PartitionCopy copy;
@@ -158,7 +169,8 @@ struct alignas(kCacheLineSize) Partition {
   bool is_backfill_sent = false;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
   WriteNumber last_write_number = 0;
-  TimePoint timers_restarted_at = TimePoint::min();
+  /// When this card last became the owner without a release, or the wait of rule 3 then ended.
+  TimePoint promoted_at = TimePoint::min();
   boost::container::static_vector<RemoteCopy, 2> remote_copies;
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources;

@@ -52,7 +52,7 @@ void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
     Partition* partition = store_.find_partition(id);
     // A later transfer brings idle ages from an owner whose own fence has ended.
     if (partition != nullptr && partition->term == state_.get_assignment(id).repair_version) {
-      partition->timers_restarted_at = now;
+      partition->promoted_at = now;
     }
   }
 }

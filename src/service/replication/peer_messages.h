@@ -87,7 +87,9 @@ struct EntryItem {
   std::uint32_t idle_ms = 0;
   RecordState state{};
   std::uint8_t shared_flags = 0;
-  std::uint16_t reserved = 0;
+  /// Only RecordValue::kCarriedFlags.
+  std::uint8_t local_flags = 0;
+  std::uint8_t reserved = 0;
 };
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);

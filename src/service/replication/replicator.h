@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <deque>
 
@@ -12,12 +13,18 @@ namespace flowring {
 /// Returns an entry as an item of the type, partition, term and copy of `header`.
 template <typename Address>
 EntryItem<Address> make_entry_item(ItemHeader header, const FlowKey<Address>& key,
-                                   const RecordValue& value, FlowHash hash, std::uint32_t idle_ms) {
+                                   const RecordValue& value, FlowHash hash, TimePoint now) {
   header.is_ipv6 = std::is_same_v<Address, Ipv6Address>;
   header.argument = hash;
+  const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
   // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-  return {
-      header, key, value.max_ack, idle_ms - std::min(idle_ms, 1U), value.state, value.shared_flags};
+  return {header,
+          key,
+          value.max_ack,
+          idle_ms - std::min(idle_ms, 1U),
+          value.state,
+          value.shared_flags,
+          static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags)};
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
@@ -26,6 +33,7 @@ class Replicator {
   Replicator(PartitionStore& store, PeerTable& peers) : store_(store), peers_(peers) {}
 
   /// Stores `value` as dirty in `slot`, the result of find_slot() for `key`, and replicates it.
+  /// A live `value` derives from Partition::get_current_value().
   template <typename Address>
   void write_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
                    FlowHash hash, RecordValue value, TimePoint now) {
@@ -41,16 +49,16 @@ class Replicator {
     }
 
     const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
-    const std::uint32_t idle_ms = partition.get_idle_ms(value, now);
     for (const RemoteCopy& remote : partition.remote_copies) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += is_creation ? 1 : 0;
       partition.last_write_number = peers_.emplace_item(peer, [&] {
         return make_entry_item(
             make_item_header(type, partition.id, partition.term, remote.created_version), key,
-            value, hash, idle_ms);
+            value, hash, now);
       });
     }
+    last_write_numbers_[hash % last_write_numbers_.size()] = partition.last_write_number;
 
     if (!value.is_live()) {
       stored.value.max_ack = to_tombstone_stamp(partition.last_write_number);
@@ -61,6 +69,12 @@ class Replicator {
   /// `observer` may be nullptr.
   void set_observer(WriteObserver* observer) { observer_ = observer; }
   bool has_written() const { return has_written_; }
+
+  /// Returns an upper bound on the number of this card's last write of the key that has `hash`.
+  WriteNumber get_last_write_number(const Partition& partition, FlowHash hash) const {
+    return std::min(partition.last_write_number,
+                    last_write_numbers_[hash % last_write_numbers_.size()]);
+  }
 
   /// Returns the first remote copy that has not acknowledged `write_number`, or kNoPeer.
   PeerIndex find_lagging_peer(const Partition& partition, WriteNumber write_number) const {
@@ -108,6 +122,8 @@ class Replicator {
   WriteObserver* observer_ = nullptr;
   bool has_written_ = false;
   PerFamily<TombstoneQueue> tombstones_;
+  /// By the low bits of the hash. See journal/dirty-records.md.
+  std::array<WriteNumber, 16384> last_write_numbers_{};
 };
 
 }  // namespace flowring

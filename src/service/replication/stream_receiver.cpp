@@ -115,10 +115,13 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
       store_.erase_entry(*partition, slot);
     }
   } else if (!is_merge || !has_entry) {
-    const std::uint8_t local_flags = is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    store_.store_entry(*partition, slot, item.key, header.argument,
-                       {item.max_ack, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags,
-                        local_flags, 0});
+    RecordValue value = item.state == RecordState::kTombstone
+                            ? PartitionStore::make_tombstone()
+                            : RecordValue{item.max_ack,     to_tick_ms(now) - item.idle_ms,
+                                          item.state,       item.shared_flags,
+                                          item.local_flags, 0};
+    value.local_flags |= is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
+    store_.store_entry(*partition, slot, item.key, header.argument, value);
   }
   if (is_merge) {
     executor_.handle_merge(*partition);

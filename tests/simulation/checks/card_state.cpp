@@ -9,8 +9,11 @@
 namespace flowring::simulation {
 namespace {
 
-/// In partitions. It is below 15% in every real cluster, where 1,000 cards have 65 each.
-constexpr double kPlannerTolerance = 6;
+/// Returns by how many partitions a card may exceed `share`. Arcs of whole partitions allow over
+/// 15% only for a share of less than 37, and 1,000 cards of a real cluster have 65 each.
+double get_max_excess(double share) {
+  return std::max(0.15 * share, std::clamp(0.275 * share, 1.65, 5.5));
+}
 
 template <typename Address>
 bool has_record(const PartitionCopy* copy, const Request<Address>& request) {
@@ -200,10 +203,11 @@ std::string find_imbalance(const Cluster& cluster) {
   for (const AssignmentRun& run : state.get_assignments().get_runs()) {
     owned_counts[run.assignment.owner.holder] += run.range.end - run.range.begin;
   }
-  for (const auto& [node_id, owned_count] : owned_counts) {
-    const Member& member = *state.find_member(node_id);
+  for (const Member& member : state.get_members()) {
+    const std::uint32_t owned_count = owned_counts[member.node_id];
     const double share = state.get_partition_count() * get_weight(member) / total_weight;
-    if (owned_count > std::max(1.15 * share, share + kPlannerTolerance)) {
+    if (owned_count > share + get_max_excess(share) ||
+        owned_count < share - 2 * get_max_excess(share)) {
       return fmt::format("{} owns {} partitions, and its share is {:.1f}",
                          format_member_name(member), owned_count, share);
     }

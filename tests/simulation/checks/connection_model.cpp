@@ -1,10 +1,31 @@
 #include "simulation/checks/connection_model.h"
 
-#include <bit>
+#include <algorithm>
 
 namespace flowring::simulation {
 
-std::uint64_t ConnectionModel::encode_state() const { return std::bit_cast<std::uint64_t>(*this); }
+std::uint64_t ConnectionModel::encode_state() const {
+  std::uint64_t state = 0;
+  for (const unsigned byte :
+       {static_cast<unsigned>(phase_), static_cast<unsigned>(reset_certainty_),
+        static_cast<unsigned>(fragment_verdict_), unsigned{server_ack_index_}}) {
+    state = state << 8U | byte;
+  }
+  for (const bool flag :
+       {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_, follows_ignored_syn_,
+        follows_reset_, follows_client_data_, is_restarted_, is_server_ack_current_}) {
+    state = state << 1U | static_cast<unsigned>(flag);
+  }
+  return state;
+}
+
+std::array<ConnectionModel, 2> ConnectionModel::list_failover_states() const {
+  ConnectionModel newest = *this;
+  newest.is_server_ack_current_ = newest.follows_client_data_ = false;
+  ConnectionModel oldest = newest;
+  oldest.server_ack_index_ -= server_ack_index_ % 2;
+  return {newest, oldest};
+}
 
 ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet,
                                                        bool is_resent) {
@@ -12,7 +33,7 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
     case PacketKind::kDeleteRecord: {
-      const Verdict verdict = has_record() ? kAcceptEstablished : kDropUnknown;
+      const Verdict verdict = has_record() || is_resent ? kAcceptEstablished : kDropUnknown;
       *this = {};
       return {verdict};
     }
@@ -29,14 +50,22 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
   if ((!has_connection() && !repeats_reset) || is_reopened_by(packet)) {
     return open_connection(type, packet);
   }
-  if (phase_ == Phase::kSynSent && (packet.kind == PacketKind::kTcpFin ||
-                                    (packet.kind == PacketKind::kData && !packet.is_from_server))) {
+  if (is_invalid(packet)) {
     return {kDropInvalid};
   }
   if (type == FlowType::kTcp) {
     advance_tcp_phase(packet, is_resent);
   }
   return accept_packet(packet);
+}
+
+bool ConnectionModel::is_invalid(const Packet& packet) const {
+  if (phase_ == Phase::kSynSent) {
+    return packet.kind == PacketKind::kTcpFin ||
+           (packet.kind == PacketKind::kData && !packet.is_from_server);
+  }
+  return packet.kind == PacketKind::kTcpRst && phase_ <= Phase::kEstablished &&
+         !follows_ignored_syn_ && packet.sequence < kAckNumbers[server_ack_index_];
 }
 
 ConnectionModel::Outcome ConnectionModel::open_connection(FlowType type, const Packet& packet) {
@@ -51,41 +80,99 @@ ConnectionModel::Outcome ConnectionModel::open_connection(FlowType type, const P
 
 ConnectionModel::Outcome ConnectionModel::accept_packet(const Packet& packet) {
   has_reply_ = has_reply_ || packet.is_from_server != is_opened_by_server_;
-  return {has_reply_ ? kAcceptEstablished : kAcceptNew, true};
+  const bool is_handshake =
+      packet.kind == PacketKind::kTcpSyn || packet.kind == PacketKind::kTcpSynAck;
+  return {has_reply_ ? kAcceptEstablished : kAcceptNew, !is_handshake || !is_closed()};
 }
 
 bool ConnectionModel::is_reopened_by(const Packet& packet) const {
   return packet.kind == PacketKind::kTcpSyn &&
-         (phase_ == Phase::kTimeWait ||
-          (phase_ == Phase::kReset && (follows_reset_ || has_fin_[0] || has_fin_[1])));
+         (phase_ == Phase::kTimeWait || (phase_ == Phase::kReset && (follows_reset_ || has_fin())));
 }
 
 void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
   if (packet.kind == PacketKind::kTcpRst) {
-    phase_ = Phase::kReset;
+    apply_reset(packet.sequence);
   } else if (packet.kind == PacketKind::kTcpSynAck) {
-    if (phase_ == Phase::kSynSent || follows_ignored_syn_) {
-      phase_ =
-          phase_ >= Phase::kEstablished && !is_closed() ? Phase::kEstablished : Phase::kSynReceived;
-      has_fin_ = {};
-    }
-  } else if (packet.kind == PacketKind::kTcpFin && phase_ != Phase::kReset) {
-    bool& has_fin = has_fin_[packet.is_from_server ? 1 : 0];
-    if (phase_ < Phase::kFinWait) {
-      phase_ = Phase::kFinWait;
-    } else if (phase_ == Phase::kFinWait && !(is_resent && has_fin)) {
-      phase_ = Phase::kLastAck;
-    }
-    has_fin = true;
-  } else if (packet.kind == PacketKind::kData) {
-    if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
-      phase_ = Phase::kEstablished;
-    } else if (phase_ == Phase::kLastAck && !(packet.is_from_server && follows_ignored_syn_)) {
-      phase_ = Phase::kTimeWait;
-    }
+    apply_syn_ack(packet);
+  } else if (packet.kind == PacketKind::kTcpFin) {
+    apply_fin(packet, is_resent);
+  } else if (packet.kind == PacketKind::kData && phase_ != Phase::kSynSent) {
+    apply_data(packet);
   }
+  is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
   follows_ignored_syn_ = packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent;
-  follows_reset_ = packet.kind == PacketKind::kTcpRst;
+  follows_reset_ = packet.kind == PacketKind::kTcpRst && phase_ == Phase::kReset;
+  follows_client_data_ = packet.kind == PacketKind::kData && !packet.is_from_server;
+}
+
+ConnectionModel::Certainty ConnectionModel::get_reset_certainty(std::uint32_t sequence) const {
+  const std::uint32_t distance = sequence - kAckNumbers[server_ack_index_];
+  if (!is_server_ack_current_) {
+    return distance == 0 ? Certainty::kProvisional : Certainty::kNone;
+  }
+  if (distance == 0) {
+    return Certainty::kCertain;
+  }
+  return distance <= 65535 && (follows_client_data_ || has_client_fin_) ? Certainty::kProvisional
+                                                                        : Certainty::kNone;
+}
+
+void ConnectionModel::apply_reset(std::uint32_t sequence) {
+  const Certainty certainty = get_reset_certainty(sequence);
+  if (certainty == Certainty::kNone && phase_ == Phase::kEstablished && !is_restarted_ &&
+      !follows_ignored_syn_) {
+    return;
+  }
+  if (is_open() || certainty == Certainty::kCertain) {
+    reset_certainty_ = certainty;
+  }
+  phase_ = Phase::kReset;
+}
+
+void ConnectionModel::apply_syn_ack(const Packet& packet) {
+  if (phase_ != Phase::kSynSent && !follows_ignored_syn_) {
+    return;
+  }
+  is_restarted_ = is_open();
+  phase_ = is_restarted_ ? Phase::kEstablished : Phase::kSynReceived;
+  has_client_fin_ = has_server_fin_ = false;
+  reset_certainty_ = Certainty::kCertain;
+  server_ack_index_ = 0;
+  apply_acknowledgement(packet);
+}
+
+void ConnectionModel::apply_fin(const Packet& packet, bool is_resent) {
+  apply_acknowledgement(packet);
+  bool& has_sender_fin = packet.is_from_server ? has_server_fin_ : has_client_fin_;
+  if (phase_ < Phase::kFinWait) {
+    phase_ = Phase::kFinWait;
+  } else if (phase_ == Phase::kFinWait && !(is_resent && has_sender_fin)) {
+    phase_ = Phase::kLastAck;
+  }
+  has_sender_fin = has_sender_fin || !is_closed();
+}
+
+void ConnectionModel::apply_data(const Packet& packet) {
+  apply_acknowledgement(packet);
+  is_restarted_ = is_restarted_ && packet.is_from_server;
+  if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
+    phase_ = Phase::kEstablished;
+  } else if (phase_ == Phase::kLastAck && !(packet.is_from_server && follows_ignored_syn_)) {
+    phase_ = Phase::kTimeWait;
+  }
+}
+
+void ConnectionModel::apply_acknowledgement(const Packet& packet) {
+  if (reset_certainty_ == Certainty::kProvisional) {
+    reset_certainty_ = has_fin() ? Certainty::kNone : Certainty::kCertain;
+    phase_ = has_fin() ? Phase::kReset : Phase::kEstablished;
+  }
+  if (packet.is_from_server && packet.sequence >= kAckNumbers[server_ack_index_]) {
+    server_ack_index_ = static_cast<std::uint8_t>(std::ranges::find(kAckNumbers, packet.sequence) -
+                                                  kAckNumbers.begin());
+    is_server_ack_current_ = true;
+  }
 }
 
 Duration ConnectionModel::get_idle_timeout(const Timeouts& timeouts) const {
@@ -98,10 +185,11 @@ Duration ConnectionModel::get_idle_timeout(const Timeouts& timeouts) const {
     case Phase::kSynSent:
     case Phase::kSynReceived:
       return milliseconds(timeouts.tcp_half_open_ms);
-    case Phase::kEstablished:
-      return milliseconds(timeouts.tcp_established_ms);
     default:
-      return milliseconds(is_closed() ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms);
+      if (is_closed()) {
+        return milliseconds(timeouts.tcp_closed_ms);
+      }
+      return milliseconds(has_fin() ? timeouts.tcp_half_closed_ms : timeouts.tcp_established_ms);
   }
 }
 

@@ -6,7 +6,7 @@
 namespace flowring::simulation {
 
 /// The sequential specification of one key, for the packets that the simulator sends: a SYN or an
-/// exact RST only from the client, and a SYN-ACK only from the server. It uses no product code.
+/// RST only from the client, and a SYN-ACK only from the server. It uses no product code.
 class ConnectionModel {
  public:
   struct Outcome {
@@ -16,6 +16,8 @@ class ConnectionModel {
 
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
+  /// Returns the states that a failover can leave.
+  std::array<ConnectionModel, 2> list_failover_states() const;
   bool has_record() const { return phase_ != Phase::kAbsent; }
   bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;
@@ -36,22 +38,44 @@ class ConnectionModel {
     kReset,
   };
 
+  /// How certain it is that an RST ended the connection.
+  enum class Certainty : std::uint8_t { kCertain, kProvisional, kNone };
+
   /// A connection that was reset before any reply keeps a record, but acts as absent.
   bool has_connection() const { return has_record() && (phase_ != Phase::kReset || has_reply_); }
-  bool is_closed() const { return phase_ == Phase::kReset || (has_fin_[0] && has_fin_[1]); }
+  bool has_fin() const { return has_client_fin_ || has_server_fin_; }
+  bool is_closed() const {
+    return (phase_ == Phase::kReset && reset_certainty_ != Certainty::kNone) ||
+           (has_client_fin_ && has_server_fin_);
+  }
+  bool is_open() const { return is_past_handshake() && !is_closed(); }
+  bool is_invalid(const Packet& packet) const;
+  Certainty get_reset_certainty(std::uint32_t sequence) const;
+  void apply_reset(std::uint32_t sequence);
+  void apply_syn_ack(const Packet& packet);
+  void apply_fin(const Packet& packet, bool is_resent);
+  void apply_data(const Packet& packet);
+  void apply_acknowledgement(const Packet& packet);
   Outcome open_connection(FlowType type, const Packet& packet);
   Outcome accept_packet(const Packet& packet);
   bool is_reopened_by(const Packet& packet) const;
   void advance_tcp_phase(const Packet& packet, bool is_resent);
 
   Phase phase_ = Phase::kAbsent;
+  Certainty reset_certainty_ = Certainty::kCertain;
+  Verdict fragment_verdict_{};
   bool is_opened_by_server_ = false;
   bool has_reply_ = false;
-  /// By Packet::is_from_server.
-  std::array<bool, 2> has_fin_{};
+  bool has_client_fin_ = false;
+  bool has_server_fin_ = false;
   bool follows_ignored_syn_ = false;
   bool follows_reset_ = false;
-  Verdict fragment_verdict_{};
+  bool follows_client_data_ = false;
+  /// A repeated handshake awaits its last ACK.
+  bool is_restarted_ = false;
+  bool is_server_ack_current_ = false;
+  /// An index into kAckNumbers.
+  std::uint8_t server_ack_index_ = 0;
 };
 
 }  // namespace flowring::simulation

@@ -20,9 +20,9 @@ std::string format_operation(const Flow& flow, const Operation& operation) {
       {PacketKind::kLaterFragment, "later fragment"},
       {PacketKind::kFragmentVerdict, "fragment verdict"}};
   return fmt::format(
-      "flow {} ({}, partition {}): {} from the {} on ingress {} during {:.3f}-{:.3f} ms: {}{}{}",
+      "flow {} ({}, partition {}): {} {} from the {} on ingress {} during {:.3f}-{:.3f} ms: {}{}{}",
       flow.index, std::array{"TCP", "UDP", "fragments"}[static_cast<std::size_t>(flow.type)],
-      flow.partition, kind_names.at(operation.packet.kind),
+      flow.partition, kind_names.at(operation.packet.kind), operation.packet.sequence,
       operation.packet.is_from_server ? "server" : "client", operation.ingress_id,
       to_milliseconds(operation.start_time), to_milliseconds(operation.end_time),
       operation.verdict ? format_verdict(*operation.verdict) : "no result",

@@ -17,13 +17,16 @@ inline constexpr Verdict kDropUnknown = make_verdict(Action::kDrop, Reason::kUnk
 inline constexpr Verdict kDropInvalid = make_verdict(Action::kDrop, Reason::kInvalid);
 inline constexpr Verdict kDropPolicy = make_verdict(Action::kDrop, Reason::kPolicy);
 
+/// The acknowledgement numbers of all segments. A failover may lose an advance from the first of a
+/// pair to the second, but none between the pairs, which are over 512 MiB apart.
+inline constexpr std::array<std::uint32_t, 4> kAckNumbers = {1000, 3000, 600'001'000, 600'003'000};
+
 enum class FlowType : std::uint8_t { kTcp, kUdp, kFragment };
 
 struct Packet {
   PacketKind kind = PacketKind::kData;
   bool is_from_server = false;
-  /// With the same number in every segment, each RST is exact.
-  std::uint32_t sequence = 1000;
+  std::uint32_t sequence = kAckNumbers[0];
 };
 
 /// One packet and its result, as its client saw them. Times are simulated, not local.

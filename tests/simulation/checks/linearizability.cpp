@@ -13,6 +13,9 @@ namespace {
 /// Covers the clock's drift and the truncation of time stamps to milliseconds.
 Duration get_timer_tolerance(Duration timeout) { return timeout / 200 + 1ms; }
 
+/// A pass of the expiry sweep takes about 1 s, and can miss an entry that moves in its table.
+constexpr Duration kMaxSweepDelay = 2500ms;
+
 /// One way in which the history so far may have happened.
 struct Candidate {
   ConnectionModel model;
@@ -41,8 +44,8 @@ struct Step : Operation {
   bool may_lack_replica = false;
   /// Until when an attempt without a verdict may take effect.
   TimePoint effect_end_time = {};
-  /// A lower bound on the record's idle time when this packet was decided.
-  Duration min_idle_time = {};
+  /// An upper bound on when another packet last restarted the idle timer before this one.
+  TimePoint activity_end_time = TimePoint::max();
   /// A policy load has ended every connection that an earlier packet can have opened.
   bool follows_denial = false;
   std::uint64_t bit = 0;
@@ -63,7 +66,7 @@ class Checker {
     for (Step& step : steps_) {
       step.effect_end_time = compute_effect_end(step);
     }
-    compute_idle_times();
+    compute_activity_ends();
     insert_candidate(candidates_, {});
   }
 
@@ -105,14 +108,12 @@ class Checker {
     return TimePoint::max();
   }
 
-  void compute_idle_times() {
+  void compute_activity_ends() {
     TimePoint activity_end;
     for (std::size_t index = 0; index < steps_.size(); ++index) {
       Step& step = steps_[index];
       if (index + 1 == steps_.size() || steps_[index + 1].start_time > step.end_time) {
-        step.min_idle_time =
-            step.start_time -
-            std::max(activity_end, context_.partition.handoffs.find_last_end(step.end_time));
+        step.activity_end_time = activity_end;
         step.follows_denial =
             context_.policy.permissions.has_gap(activity_end, step.start_time) &&
             !context_.partition.single_copy.has_overlap(activity_end, step.end_time);
@@ -122,6 +123,22 @@ class Checker {
         activity_end = std::max(activity_end, step.effect_end_time);
       }
     }
+  }
+
+  /// Rule 9: only a repair that precedes the sweep's write of the idle age restarts the timer.
+  bool must_have_expired(const Step& step, Duration timeout) const {
+    const PartitionTimeline& partition = context_.partition;
+    TimePoint idle_start = step.activity_end_time;
+    if (idle_start >= step.start_time - timeout) {
+      return false;
+    }
+    if (partition.rollbacks.has_overlap(idle_start, step.end_time) ||
+        (flow_.type != FlowType::kFragment &&
+         partition.handoffs.has_overlap(idle_start, idle_start + timeout / 8 + kMaxSweepDelay))) {
+      idle_start = std::max(idle_start, partition.repairs.find_last_end(step.end_time));
+    }
+    return idle_start < step.start_time - timeout - get_timer_tolerance(timeout) -
+                            partition.copying.sum_overlap(idle_start, step.end_time);
   }
 
   void activate_step(Step& step) {
@@ -182,6 +199,13 @@ class Checker {
     if (candidate.model.has_record() && can_record_disappear(candidate)) {
       add_candidate({{}, candidate.applied_mask, {}});
     }
+    // A promotion also applies to the packets of its own millisecond.
+    if (flow_.type == FlowType::kTcp &&
+        context_.partition.repairs.has_overlap(candidate.activity_time - 1ms, now_)) {
+      for (const ConnectionModel& model : candidate.model.list_failover_states()) {
+        add_candidate({model, candidate.applied_mask, candidate.activity_time});
+      }
+    }
     std::uint64_t blocked_ingress_mask = 0;
     for (const Step* step : active_steps_) {
       const bool is_pending = (step->bit & ~candidate.applied_mask) != 0;
@@ -215,14 +239,16 @@ class Checker {
     };
     candidate.applied_mask |= is_final ? step.bit : 0;
     const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
-    if (!step.has_hidden_attempts() &&
-        (step.follows_denial || step.min_idle_time > timeout + get_timer_tolerance(timeout))) {
+    if (!step.has_hidden_attempts() && (step.follows_denial || must_have_expired(step, timeout))) {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);
-    if (context_.policy.denials.has_overlap(step.start_time, end_time)) {
+    const int attempt_count = step.is_resent ? 2 : 1;
+    for (int attempt_index = 0; attempt_index < attempt_count &&
+                                context_.policy.denials.has_overlap(step.start_time, end_time);
+         ++attempt_index) {
       const Verdict verdict =
-          ConnectionModel().apply_packet(flow_.type, step.packet, false).verdict;
+          ConnectionModel().apply_packet(flow_.type, step.packet, attempt_index != 0).verdict;
       const Verdict denial = verdict == kAcceptNew ? kDropPolicy : verdict;
       add_result({{}, candidate.applied_mask, {}}, denial);
       if (step.may_lack_replica) {
@@ -232,7 +258,7 @@ class Checker {
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
       return;
     }
-    for (int attempt_index = 0; attempt_index < (step.is_resent ? 2 : 1); ++attempt_index) {
+    for (int attempt_index = 0; attempt_index < attempt_count; ++attempt_index) {
       Candidate result = candidate;
       const auto outcome = result.model.apply_packet(flow_.type, step.packet, attempt_index != 0);
       if (outcome.restarts_idle_timer) {

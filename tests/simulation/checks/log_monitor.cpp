@@ -67,9 +67,10 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
   }
   const TimePoint now = environment_.get_time();
   PartitionTimeline& timeline = timelines_[id];
+  timeline.copying.set_condition(!is_settled(current), now);
   if (is_settled(current)) {
-    for (Periods* periods :
-         {&timeline.handoffs, &timeline.single_copy, &timeline.losses, &timeline.rollbacks}) {
+    for (Periods* periods : {&timeline.handoffs, &timeline.repairs, &timeline.single_copy,
+                             &timeline.losses, &timeline.rollbacks}) {
       periods->set_condition(false, now);
     }
   } else if (current.term != previous.term) {
@@ -85,6 +86,7 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
       timeline.rollbacks.set_condition(true, now);
     }
     if (current.transfer_source == kNoNode) {
+      timeline.repairs.set_condition(previous.term != 0, now);
       count_repair_probes(previous, current);
     }
   } else if (current.owner.is_complete && !previous.owner.is_complete) {

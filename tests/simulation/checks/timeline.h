@@ -32,6 +32,14 @@ class Periods {
   bool has_gap(TimePoint begin, TimePoint end) const {
     return std::max(begin, find_last_end(begin)) < end;
   }
+  /// Returns for how long the condition held between `begin` and `end`.
+  Duration sum_overlap(TimePoint begin, TimePoint end) const {
+    Duration total{};
+    for (const Period& period : periods_) {
+      total += std::max(std::min(end, period.end) - std::max(begin, period.begin), Duration());
+    }
+    return total;
+  }
 
  private:
   struct Period {
@@ -45,8 +53,12 @@ class Periods {
 /// When the protocol's documented exceptions applied to a partition. Each period lasts until the
 /// log again shows only complete copies, at least two, and no open transfer.
 struct PartitionTimeline {
-  /// From a repair or a transfer: a record may expire late.
+  /// From any change of the assignment: an idle age does not advance while it is in a stream.
+  Periods copying;
+  /// From a repair or a transfer: the expiry sweep may miss the partition.
   Periods handoffs;
+  /// From a repair: an idle timer may restart, and an acknowledgement number may be lost.
+  Periods repairs;
   /// From a repair that left no replica: a packet may be answered without changing its record.
   Periods single_copy;
   /// From a declared loss: a record may disappear.

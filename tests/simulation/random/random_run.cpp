@@ -124,7 +124,11 @@ void run_random_simulation(Environment& environment) {
   Random& random = environment.random;
   const auto profile =
       static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
-  const ClusterConfig config = draw_cluster_config(random, profile);
+  ClusterConfig config = draw_cluster_config(random, profile);
+  const bool has_idle_connections = random.draw_boolean(0.1);
+  if (has_idle_connections) {
+    config.settings.timeouts.tcp_established_ms = kIdleConnectionTimeout.count();
+  }
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,
                           config.settings.lease_duration / 1ms, config.network.stream_capacity);
@@ -135,6 +139,8 @@ void run_random_simulation(Environment& environment) {
       .allows_full_table = config.record_limits.size() > 1,
       .max_delay = profile == Profile::kRebalancing ? 50ms : Duration::max()};
   simulation.cluster.store.max_latency = random.draw_element(std::array{200us, 2000us, 8000us});
+  const TimePoint idle_end_time =
+      has_idle_connections ? open_idle_connections(simulation) : TimePoint();
   Workload workload(simulation, profile == Profile::kFailoverRaces);
   FaultInjector faults(simulation, workload);
   if (profile == Profile::kSingleFaults) {
@@ -160,6 +166,7 @@ void run_random_simulation(Environment& environment) {
   environment.run_for(2 * Store::kMaxUnknownOutcomeLatency);
   simulation.wait_until_recovered();
   workload.stop_traffic();
+  environment.run_for(std::max(idle_end_time - environment.get_time(), Duration()));
   simulation.finish_run();
 }
 

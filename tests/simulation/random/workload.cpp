@@ -17,6 +17,24 @@ constexpr std::size_t kEstablishedIndex = 3;
 
 }  // namespace
 
+TimePoint open_idle_connections(Simulation& simulation) {
+  constexpr Duration kEndDelay = kIdleConnectionTimeout + 1s;
+  for (int count = 0; count < 8; ++count) {
+    Flow& flow = simulation.clients.add_flow({});
+    for (const Packet& packet : std::span(kTcpLifeCycle).first(kEstablishedIndex)) {
+      simulation.clients.submit_packet(flow, packet, 0);
+    }
+    for (Duration delay = kIdleConnectionTimeout - 100ms; delay < kEndDelay; delay += 200ms) {
+      simulation.environment.schedule_event(delay, [&simulation, &flow] {
+        simulation.clients.submit_packet(flow, flow.make_lookup(), 0);
+      });
+    }
+  }
+  const TimePoint end_time = simulation.environment.get_time() + kEndDelay;
+  simulation.environment.run_for(3500ms);
+  return end_time;
+}
+
 Workload::Workload(Simulation& simulation, bool has_reader)
     : simulation_(simulation), has_reader_(has_reader) {
   const std::uint32_t flow_count = has_reader ? 2 : random_.draw_element(std::array{2, 4, 8, 24});
@@ -87,14 +105,34 @@ Packet Workload::draw_packet(Source& source) {
     source.life_cycle_index = 0;
     return {PacketKind::kDeleteRecord};
   }
-  return source.flow->type == FlowType::kTcp ? draw_tcp_packet(source, is_change)
-                                             : Packet{PacketKind::kData, random_.draw_boolean(0.3)};
+  if (source.flow->type == FlowType::kUdp) {
+    return {PacketKind::kData, random_.draw_boolean(0.3)};
+  }
+  Packet packet = draw_tcp_packet(source, is_change);
+  packet.sequence = draw_sequence(source, packet.kind);
+  return packet;
+}
+
+std::uint32_t Workload::draw_sequence(Source& source, PacketKind kind) {
+  if (kind == PacketKind::kTcpSyn) {
+    source.ack_index = 0;
+  } else if (kind != PacketKind::kTcpRst && random_.draw_boolean(0.03)) {
+    source.ack_index = std::min(source.ack_index + 1, kAckNumbers.size() - 1);
+  }
+  const std::uint32_t sequence = kAckNumbers.at(source.ack_index);
+  if (kind != PacketKind::kTcpRst || source.life_cycle_index == 0) {
+    return sequence;
+  }
+  return sequence + random_.draw_element(std::array{-500, -500, 500, 1'000'000, 1'000'000});
 }
 
 Packet Workload::draw_tcp_packet(Source& source, bool is_change) {
   if (is_change && random_.draw_boolean(0.2)) {
     source.life_cycle_index = 0;
     return {PacketKind::kTcpRst};
+  }
+  if (random_.draw_boolean(0.08)) {
+    return {PacketKind::kTcpRst};  // The connection continues, so it gets a wrong number.
   }
   if (is_change && random_.draw_boolean(0.3)) {
     return random_.draw_element(kTcpLifeCycle);  // A retransmitted or stray segment.

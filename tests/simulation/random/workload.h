@@ -7,6 +7,13 @@ namespace flowring::simulation {
 /// The ports that a random policy may deny.
 inline constexpr std::array<std::uint16_t, 2> kDeniablePorts = {8001, 8002};
 
+/// The timeout of established TCP connections that open_idle_connections() requires.
+inline constexpr std::chrono::milliseconds kIdleConnectionTimeout = 6s;
+
+/// Opens connections that send nothing more, and advances time until no failover may prolong them.
+/// Looks them up around their expiry, until the returned time.
+TimePoint open_idle_connections(Simulation& simulation);
+
 /// Sends random packets of a few flows from all clients, so that packets of one key race with each
 /// other and with every handoff. Flows also pause for about an idle timeout.
 class Workload {
@@ -26,11 +33,14 @@ class Workload {
     /// How likely a packet is to advance or disturb the connection, as opposed to carrying data.
     double change_probability;
     std::size_t life_cycle_index = 0;
+    /// An index into kAckNumbers.
+    std::size_t ack_index = 0;
   };
 
   void send_burst(Source& source);
   Duration draw_interval(const Source& source);
   Packet draw_packet(Source& source);
+  std::uint32_t draw_sequence(Source& source, PacketKind kind);
   Packet draw_tcp_packet(Source& source, bool is_change);
 
   Simulation& simulation_;

@@ -62,8 +62,10 @@ TEST_F(EdgeCaseTest, last_reachable_card_answers_but_changes_nothing) {
   commit_repair(b_, nullptr);
   EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
   EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
-  environment_.run_for(3 * idle_timeout_);
-  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  for (int count = 0; count < 6; ++count) {
+    environment_.run_for(idle_timeout_ / 2);
+    EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  }
 }
 
 TEST_F(EdgeCaseTest, last_reachable_card_refuses_new_connections) {

@@ -5,27 +5,27 @@
 namespace flowring::simulation {
 namespace {
 
-constexpr std::chrono::milliseconds kEstablishedTimeout = 16s;
+constexpr Duration kSweepDuration = 1300ms;
+constexpr Duration kMarkingTime = kLongTimeout / 8 + kSweepDuration;
 
 class IdleAgeTest : public Scenario {
  protected:
   IdleAgeTest() : Scenario(make_long_timeout_config()) {}
 
-  static ClusterConfig make_long_timeout_config() {
-    ClusterConfig config = make_config();
-    config.settings.timeouts.tcp_established_ms = kEstablishedTimeout.count();
-    return config;
+  /// Expects that the record lasts until `time`, and no longer.
+  void expect_expiry_at(TimePoint time) {
+    constexpr Duration kMaxClockDrift = kLongTimeout / 100;
+    environment_.run_for(time - kMaxClockDrift - environment_.get_time());
+    EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+    environment_.run_for(2 * kMaxClockDrift);
+    EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
   }
 
-  /// Opens and resets 100 other connections a second, so that the mean lifetime is short.
-  void run_short_connections(Duration duration) {
-    for (; duration > Duration(); duration -= 10ms) {
-      Flow& flow = simulation_.clients.add_flow({});
-      for (const Packet& packet : {kSyn, kReset}) {
-        simulation_.clients.submit_packet(flow, packet, kFirstIngress);
-      }
-      environment_.run_for(10ms);
-    }
+  /// Returns the time of its expiry.
+  TimePoint open_idle_connection(Duration idle_time) {
+    open_connection();
+    environment_.run_for(idle_time);
+    return environment_.get_time() - idle_time + kLongTimeout;
   }
 
   const std::chrono::milliseconds half_open_timeout_{
@@ -51,29 +51,46 @@ TEST_F(IdleAgeTest, retransmitted_syn_before_a_crash_counts_as_activity) {
   EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
 }
 
-TEST_F(IdleAgeTest, repair_keeps_the_idle_age_of_a_connection_that_has_long_been_idle) {
-  open_connection();
-  run_short_connections(kEstablishedTimeout / 2);
+TEST_F(IdleAgeTest, repair_keeps_an_idle_age_of_an_eighth_of_the_timeout) {
+  const TimePoint expiry = open_idle_connection(kMarkingTime);
   commit_repair(a_, c_);
-  environment_.run_for(kEstablishedTimeout / 2 - 100ms);
-  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
-  environment_.run_for(200ms);
-  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+  expect_expiry_at(expiry);
 }
 
-TEST_F(IdleAgeTest, repair_keeps_an_idle_age_of_over_half_the_timeout_where_no_connection_ends) {
-  open_connection();
-  environment_.run_for(kEstablishedTimeout * 3 / 4);
+TEST_F(IdleAgeTest, recovery_from_a_retired_copy_keeps_the_idle_age) {
+  const TimePoint expiry = open_idle_connection(kMarkingTime);
+  b_.crash_process(false);
   commit_repair(a_, c_);
-  environment_.run_for(kEstablishedTimeout / 4 - 100ms);
-  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
-  environment_.run_for(200ms);
+  commit_repair(b_, d_);
+  expect_expiry_at(expiry);
+}
+
+TEST_F(IdleAgeTest, second_failover_does_not_restart_the_timer_again) {
+  open_idle_connection(1s);
+  commit_repair(a_, c_);
+  const TimePoint expiry = environment_.get_time() + kLongTimeout;
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 50ms));
+  commit_step(StepKind::kMarkComplete, c_);
+  commit_step(StepKind::kTransfer, c_);
+  commit_step(StepKind::kFinishTransfer, c_);
+  environment_.run_for(3 * kSweepDuration);
+  commit_repair(c_, d_);
+  expect_expiry_at(expiry);
+}
+
+TEST_F(IdleAgeTest, last_reachable_card_lets_a_record_expire) {
+  const TimePoint expiry = open_idle_connection({});
+  commit_repair(b_, nullptr);
+  expect_expiry_at(expiry);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
+  });
+  commit_repair(a_, d_);
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
 TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_counts_as_activity) {
-  open_connection();
-  run_short_connections(kEstablishedTimeout / 2);
+  open_idle_connection(kMarkingTime);
   const auto cut = cut_data(a_, b_);
   const auto data = submit_packet(kData);
   EXPECT_TRUE(stays_pending(data));
@@ -81,7 +98,7 @@ TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_coun
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
   a_.crash_process(false);
   commit_repair(a_, c_);
-  environment_.run_for(kEstablishedTimeout - 100ms);
+  environment_.run_for(kLongTimeout - 100ms);
   EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
 }
 

@@ -60,12 +60,34 @@ TEST_F(LinearizabilityTest, rollback_restores_no_state_from_before_the_last_comp
   EXPECT_FALSE(is_accepted());
 }
 
-TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_handoff) {
+TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kLookup, kAcceptEstablished, 470ms);
   EXPECT_FALSE(is_accepted());
   partition_.handoffs.set_condition(true, TimePoint(100ms));
+  EXPECT_FALSE(is_accepted());
+  partition_.repairs.set_condition(true, TimePoint(100ms));
   EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, repair_does_not_prolong_a_record_that_the_sweep_has_found_idle) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kLookup, kAcceptEstablished, 3100ms);
+  partition_.handoffs.set_condition(true, TimePoint(3s));
+  partition_.repairs.set_condition(true, TimePoint(3s));
+  EXPECT_FALSE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, only_a_right_reset_shortens_the_timeout_after_a_repair) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kSynAck, kAcceptEstablished, 20ms);
+  add_operation(kData, kAcceptEstablished, 30ms);
+  partition_.repairs.set_condition(true, TimePoint(40ms));
+  add_operation(kReset, kAcceptEstablished, 50ms);
+  add_operation(kLookup, kDropUnknown, 500ms);
+  EXPECT_TRUE(is_accepted());
+  flow_.operations[3].packet.sequence += 1'000'000;
+  EXPECT_FALSE(is_accepted());
 }
 
 TEST_F(LinearizabilityTest, no_attempt_may_follow_its_verdict) {

@@ -65,7 +65,7 @@ TEST_F(ProtocolRuleTest, rule_4_incomplete_copy_keeps_a_tombstone) {
   EXPECT_TRUE(stays_pending(deletion));
   b_.crash_process(false);
   commit_repair(b_, d_);
-  EXPECT_EQ(wait_for_verdict(deletion), kDropUnknown);  // It finds its first attempt's tombstone.
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);  // Its first attempt deleted it.
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 

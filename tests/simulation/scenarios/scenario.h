@@ -15,6 +15,8 @@ inline constexpr Packet kReset{PacketKind::kTcpRst};
 inline constexpr Packet kLookup{PacketKind::kRelatedLookup};
 inline constexpr Packet kDelete{PacketKind::kDeleteRecord};
 inline constexpr Verdict kTimeout = make_verdict(Action::kTimeout, Reason::kUnavailable);
+/// Of established connections under Scenario::make_long_timeout_config().
+inline constexpr std::chrono::milliseconds kLongTimeout = 120s;
 
 /// A scripted schedule around one TCP flow, whose partition starts as (A; B).
 ///
@@ -27,6 +29,11 @@ class Scenario : public testing::Test {
   static constexpr std::uint32_t kSecondIngress = Clients::kIngressesPerClient + 1;
 
   static ClusterConfig make_config() { return {.host_count = 16, .service_card_count = 5}; }
+  static ClusterConfig make_long_timeout_config() {
+    ClusterConfig config = make_config();
+    config.settings.timeouts.tcp_established_ms = kLongTimeout.count();
+    return config;
+  }
 
   explicit Scenario(const ClusterConfig& config = make_config());
   void TearDown() override;

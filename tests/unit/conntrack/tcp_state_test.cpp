@@ -16,11 +16,19 @@ class TcpStateTest : public TrackerFixture<Ipv4Address> {
     EXPECT_EQ(send_from_client(), "accept established");
   }
 
+  /// Returns true if the record outlasts the timeout of a closed connection.
+  bool stays_open() {
+    advance_time(11);
+    return send_from_client(kRelatedLookup) == "accept established";
+  }
+
   Ipv4Descriptor make_random_packet() {
     constexpr std::array kKinds = {kData, kData, kData, kTcpSyn, kTcpSynAck, kTcpFin, kTcpRst};
     const bool is_from_client = random_() % 2 == 0;
     const PacketKind kind = kKinds.at(random_() % kKinds.size());
-    return make_packet(is_from_client, kind, static_cast<std::uint32_t>(random_() % 3));
+    return make_packet(
+        is_from_client, kind,
+        static_cast<std::uint32_t>(random_() % 3 + random_() % 16 / 15 * 600'000'000));
   }
 
   std::mt19937 random_{1};
@@ -37,7 +45,7 @@ TEST_F(TcpStateTest, only_a_permitted_syn_creates_a_record) {
 TEST_F(TcpStateTest, whole_connection_replicates_six_changes) {
   complete_handshake();
   for (std::uint32_t offset = 0; offset < 100; ++offset) {
-    send_from_client(kData, kServerSequence + offset);
+    send_from_client(kData, kServerSequence + offset / 8);
     send_from_server(kData, kClientSequence + offset);
   }
   close_connection();
@@ -114,8 +122,7 @@ TEST_F(TcpStateTest, reuse_after_a_server_reset_survives_an_owner_change) {
   send_from_server(kTcpRst, kServerSequence);
   advance_time(9);
   EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
-  advance_time(9);
-  tracker_.clear_local_state();
+  tracker_.fail_over();
   send_from_server(kTcpSynAck);
   send_from_client();
   advance_time(600);
@@ -134,23 +141,121 @@ TEST_F(TcpStateTest, implausible_reset_does_not_end_the_connection) {
   EXPECT_EQ(get_record().state, RecordState::kClosed);
 }
 
-TEST_F(TcpStateTest, inexact_reset_is_undone_only_by_data_from_its_sender) {
+TEST_F(TcpStateTest, inexact_reset_closes_unless_a_segment_of_either_side_follows) {
   complete_handshake();
-  send_from_client(kTcpRstAck, kClientSequence + 100);
-  send_from_server();
-  EXPECT_EQ(get_record().state, RecordState::kClosed);
+  for (const PacketKind kind : {kData, kTcpFin}) {
+    for (const bool is_from_client : {false, kind == kData}) {
+      send_from_client();
+      send_from_client(kTcpRstAck, kClientSequence + 100);
+      send_from_client(kTcpRstAck, kClientSequence + 200);
+      EXPECT_TRUE(is_fully_closed(get_record()));
+      tracker_.fail_over();
+      send_packet(
+          make_packet(is_from_client, kind, is_from_client ? kServerSequence : kClientSequence));
+      EXPECT_TRUE(stays_open());
+      send_from_server();
+    }
+  }
   send_from_client();
-  EXPECT_EQ(get_record().state, RecordState::kEstablished);
+  send_from_client(kTcpRstAck, kClientSequence + 100);
+  EXPECT_FALSE(stays_open());
 }
 
-TEST_F(TcpStateTest, new_owner_rejects_nothing_and_learns_the_sequence_again) {
+TEST_F(TcpStateTest, exact_reset_confirms_an_inexact_one) {
   complete_handshake();
-  tracker_.clear_local_state();
-  constexpr std::uint32_t kLaterSequence = kServerSequence + 3'000'000'000U;
-  EXPECT_EQ(send_from_client(kData, kLaterSequence), "accept established");
-  EXPECT_EQ(send_from_server(kTcpRst, kLaterSequence - 1), "drop invalid");
-  tracker_.clear_local_state();
-  EXPECT_EQ(send_from_server(kTcpRst, kLaterSequence - 1), "accept established");
+  send_from_client(kTcpRstAck, kClientSequence + 100);
+  send_from_client(kTcpRst, kClientSequence);
+  tracker_.fail_over();
+  send_from_server();
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
+  complete_handshake();
+  send_from_server(kData, kClientSequence + 5000);
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence - 1), "drop invalid");
+  for (const std::uint32_t offset : {100, 1'000'000'000}) {
+    send_from_server(kData, kClientSequence - 1);
+    send_from_client();
+    EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + offset), "accept established");
+    EXPECT_TRUE(stays_open());
+  }
+  send_from_server(kData, kClientSequence + 5000);
+  send_from_client(kTcpRst, kClientSequence + 5000);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, reset_that_equals_the_replicated_number_closes_provisionally) {
+  complete_handshake();
+  tracker_.fail_over();
+  send_from_client(kTcpRst, kClientSequence);
+  send_from_client();
+  EXPECT_TRUE(stays_open());
+  send_from_client(kTcpRst, kClientSequence);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, promoted_replica_ignores_a_forged_acknowledgement) {
+  complete_handshake();
+  tracker_.fail_over();
+  constexpr std::uint32_t kForgedSequence = kClientSequence + 2'000'000'000;
+  send_from_server(kData, kForgedSequence);
+  send_from_client(kTcpRst, kForgedSequence);
+  EXPECT_TRUE(stays_open());
+}
+
+TEST_F(TcpStateTest, replica_follows_acknowledgements_around_the_sequence_space) {
+  complete_handshake();
+  std::uint32_t sequence = kClientSequence;
+  for (int count = 0; count < 7000; ++count) {
+    send_from_server(kData, sequence += 1U << 20U);
+  }
+  EXPECT_EQ(tracker_.replicated_change_count, 3 + 7000 / 512);
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_client(kTcpRst, sequence), "accept established");
+  send_from_server(kData, sequence);
+  EXPECT_EQ(send_from_client(kTcpRst, sequence - 1), "drop invalid");
+}
+
+TEST_F(TcpStateTest, wrong_reset_that_linux_does_not_check_keeps_the_timeout) {
+  const Ipv4Descriptor syn = make_packet(true, kTcpSyn);
+  for (const auto& [packets, timeout_s] :
+       {std::pair(std::vector{syn}, 7440),
+        {{syn, make_packet(false, kTcpSynAck, kClientSequence)}, 7440},
+        {{make_packet(true, kTcpFin, kServerSequence)}, 240}}) {
+    complete_handshake();
+    for (const Ipv4Descriptor& packet : packets) {
+      send_packet(packet);
+    }
+    EXPECT_EQ(send_from_server(kTcpRst, kServerSequence + 1'000'000), "accept established");
+    EXPECT_EQ(send_from_server(kTcpRst, kServerSequence - 1'000'000), "accept established");
+    advance_time(timeout_s - 1);
+    EXPECT_EQ(send_from_client(), "accept established");
+    send_from_server(kTcpRst, kServerSequence);
+    EXPECT_FALSE(stays_open());
+  }
+}
+
+TEST_F(TcpStateTest, reset_closes_after_its_senders_fin_or_in_answer_to_a_syn) {
+  complete_handshake();
+  send_from_client(kTcpFin);
+  send_from_client(kTcpRst, kClientSequence + 1);
+  EXPECT_FALSE(stays_open());
+  complete_handshake();
+  send_from_client(kTcpSyn);
+  send_from_server(kTcpRstAck, 0);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, ignored_handshake_packets_do_not_refresh_a_closed_record) {
+  complete_handshake();
+  send_from_server(kTcpRst, kServerSequence);
+  advance_time(9);
+  EXPECT_EQ(send_from_server(kTcpSynAck), "accept established");
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  advance_time(1);
+  EXPECT_EQ(send_from_server(), "drop unknown");
 }
 
 TEST_F(TcpStateTest, retransmitted_fin_keeps_the_half_closed_timeout) {
@@ -184,7 +289,7 @@ TEST_F(TcpStateTest, resent_packet_repeats_its_verdict_and_timeout) {
     const std::uint32_t first_timeout_ms = get_timeout_ms(key, get_record(), tracker_.timeouts);
     const bool is_new_owner = random_() % 4 == 0;
     if (is_new_owner) {
-      tracker_.clear_local_state();
+      tracker_.fail_over();
     }
     packet.kind = mark_resent(packet.kind);
     ASSERT_EQ(send_packet(packet), first_verdict) << "iteration=" << iteration;
@@ -201,9 +306,10 @@ TEST_F(TcpStateTest, steady_update_equals_decide_packet) {
     RecordValue expected = tracker_.records.empty() ? RecordValue{} : get_record();
     ++tracker_.now_ms;
     const std::string verdict = send_packet(packet);
-    if (packet.kind == kData && (expected.local_flags & RecordValue::kSteadyFlag) != 0) {
-      update_steady_record(expected, tracker_.hasher.make_request(packet).is_reversed(),
-                           packet.sequence, tracker_.now_ms);
+    const bool is_reversed = tracker_.hasher.make_request(packet).is_reversed();
+    if (packet.kind == kData && (expected.local_flags & RecordValue::kSteadyFlag) != 0 &&
+        is_steady_sequence(expected, is_reversed, packet.sequence)) {
+      update_steady_record(expected, is_reversed, packet.sequence, tracker_.now_ms);
       ASSERT_EQ(verdict, "accept established");
       ASSERT_EQ(std::memcmp(&expected, &get_record(), sizeof expected), 0);
       ++steady_count;

@@ -190,7 +190,7 @@ TEST_F(TrackerTest, later_fragment_waits_for_a_live_fragment_record) {
   EXPECT_EQ(send_from_client(kLaterFragment), "accept new");
   send_from_client(kFragmentVerdict,
                    static_cast<std::uint32_t>(make_verdict(Action::kDrop, Reason::kPolicy)));
-  tracker_.clear_local_state();
+  tracker_.fail_over();
   EXPECT_EQ(send_from_client(kLaterFragment), "drop policy");
   advance_time(2);
   EXPECT_TRUE(is_waiting());

@@ -1,0 +1,75 @@
+// What a new owner knows about a connection's acknowledgement numbers.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class ResetValidationTest : public Scenario {
+ protected:
+  ResetValidationTest() : Scenario(make_long_timeout_config()) {
+    open_connection();
+    decide_packet({PacketKind::kData, true, kAckNumbers[1]});
+    decide_packet(kData);
+  }
+
+  Verdict decide_reset(std::uint32_t sequence) {
+    return decide_packet({PacketKind::kTcpRst, false, sequence});
+  }
+
+  bool stays_open() {
+    environment_.run_for(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 50ms);
+    return decide_packet(kLookup) == kAcceptEstablished;
+  }
+
+  void crash_owner() {
+    a_.crash_process(false);
+    commit_repair(a_, c_);
+  }
+};
+
+TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
+  add_complete_replica(c_);
+  for (const ServiceProcess* card : {&c_, &b_}) {
+    commit_step(StepKind::kTransfer, *card);
+    commit_step(StepKind::kFinishTransfer, *card);
+    EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kDropInvalid);
+  }
+  EXPECT_EQ(decide_reset(kAckNumbers[1] + 100), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(ResetValidationTest, wrong_reset_after_a_crash_ends_nothing) {
+  crash_owner();
+  EXPECT_EQ(decide_reset(kAckNumbers[0] - 1), kDropInvalid);
+  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+}
+
+TEST_F(ResetValidationTest, wrong_reset_after_a_merge_of_the_old_replica_ends_nothing) {
+  a_.crash_process(false);
+  commit_repair(b_, c_);
+  commit_repair(a_, d_);
+  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+}
+
+TEST_F(ResetValidationTest, replica_has_the_numbers_of_an_idle_connection) {
+  environment_.run_for(12s);
+  crash_owner();
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
+  EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(ResetValidationTest, steady_packet_that_enters_another_sequence_range_is_replicated) {
+  for (const std::uint32_t sequence : {kAckNumbers[1], kAckNumbers[2]}) {
+    simulation_.clients.submit_packet(flow_, {PacketKind::kData, true, sequence}, kFirstIngress);
+    simulation_.wait_for_results();
+  }
+  crash_owner();
+  EXPECT_EQ(decide_reset(kAckNumbers[2] - 1), kDropInvalid);
+}
+
+}  // namespace
+}  // namespace flowring::simulation
