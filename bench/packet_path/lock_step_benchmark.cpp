@@ -13,7 +13,8 @@
 #include <fmt/core.h>
 
 #include "client/client_core.h"
-#include "interface/packet_router.h"
+#include "interface/client_sessions.h"
+#include "steering/packet_router.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
 #include "transport/duty_cycle.h"

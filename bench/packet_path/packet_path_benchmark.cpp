@@ -8,7 +8,8 @@
 
 #include "base/check.h"
 #include "client/client_core.h"
-#include "interface/packet_router.h"
+#include "interface/client_sessions.h"
+#include "steering/packet_router.h"
 
 namespace flowring {
 namespace {

@@ -1,1 +1,1 @@
-flowring_add_module(interface flowring_cluster)
+flowring_add_module(interface flowring_steering)

@@ -9,12 +9,12 @@
 
 #include "base/fifo.h"
 #include "cluster/reports.h"
-#include "wire/client_messages.h"
+#include "steering/verdict_sink.h"
 
 namespace flowring {
 
 /// The interface card's side of the client protocol. Not thread-safe.
-class ClientSessions {
+class ClientSessions final : public VerdictSink {
  public:
   /// A client that sends nothing for this long loses its session and its link.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
@@ -31,9 +31,8 @@ class ClientSessions {
   /// Has no effect on a session after `max_session_id`.
   void close_session(NodeId client, std::uint32_t max_session_id = UINT32_MAX);
 
-  /// Returns whether a session with pending packets was closed since the previous call.
-  bool consume_abandonment() { return std::exchange(has_abandoned_packets_, false); }
-  bool is_closed(std::uint32_t session_index) const {
+  bool consume_abandonment() override { return std::exchange(has_abandoned_packets_, false); }
+  bool is_closed(std::uint32_t session_index) const override {
     return sessions_[session_index].client == kNoNode;
   }
 
@@ -42,8 +41,8 @@ class ClientSessions {
   std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
                                            TimePoint now);
 
-  /// The statistics include only the packets in `counted_mask`.
-  void add_verdicts(std::uint32_t session_index, VerdictGroup group, std::uint64_t counted_mask) {
+  void add_verdicts(std::uint32_t session_index, VerdictGroup group,
+                    std::uint64_t counted_mask) override {
     Session& session = sessions_[session_index];
     session.verdicts.push_back(group);
     session.pending_count -= std::popcount(group.packet_mask);

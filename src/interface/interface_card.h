@@ -3,8 +3,8 @@
 #include "cluster/member_agent.h"
 #include "interface/card_list_server.h"
 #include "interface/client_sessions.h"
-#include "interface/packet_router.h"
 #include "packet/flow_hasher.h"
+#include "steering/packet_router.h"
 #include "wire/silence_timer.h"
 #include "wire/state_machine.h"
 

@@ -83,7 +83,7 @@ MUTATIONS = {
     "fence_of_held_requests": Edit(
         "service/service_card.cpp", "executor_.redirect_held_requests(fence.interface_card);", ""),
     "overtaken_packets": Edit(
-        "interface/packet_router.cpp", "refuse_unsent_packets(link, *time);", ""),
+        "steering/packet_router.cpp", "refuse_unsent_packets(link, *time);", ""),
     "fence_commit": Edit(
         "service/replication/peer_table.h",
         "return has_session_fences(now) &&", "return now != now &&"),

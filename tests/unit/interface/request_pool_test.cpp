@@ -1,8 +1,9 @@
-#include "interface/request_pool.h"
+#include "steering/request_pool.h"
+#include "interface/client_sessions.h"
 
 #include <gmock/gmock.h>
 
-#include "interface/coalescing_limit.h"
+#include "steering/coalescing_limit.h"
 #include "support/recording_sink.h"
 
 namespace flowring {

@@ -5,7 +5,8 @@
 
 #include <gmock/gmock.h>
 
-#include "interface/packet_router.h"
+#include "interface/client_sessions.h"
+#include "steering/packet_router.h"
 #include "support/recording_sink.h"
 
 namespace flowring {

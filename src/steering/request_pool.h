@@ -5,9 +5,9 @@
 
 #include "base/clock.h"
 #include "base/fifo.h"
-#include "interface/client_sessions.h"
-#include "interface/pending_packet.h"
 #include "packet/flow_key.h"
+#include "steering/pending_packet.h"
+#include "steering/verdict_sink.h"
 
 namespace flowring {
 
@@ -33,10 +33,10 @@ struct alignas(64) RequestBatch : StoredBatch {
 };
 
 /// Keeps the request of each pending packet, and combines the equal verdicts of a batch into
-/// groups for ClientSessions, which must outlive it. Not thread-safe.
+/// groups for a VerdictSink, which must outlive it. Not thread-safe.
 class RequestPool {
  public:
-  RequestPool(std::size_t packet_capacity, ClientSessions& sessions);
+  RequestPool(std::size_t packet_capacity, VerdictSink& sessions);
 
   std::size_t get_used_count() const { return used_count_; }
   std::size_t get_free_count() const { return capacity_ - used_count_; }
@@ -106,7 +106,7 @@ class RequestPool {
   void flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict);
   void flush_batch(PendingPacket packet);
 
-  ClientSessions& sessions_;
+  VerdictSink& sessions_;
   std::uint32_t capacity_;
   std::uint32_t used_count_ = 0;
   BatchPool<RequestBatch> batches_;

@@ -1,4 +1,4 @@
-#include "interface/service_link.h"
+#include "steering/service_link.h"
 
 #include <algorithm>
 #include <utility>

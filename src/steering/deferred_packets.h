@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/fifo.h"
-#include "interface/pending_packet.h"
+#include "steering/pending_packet.h"
 
 namespace flowring {
 

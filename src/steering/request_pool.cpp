@@ -1,4 +1,4 @@
-#include "interface/request_pool.h"
+#include "steering/request_pool.h"
 
 #include <algorithm>
 #include <utility>
@@ -24,7 +24,7 @@ bool awaits_replies(const RequestBatch& batch) {
 
 static_assert(sizeof(RequestBatch) == 64);
 
-RequestPool::RequestPool(std::size_t packet_capacity, ClientSessions& sessions)
+RequestPool::RequestPool(std::size_t packet_capacity, VerdictSink& sessions)
     : sessions_(sessions),
       // Each packet may have a batch of its own, and finished batches remain until the next flush.
       capacity_(std::min<std::size_t>(packet_capacity, PendingPacket::kMaxBatchCount / 2)) {}

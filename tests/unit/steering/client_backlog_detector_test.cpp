@@ -1,4 +1,4 @@
-#include "interface/client_backlog_detector.h"
+#include "steering/client_backlog_detector.h"
 
 #include <gtest/gtest.h>
 

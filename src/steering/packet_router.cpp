@@ -1,4 +1,4 @@
-#include "interface/packet_router.h"
+#include "steering/packet_router.h"
 
 #include <algorithm>
 #include <cstring>
@@ -32,7 +32,7 @@ Verdict make_failure_verdict(bool may_be_applied, Reason reason) {
 }  // namespace
 
 PacketRouter::PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count,
-                           MessageSink& sink, ClientSessions& sessions)
+                           MessageSink& sink, VerdictSink& sessions)
     : hasher_(hash_key),
       sessions_(sessions),
       context_{sink, RequestPool(max_pending_packet_count, sessions)} {}

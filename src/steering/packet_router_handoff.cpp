@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "cluster/partition_step.h"
-#include "interface/packet_router.h"
+#include "steering/packet_router.h"
 
 namespace flowring {
 

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "base/fifo.h"
-#include "interface/deferred_packets.h"
-#include "interface/request_pool.h"
-#include "interface/round_trip_estimator.h"
+#include "steering/deferred_packets.h"
+#include "steering/request_pool.h"
+#include "steering/round_trip_estimator.h"
 #include "wire/peer_clock.h"
 #include "wire/request_messages.h"
 #include "wire/session_fences.h"

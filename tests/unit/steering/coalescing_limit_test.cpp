@@ -1,4 +1,4 @@
-#include "interface/coalescing_limit.h"
+#include "steering/coalescing_limit.h"
 
 #include <gtest/gtest.h>
 

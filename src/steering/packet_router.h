@@ -7,18 +7,18 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/assignment.h"
-#include "interface/client_backlog_detector.h"
-#include "interface/client_sessions.h"
-#include "interface/coalescing_limit.h"
-#include "interface/service_link.h"
-#include "interface/slow_link_monitor.h"
-#include "interface/steering_table.h"
 #include "packet/flow_hasher.h"
+#include "steering/client_backlog_detector.h"
+#include "steering/coalescing_limit.h"
+#include "steering/service_link.h"
+#include "steering/slow_link_monitor.h"
+#include "steering/steering_table.h"
+#include "steering/verdict_sink.h"
 
 namespace flowring {
 
 /// Steers packets to the owners of their partitions, and keeps each one until it has passed a
-/// verdict for it to ClientSessions (rules 11 to 15). Not thread-safe.
+/// verdict for it to a VerdictSink (rules 11 to 15). Not thread-safe.
 ///
 /// All sent packets of a partition are on one link. Its other packets are queued on the same link,
 /// or are in the partition's Hold.
@@ -27,7 +27,7 @@ class PacketRouter {
   using AssignmentLookup = std::function<const Assignment&(PartitionId)>;
 
   PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count, MessageSink& sink,
-               ClientSessions& sessions);
+               VerdictSink& sessions);
 
   std::size_t get_pending_count() const { return context_.pool.get_used_count(); }
   void set_max_hold(Duration max_hold);
@@ -70,7 +70,7 @@ class PacketRouter {
   std::vector<NodeId> process_tick(TimePoint now);
 
   void send_requests(TimePoint now);
-  /// Passes verdicts to ClientSessions. Returns the latest time for the next call.
+  /// Passes verdicts to a VerdictSink. Returns the latest time for the next call.
   TimePoint flush_verdicts(TimePoint now) {
     return context_.pool.flush_verdicts(coalescing_limit_.get_max_age(), now);
   }
@@ -118,7 +118,7 @@ class PacketRouter {
   void release_hold(PartitionId partition);
 
   FlowHasher hasher_;
-  ClientSessions& sessions_;
+  VerdictSink& sessions_;
   ServiceLink::Context context_;
   SteeringTable steering_table_;
   std::vector<ServiceLink> links_;

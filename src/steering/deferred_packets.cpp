@@ -1,4 +1,4 @@
-#include "interface/deferred_packets.h"
+#include "steering/deferred_packets.h"
 
 #include <algorithm>
 

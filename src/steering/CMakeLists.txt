@@ -1,0 +1,1 @@
+flowring_add_module(steering flowring_cluster)
