@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "service/admission/random_source_reader.h"
 #include "service/datapath/batch_processor.h"
 #include "service/inspection/inspection_server.h"
 #include "service/maintenance/expiry_sweeper.h"
@@ -30,7 +31,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       : agent_(config.member, sink, *this),
         loopback_(config.member.node_id, sink),
         store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
-        admission_(config.hash_key, state_.get_settings(), backlog_),
+        admission_(config.hash_key, state_.get_settings(), backlog_, RandomSourceReader(store_)),
         replies_(sink, state_),
         policy_(state_, store_, config.member.card_id, config.uses_background_threads) {}
 

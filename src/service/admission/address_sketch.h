@@ -18,6 +18,7 @@ struct SketchKey {
   std::uint64_t domain = 0;
 
   bool operator==(const SketchKey&) const = default;
+  friend std::size_t hash_value(const SketchKey& key) { return key.prefix ^ key.domain << 32U; }
 };
 
 /// `is_reversed`: the high endpoint of `key` opened the connection.

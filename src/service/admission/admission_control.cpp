@@ -12,6 +12,9 @@ namespace {
 constexpr double kRecordsPerConnection = 2 * kRecordLimitHeadroom;
 constexpr double kCapacityReductionPerSecond = 0.005;
 constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
+/// A few simultaneous handshakes must not exhaust the quota of a joining or draining card. A bound
+/// that grew with the cluster would let a card of low weight hold more than its share of a flood.
+constexpr double kMinQuota = 512;
 
 /// An address is heavy once its count reaches the room over this divisor. The threshold falls with
 /// the room, so any number of heavy addresses leave some of it to the others.
@@ -25,10 +28,13 @@ constexpr double kMinMeanOverloadHeavyCount = 256;
 constexpr double kMaxMeanOverloadHeavyCount = 2048;
 /// The sampling noise of other addresses stays below the sketch's mean count over this divisor.
 constexpr std::int64_t kSamplingNoiseDivisor = 4;
-/// A card with very few partitions still needs several samples to find a heavy address.
-constexpr double kMinOverloadHeavyCount = 128;
-/// So high a count needs only a sample, which spares a saturated card most of the sketch's cost.
-constexpr std::uint32_t kOverloadSamplePeriod = 16;
+/// A card that gains partitions during a flood starts from this count, or from its target if lower.
+constexpr double kInitialOverloadHeavyCount = 128;
+/// However small a card or its room, an address with fewer connections or records is not heavy for
+/// lack of time or for what it holds.
+constexpr double kMinHeavyCount = 16;
+/// A high count needs only a sample, which spares a saturated card most of the sketch's cost.
+constexpr std::uint32_t kMaxOverloadSamplePeriod = 16;
 
 /// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
 constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
@@ -56,14 +62,14 @@ double compute_cluster_capacity(std::span<const Member> members) {
 void AdmissionControl::update_capacity(std::span<const Member> members,
                                        std::uint32_t partition_count, TimePoint now) {
   reduce_capacity(now);
-  min_partition_count_ = static_cast<std::uint32_t>(partition_count / (4 * members.size() + 1));
   const auto card_count = std::ranges::count_if(members, [](const Member& member) {
     return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
   });
   const double card_share = 1 / std::max(static_cast<double>(card_count), 1.0);
+  mean_partition_count_ = partition_count * card_share;
   partition_heavy_count_ = std::clamp(kClusterOverloadHeavyCount * card_share,
                                       kMinMeanOverloadHeavyCount, kMaxMeanOverloadHeavyCount) /
-                           (partition_count * card_share);
+                           mean_partition_count_;
   target_partition_capacity_ = compute_cluster_capacity(members) / partition_count;
   partition_capacity_ = std::max(partition_capacity_, target_partition_capacity_);
   next_quota_update_time_ = TimePoint::min();
@@ -77,9 +83,10 @@ void AdmissionControl::reduce_capacity(TimePoint now) {
 }
 
 std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
+  const double partition_quota = partition_capacity_ * settings_.unconfirmed_quota_percent * 0.01;
+  const double min_quota = std::min(kMinQuota, partition_quota * mean_partition_count_);
   return static_cast<std::int64_t>(
-      std::ceil(partition_capacity_ * std::max(partition_count, min_partition_count_) *
-                settings_.unconfirmed_quota_percent * 0.01));
+      std::ceil(std::max(partition_quota * partition_count, min_quota)));
 }
 
 // A repair restarts the idle timers of a flood that repeats its tuples (rule 9), so the repaired
@@ -89,6 +96,7 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
 void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
   next_quota_update_time_ = now + kQuotaUpdateInterval;
   reduce_capacity(now);
+  capacity_ = static_cast<std::int64_t>(partition_capacity_ * occupancy.owned_partition_count);
   quota_ = get_quota(occupancy.owned_partition_count);
   if (occupancy.owned_partition_count != owned_partition_count_) {
     owned_partition_count_ = occupancy.owned_partition_count;
@@ -115,7 +123,18 @@ void AdmissionControl::update_overload_heavy_count(TimePoint now) {
           ? std::min(to_seconds(elapsed) / to_seconds(AddressSketch::kSlowTimeConstant), 1.0)
           : 1.0;
   overload_heavy_count_ =
-      std::max(std::lerp(overload_heavy_count_, target_count, fraction), kMinOverloadHeavyCount);
+      std::max({std::lerp(overload_heavy_count_, target_count, fraction),
+                std::min(target_count, kInitialOverloadHeavyCount), kMinHeavyCount});
+}
+
+bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,
+                                          TimePoint now) {
+  const auto record_count = static_cast<double>(occupancy.owned_record_count);
+  const double room_after_failover =
+      kRecordLimitHeadroom * static_cast<double>(capacity_) - record_count;
+  const double room = std::min(room_after_failover, static_cast<double>(get_table_room(occupancy)));
+  return source_sample_.estimate_share(source, now) * record_count >=
+         std::max(room / kHeavyRoomDivisor, kMinHeavyCount);
 }
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
@@ -133,14 +152,15 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
     limit.address_count = refuses_all ? 0
                                       : static_cast<std::int64_t>(overload_heavy_count_) +
                                             sketch_.get_mean_count() / kSamplingNoiseDivisor;
-    sample_period_ = kOverloadSamplePeriod;
+    sample_period_ = std::min(
+        kMaxOverloadSamplePeriod,
+        std::bit_floor(static_cast<std::uint32_t>(overload_heavy_count_ / kMinHeavyCount)));
   }
 
   const std::int64_t quota_room = get_quota_room(occupancy);
-  // Half of the free records are for the replicas of other cards' connections.
-  const auto table_room = static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
-  const std::int64_t room = std::min(quota_room, table_room);
-  if (room * kCountingRoomDivisor > quota_) [[likely]] {
+  const std::int64_t room = std::min(quota_room, get_table_room(occupancy));
+  has_ample_room_ = room * kCountingRoomDivisor > quota_;
+  if (has_ample_room_) [[likely]] {
     return limit;
   }
   sample_period_ = 1;

@@ -10,6 +10,7 @@
 #include "service/admission/address_sketch.h"
 #include "service/admission/backlog_monitor.h"
 #include "service/admission/heavy_address_cache.h"
+#include "service/admission/source_sample.h"
 
 namespace flowring {
 
@@ -22,17 +23,22 @@ struct Occupancy {
   std::uint64_t free_record_count = 0;
   /// The creations that the connection's replica, if it is answering, has yet to acknowledge.
   std::uint32_t replica_backlog = 0;
+  std::int64_t owned_record_count = 0;
 };
 
 /// Decides which new connections an owner refuses when it is short of room or time: first those
-/// whose source or destination has many recent connections that were never confirmed. It evicts
-/// nothing, and does not use the sketch while room and time are ample. Not thread-safe.
-/// See docs/overload.md.
+/// whose source or destination has many recent connections that were never confirmed, and those
+/// whose source holds much of a nearly full table. It evicts nothing, and uses neither the sketch
+/// nor the sample while room and time are ample. Not thread-safe. See docs/overload.md.
 class AdmissionControl {
  public:
   /// `settings` and `backlog` must outlive the object.
-  AdmissionControl(const HashKey& hash_key, const Settings& settings, BacklogMonitor& backlog)
-      : settings_(settings), backlog_(backlog), sketch_(hash_key) {}
+  AdmissionControl(const HashKey& hash_key, const Settings& settings, BacklogMonitor& backlog,
+                   SourceSample::SourceReader read_random_source)
+      : settings_(settings),
+        backlog_(backlog),
+        sketch_(hash_key),
+        source_sample_(std::move(read_random_source)) {}
 
   /// Derives the cluster's capacity, of which the quota is a share. Call it when members change.
   void update_capacity(std::span<const Member> members, std::uint32_t partition_count,
@@ -43,12 +49,17 @@ class AdmissionControl {
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
     const Limit limit = compute_limit(occupancy, now);
+    // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
+    if (is_nearly_full(occupancy) && !request.is_resent() &&
+        check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
+                           now)) [[unlikely]] {
+      return Reason::kTableFull;
+    }
     const int weight = get_sample_weight(request.hash);
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
       return std::nullopt;
     }
     decay_counts(now);
-    // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
     if (check_heavy_addresses(request, limit, now) &&
         !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
       full_check_end_time_ = now + kFullCheckDuration;
@@ -60,7 +71,7 @@ class AdmissionControl {
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
     // would keep a popular address heavy forever after one refusal.
     if (weight != 0) {
-      sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room());
+      sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room_);
     }
     return std::nullopt;
   }
@@ -75,7 +86,7 @@ class AdmissionControl {
          is_sctp_assured(after.state))) {
       decay_counts(now);
       sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
-                        has_ample_room());
+                        has_ample_room_);
     }
   }
 
@@ -92,6 +103,8 @@ class AdmissionControl {
   static constexpr std::int64_t kReservedRoomDivisor = 8;
   /// Below this room, that includes their re-sent packets.
   static constexpr std::int64_t kResentRoomDivisor = 32;
+  /// A table with less room than the capacity over this divisor is nearly full.
+  static constexpr std::int64_t kNearlyFullDivisor = 16;
   static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
   /// With ample room, this many confirmations offset one more connection. A popular server then
   /// stays light through the burst that follows a stall of up to 0.5 s.
@@ -103,10 +116,20 @@ class AdmissionControl {
     Reason reason = Reason::kOverload;
   };
 
-  bool has_ample_room() const { return sample_period_ != 1; }
+  /// Half of the free records are for the replicas of other cards' connections.
+  static std::int64_t get_table_room(const Occupancy& occupancy) {
+    return static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
+  }
+  /// Records beyond the capacity take the room that a failover needs.
+  bool is_nearly_full(const Occupancy& occupancy) const {
+    return occupancy.owned_record_count >= capacity_ ||
+           get_table_room(occupancy) < capacity_ / kNearlyFullDivisor;
+  }
+  /// Returns true if `source` holds too many records for the remaining room.
+  bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
-    sketch_.decay_counts({retained_count_, has_ample_room() && now < full_check_end_time_}, now);
+    sketch_.decay_counts({retained_count_, has_ample_room_ && now < full_check_end_time_}, now);
   }
   /// Returns how many connections the one with `hash` represents in the sketch.
   int get_sample_weight(FlowHash hash) const {
@@ -130,7 +153,7 @@ class AdmissionControl {
   std::int64_t get_quota_room(const Occupancy& occupancy) const {
     return quota_ + inherited_count_ - occupancy.unconfirmed_count;
   }
-  /// Also sets `sample_period_` and `retained_count_`.
+  /// Also sets `sample_period_`, `has_ample_room_` and `retained_count_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   void reduce_capacity(TimePoint now);
   void update_quota(const Occupancy& occupancy, TimePoint now);
@@ -140,6 +163,7 @@ class AdmissionControl {
   BacklogMonitor& backlog_;
   /// The sketch counts one connection in this many: a power of two, or 0 for none.
   std::uint32_t sample_period_ = 0;
+  bool has_ample_room_ = true;
   /// See AddressSketch::DecayPolicy.
   std::int64_t retained_count_ = 0;
   /// Shortly after a refusal, the connections outside the sample are checked too.
@@ -149,12 +173,11 @@ class AdmissionControl {
   double partition_capacity_ = 0;
   double target_partition_capacity_ = 0;
   TimePoint capacity_update_time_;
-  /// A joining or draining card has the quota of this many partitions, so that a few simultaneous
-  /// handshakes cannot exhaust it.
-  std::uint32_t min_partition_count_ = 0;
+  double mean_partition_count_ = 0;
   /// What each owned partition adds to the target of `overload_heavy_count_`.
   double partition_heavy_count_ = 0;
   /// Of `owned_partition_count_` partitions.
+  std::int64_t capacity_ = 0;
   std::int64_t quota_ = 0;
   TimePoint next_quota_update_time_ = TimePoint::min();
   double overload_heavy_count_ = 0;
@@ -165,6 +188,7 @@ class AdmissionControl {
   TimePoint inheritance_end_time_ = TimePoint::min();
   AddressSketch sketch_;
   HeavyAddressCache heavy_addresses_;
+  SourceSample source_sample_;
 };
 
 }  // namespace flowring

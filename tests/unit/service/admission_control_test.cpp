@@ -1,6 +1,6 @@
 #include "service/admission/admission_control.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 #include <functional>
@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kOwnedPartitionCount = 64;
 constexpr std::uint64_t kRecordLimit = 200'000;
+/// Of one card: a quarter of what three hold.
+constexpr int kCapacity = static_cast<int>(kRecordLimit * 0.75 / (2 * kRecordLimitHeadroom));
 constexpr std::uint64_t kResolverPrefix = 53;
 
 /// One of four equal cards, in simulated time. Each millisecond brings 5 legitimate connections,
@@ -54,7 +56,9 @@ class AdmissionControlTest : public testing::Test {
     const std::int64_t count = std::ssize(flood_expiry_times_) + std::ssize(handshakes_);
     max_unconfirmed_count_ = std::max(max_unconfirmed_count_, count);
     return admission_.admit_connection(
-        request, {owned_partition_count_, count, free_record_count_ - 2 * count, replica_backlog_},
+        request,
+        {owned_partition_count_, count, free_record_count_ - 2 * (count + held_sources_.size()),
+         replica_backlog_, count + std::ssize(held_sources_)},
         now_);
   }
 
@@ -70,7 +74,7 @@ class AdmissionControlTest : public testing::Test {
           flood_expiry_times_.push_back(now_ + flood_timeout_);
         }
       }
-      for (int index = 0; index < 5; ++index) {
+      for (int index = 0; index < legitimate_count_per_ms_; ++index) {
         open_connection(index < 2 ? kResolverPrefix : random_());
       }
     }
@@ -97,6 +101,26 @@ class AdmissionControlTest : public testing::Test {
     }
   }
 
+  /// Opens connections that are confirmed at once and never end. Returns how many were admitted.
+  int hold_connections(int count, const std::function<std::uint64_t()>& get_source_prefix) {
+    const std::size_t initial_count = held_sources_.size();
+    for (int index = 0; index < count; ++index, now_ += 50us) {
+      const Ipv6Request request = make_request(get_source_prefix(), random_());
+      if (!admit_connection(request)) {
+        held_sources_.push_back(make_sketch_key(request.key, request.is_reversed(), true));
+        handshakes_.emplace_back(now_, request);
+        remove_due_records();
+      }
+    }
+    return static_cast<int>(held_sources_.size() - initial_count);
+  }
+
+  std::optional<SketchKey> read_random_source() {
+    ++source_read_count_;
+    return held_sources_.empty() ? std::nullopt
+                                 : std::optional(held_sources_[random_() % held_sources_.size()]);
+  }
+
   Flood make_spoofed_flood(std::uint64_t destination_count) {
     return [this, destination_count] {
       return make_request(random_(), 1000 + random_() % destination_count);
@@ -114,11 +138,13 @@ class AdmissionControlTest : public testing::Test {
 
   Settings settings_;
   BacklogMonitor backlog_{settings_};
-  AdmissionControl admission_{HashKey{1}, settings_, backlog_};
+  AdmissionControl admission_{HashKey{1}, settings_, backlog_,
+                              [this] { return read_random_source(); }};
   FlowHasher hasher_{HashKey{1}};
   std::vector<Member> members_;
   std::mt19937_64 random_{1};
   TimePoint now_{1h};
+  int legitimate_count_per_ms_ = 5;
   Duration flood_timeout_ = 10s;
   std::uint32_t partition_count_ = 0;
   std::uint32_t owned_partition_count_ = kOwnedPartitionCount;
@@ -128,6 +154,8 @@ class AdmissionControlTest : public testing::Test {
   std::deque<TimePoint> flood_expiry_times_;
   std::deque<std::pair<TimePoint, Ipv6Request>> handshakes_;
   std::map<Reason, int> flood_refusal_counts_;
+  std::vector<SketchKey> held_sources_;
+  int source_read_count_ = 0;
   int legitimate_refusal_count_ = 0;
   std::int64_t max_unconfirmed_count_ = 0;
 };
@@ -270,6 +298,54 @@ TEST_F(AdmissionControlTest, busy_card_admits_a_flood_in_proportion_to_its_parti
   owned_partition_count_ = kOwnedPartitionCount;
   run_traffic(3s, 320, make_spoofed_flood(16));
   EXPECT_NEAR(flood_expiry_times_.size(), full_count, full_count / 4);
+}
+
+TEST_F(AdmissionControlTest, busy_card_of_low_weight_in_a_large_cluster_admits_only_its_share) {
+  set_card_count(48);
+  queue_length_ = 2000;
+  remove_record_limits();
+  const auto count_records_per_partition = [&](std::uint32_t partition_count) {
+    owned_partition_count_ = partition_count;
+    now_ += 1min;
+    run_traffic(1s, 0, {});
+    run_traffic(5s, static_cast<int>(5 * partition_count), make_spoofed_flood(64));
+    return static_cast<double>(flood_expiry_times_.size()) / partition_count;
+  };
+  legitimate_count_per_ms_ = 0;
+  EXPECT_NEAR(count_records_per_partition(6) / count_records_per_partition(64), 1, 0.15);
+}
+
+TEST_F(AdmissionControlTest, quota_of_a_card_of_low_weight_is_its_share) {
+  EXPECT_NEAR(admission_.get_quota(2), get_quota() / 32.0, 1);
+}
+
+class HeavySourceTest : public AdmissionControlTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(source_count, HeavySourceTest, testing::Values(1, 16, 256));
+
+TEST_P(HeavySourceTest, sources_get_the_capacity_but_not_the_room_for_a_failover) {
+  EXPECT_THAT(hold_connections(152'000, [&] { return random_() % GetParam(); }),
+              testing::AllOf(testing::Ge(kCapacity), testing::Lt(1.1 * kCapacity)));
+  EXPECT_EQ(hold_connections(2000, [&] { return 1000 + random_() % 200; }), 2000);
+}
+
+TEST_F(AdmissionControlTest, no_record_is_read_until_the_table_is_nearly_full) {
+  EXPECT_EQ(hold_connections(kCapacity, [] { return 1; }), kCapacity);
+  EXPECT_EQ(source_read_count_, 0);
+  EXPECT_EQ(hold_connections(100'000, [] { return 1; }), 0);
+  EXPECT_LT(source_read_count_, 10'000);
+}
+
+TEST_F(AdmissionControlTest, refusals_follow_records_that_move_or_expire) {
+  hold_connections(2 * kCapacity, [] { return 1; });
+  std::ranges::for_each(held_sources_, [](SketchKey& source) { source.prefix = 2; });
+  EXPECT_LT(hold_connections(100'000, [] { return 2; }), 1000);
+  EXPECT_EQ(hold_connections(20, [] { return 1; }), 20);
+}
+
+TEST_F(AdmissionControlTest, card_with_few_free_records_refuses_its_heavy_source) {
+  free_record_count_ = 50'000;
+  hold_connections(kCapacity, [] { return 1; });
+  EXPECT_EQ(hold_connections(20, [] { return 2; }), 20);
 }
 
 TEST_F(AdmissionControlTest, card_that_joins_during_a_flood_admits_no_initial_burst) {
