@@ -4,6 +4,7 @@
 
 #include "cluster/controller_session.h"
 #include "cluster/held_message_queue.h"
+#include "cluster/log_codec.h"
 #include "cluster/log_replicator.h"
 #include "cluster/report_codec.h"
 
@@ -163,6 +164,13 @@ void MemberAgent::report_backlogs(std::span<const Backlog> backlogs) {
 void MemberAgent::send_report(const PartitionReport& report) {
   proto::ControlMessage message;
   *message.mutable_partition_report() = encode_partition_report(report);
+  implementation_->get_session().send_to_controllers(message);
+  next_timeout_ = TimePoint::min();
+}
+
+void MemberAgent::request_device_path(const DevicePath& path) {
+  proto::ControlMessage message;
+  *message.mutable_device_path_request() = encode_device_path(path);
   implementation_->get_session().send_to_controllers(message);
   next_timeout_ = TimePoint::min();
 }

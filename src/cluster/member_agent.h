@@ -78,6 +78,9 @@ class MemberAgent {
   /// Best effort: the card repeats each item until the log answers it.
   void send_report(const PartitionReport& report);
 
+  /// Asks the leader to give `path` an id. Best effort.
+  void request_device_path(const DevicePath& path);
+
   /// Makes the next process_timeouts() send a heartbeat, such as after compiling a policy.
   void request_heartbeat();
 

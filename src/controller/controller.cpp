@@ -11,6 +11,7 @@
 #include "controller/admin/status_poller.h"
 #include "controller/failure/failure_detector.h"
 #include "controller/log/cluster_start.h"
+#include "controller/log/device_path_requests.h"
 #include "controller/log/election.h"
 
 namespace flowring {
@@ -159,6 +160,9 @@ class Controller::Implementation {
     } else if (message.has_partition_report() && is_leader()) {
       rebalancer_.get_report_queue().add_report(sender, message.ring_version(),
                                                 std::move(*message.mutable_partition_report()));
+      request_paced_decision();
+    } else if (message.has_device_path_request() && is_leader()) {
+      device_path_requests_.add_request(message.device_path_request());
       request_paced_decision();
     }
   }
@@ -323,6 +327,7 @@ class Controller::Implementation {
   void add_paced_changes(EntryBuilder& builder, TimePoint now) {
     admin_queue_.add_changes(builder, now);
     const bool awaits_sweeps = policy_activator_.add_activation(builder, now);
+    device_path_requests_.add_changes(builder);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
     // The sweep of a degraded partition can wait for a card that never returns. And
@@ -357,6 +362,7 @@ class Controller::Implementation {
   AdminQueue admin_queue_{context_, listener_};
   StatusPoller status_poller_{context_, failure_detector_, session_, store_, channel_, listener_};
   EventReporter event_reporter_{state_, listener_};
+  DevicePathRequests device_path_requests_;
 
   bool has_untransmitted_entry_ = false;
   TimePoint decision_time_ = TimePoint::min();
