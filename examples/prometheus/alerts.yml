@@ -72,3 +72,17 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The p99 of the replication lag of card {{ $labels.card }} exceeds 10 ms."}
+
+      - alert: FlowringBridgeDown
+        expr: max without (instance) (flowring_bridge_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Bridge {{ $labels.bridge }} does not forward."}
+
+      - alert: FlowringBridgeLosingFrames
+        expr: >
+          sum by (job, bridge, outcome) (
+            rate(flowring_bridge_frames_total{outcome!~"forwarded|dropped|not_ip"}[2m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "Bridge {{ $labels.bridge }} loses frames: {{ $labels.outcome }}."}

@@ -148,3 +148,25 @@ tests:
         exp_alerts:
           - exp_labels: {job: flowring, severity: warning, card: "3"}
             exp_annotations: {summary: "The p99 of the replication lag of card 3 exceeds 10 ms."}
+
+  - interval: 1m
+    input_series:
+      - series: flowring_bridge_up{job="flowring",instance="a",bridge="edge"}
+        values: 1+0x10 0+0x20
+      - series: flowring_bridge_frames_total{job="flowring",bridge="edge",outcome="dropped"}
+        values: 0+100x30
+      - series: flowring_bridge_frames_total{job="flowring",bridge="edge",outcome="buffer_full"}
+        values: 0+0x10 0+100x20
+    alert_rule_test:
+      - {alertname: FlowringBridgeDown, eval_time: 10m}
+      - {alertname: FlowringBridgeLosingFrames, eval_time: 10m}
+      - alertname: FlowringBridgeDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: flowring, severity: critical, bridge: edge}
+            exp_annotations: {summary: "Bridge edge does not forward."}
+      - alertname: FlowringBridgeLosingFrames
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: flowring, severity: warning, bridge: edge, outcome: buffer_full}
+            exp_annotations: {summary: "Bridge edge loses frames: buffer_full."}

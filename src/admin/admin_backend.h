@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/bridge_registry.h"
 #include "controller/controller.h"
 
 namespace flowring {
@@ -31,6 +32,11 @@ class AdminBackend {
   virtual std::optional<CardId> allocate_card_ids(std::uint32_t count) = 0;
 
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
+
+  BridgeRegistry& get_bridges() { return bridges_; }
+
+ private:
+  BridgeRegistry bridges_;
 };
 
 }  // namespace flowring

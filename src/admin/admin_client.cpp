@@ -112,6 +112,27 @@ json AdminClient::call_any_controller(const std::string& path,
   }
 }
 
+std::vector<json> AdminClient::post_to_all_controllers(const std::string& path,
+                                                       const json& body) const {
+  const std::string text = body.dump(-1, ' ', false, json::error_handler_t::replace);
+  std::vector<std::future<json>> calls;
+  calls.reserve(controllers_.size());
+  for (const NodeAddress& controller : controllers_) {
+    calls.push_back(std::async(std::launch::async, [&] {
+      return call_controller(controller, path, text, kProbeTimeout);
+    }));
+  }
+  std::vector<json> replies;
+  for (std::future<json>& call : calls) {
+    try {
+      replies.push_back(call.get());
+    } catch (const HttpError&) {
+      if (replies.empty() && &call == &calls.back()) throw;
+    }
+  }
+  return replies;
+}
+
 json AdminClient::list_host_members(const std::string& host) {
   return call_any_controller(httplib::append_query_params("/v1/members", {{"host", host}}));
 }

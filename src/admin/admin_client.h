@@ -38,6 +38,10 @@ class AdminClient {
   nlohmann::json call_any_controller(const std::string& path,
                                      const std::optional<std::string>& body = std::nullopt,
                                      std::chrono::seconds timeout = kQueryTimeout);
+  /// Calls all controllers at once, and returns the replies that arrive within a few seconds.
+  /// Throws if there is none.
+  std::vector<nlohmann::json> post_to_all_controllers(const std::string& path,
+                                                      const nlohmann::json& body) const;
 
  private:
   /// Polls `should_abort`, if given, while it waits for the response.

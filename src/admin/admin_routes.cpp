@@ -78,7 +78,18 @@ json get_leadership(AdminBackend& backend, const Request& /*request*/) {
 }
 
 json get_status(AdminBackend& backend, const Request& request) {
-  return run_admin_command(backend, request, GetStatusCommand{}).status;
+  json status = run_admin_command(backend, request, GetStatusCommand{}).status;
+  status["bridges"] = backend.get_bridges().list_reports(Clock::now());
+  return status;
+}
+
+json store_bridge_report(AdminBackend& backend, const Request& request) {
+  backend.get_bridges().store_report(parse_body(request), Clock::now());
+  return json::object();
+}
+
+json remove_bridge_report(AdminBackend& backend, const Request& request) {
+  return {{"removed", backend.get_bridges().remove_report(parse_body(request).at("name"))}};
 }
 
 json get_members(AdminBackend& backend, const Request& request) {
@@ -207,6 +218,8 @@ void add_admin_routes(httplib::Server& server, AdminBackend& backend) {
   server.Get("/v1/settings", make_handler(get_settings));
   server.Post("/v1/settings", make_handler(set_settings<false>));
   server.Post("/v1/settings/raise", make_handler(set_settings<true>));
+  server.Post("/v1/bridges/report", make_handler(store_bridge_report));
+  server.Post("/v1/bridges/remove", make_handler(remove_bridge_report));
   server.Post("/v1/cards/allocate", make_handler(allocate_card_ids));
   server.Post("/v1/cards/wait", make_handler(wait_until_balanced));
   server.Post("/v1/cards/remove", make_handler(remove_cards<Mode::kRemove>));

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cli/bridge_reporter.h"
 #include "cli/commands.h"
 #include "cli/count.h"
 #include "cli/stop_signal.h"
@@ -41,6 +42,18 @@ void print_counts(const bridge::DeviceReport& device) {
   fmt::print("\n");
 }
 
+void register_forget_command(CLI::App& app, GlobalOptions& options) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App* command =
+      app.add_subcommand("forget-bridge", "Remove a missing bridge from the status and the alerts");
+  command->add_option("NAME", *name, "Its name in `status`")->required();
+  command->callback([name, &options] {
+    if (!remove_bridge(ClusterDirectory(options.directory), *name)) {
+      throw std::runtime_error(fmt::format("no bridge has the name '{}'", *name));
+    }
+  });
+}
+
 }  // namespace
 
 void register_bridge_command(CLI::App& app, GlobalOptions& options) {
@@ -68,6 +81,8 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
           ->default_str("64M, or 1G with --dpdk");
   add_dpdk_options(*command, *arguments);
+  command->add_option("--name", arguments->name,
+                      "Its unique name in `status` [HOST:DEVICE:DEVICE]");
   command->add_flag("--propagate-link-state", arguments->propagates_link_state,
                     "Take a link down while the other is down or the cluster is unreachable");
   CLI::Option* zone = command->add_option("--zone", classifier.zone, "The zone of every packet");
@@ -86,10 +101,14 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
     }
     arguments->directory = options.directory;
     raise_open_file_limit();
+    BridgeReporter reporter(options.directory);
     const bridge::BridgeReport report =
-        bridge::run_bridge(*arguments, install_stop_signal_handler(), [](const auto&) {});
+        bridge::run_bridge(*arguments, install_stop_signal_handler(),
+                           std::bind_front(&BridgeReporter::publish_report, &reporter));
     std::for_each(report.devices.begin(), report.devices.end(), print_counts);
+    reporter.withdraw_report();
   });
+  register_forget_command(app, options);
 }
 
 }  // namespace flowring

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "admin/bridge_registry.h"
 #include "cli/commands.h"
 #include "cli/launcher/cluster_directory.h"
 
@@ -43,6 +44,31 @@ void print_table(const std::vector<Row>& rows) {
   }
 }
 
+/// Returns a note for each bridge that does not forward.
+std::string print_bridges(const std::vector<bridge::BridgeReport>& reports) {
+  std::vector<Row> rows = {
+      {"BRIDGE", "STATE", "PID", "DEVICE", "LINK", "FORWARDED", "DROPPED", "LOST"}};
+  std::string notes;
+  for (const bridge::BridgeReport& report : reports) {
+    for (auto [name, link, counts] : report.devices) {
+      std::uint64_t total_count = 0;
+      for (const auto& [outcome, count] : counts) total_count += count;
+      const std::uint64_t dropped_count = counts["dropped"] + counts["not_ip"];
+      rows.push_back({report.name, report.state, std::to_string(report.pid), name, link,
+                      std::to_string(counts["forwarded"]), std::to_string(dropped_count),
+                      std::to_string(total_count - counts["forwarded"] - dropped_count)});
+    }
+    if (!report.failure_reason.empty()) {
+      notes += fmt::format("bridge {}: {}\n", report.name, report.failure_reason);
+    }
+  }
+  if (!reports.empty()) {
+    fmt::print("\n");
+    print_table(rows);
+  }
+  return notes;
+}
+
 void print_status(const json& status) {
   fmt::print(
       "ring version: {}{}\nconnections: {}\npartitions: {} degraded, {} lost, {} moving, {} on one "
@@ -83,6 +109,7 @@ void print_status(const json& status) {
         100 * hot.at("packet_fraction").get<double>());
   }
   print_table(rows);
+  notes += print_bridges(status.value("bridges", json::array()));
   if (!notes.empty()) fmt::print("\n{}", notes);
 }
 

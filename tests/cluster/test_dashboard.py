@@ -62,6 +62,7 @@ def make_large_sample(time_s):
         "connection_count": 150_000_000, "partition_count": 65536, "rebalancing": True,
         "degraded_partition_count": 0, "lost_partition_count": 0,
         "moving_partition_count": 100 if time_s else 400, "cards": cards, "rules": [],
+        "bridges": [],
         "ring_owners": [1 + index % 960 for index in range(1024)],
         "ring_health": [int(index % 100 == 0) for index in range(1024)],
     }
@@ -147,3 +148,21 @@ def test_dashboard_summarizes_1000_cards(large_cluster_url, browser, tmp_path):
     for width in (1400, 500):
         browser.set_window_size(width, 1000)
         assert browser.execute_script("return document.body.scrollWidth <= innerWidth")
+
+
+def test_dashboard_shows_a_bridge(cluster, browser):
+    # DPDK's null devices receive empty frames without end.
+    bridge = cluster.start(
+        "bridge", "--dpdk", "--buffer-size=1M", "--name", MARKUP, "net_null0", "net_null1"
+    )
+    browser.get(cluster.run("dashboard").stdout.strip())
+
+    def has_drop_rate():
+        cells = get_texts(browser, "#bridges td")
+        expected_cells = [MARKUP, "forwarding", "net_null0 up, net_null1 up", "0"]
+        return cells[:4] == expected_cells and cells[4][0] in "123456789"
+
+    wait_until(has_drop_rate)
+    bridge.kill()
+    wait_until(lambda: f"{MARKUP} is in the state missing" in get_texts(browser, "#problems")[0])
+    assert get_texts(browser, "#injected") == []

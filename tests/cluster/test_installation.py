@@ -107,6 +107,15 @@ def test_installation_serves_traffic_and_the_c_example(prefix, user_directory, r
         assert run_command(*USER_PREFIX, program, cluster.directory) == "accept new"
 
 
+def test_only_the_installed_module_links_dpdk(prefix, tmp_path):
+    executable = prefix / "bin/flowring"
+    assert "librte" not in run_command("ldd", executable)
+    arguments = ("bridge", "--dpdk", "net_null0", "net_null0")
+    assert "given twice" in Cluster(tmp_path, executable=executable).run_failing(*arguments)
+    without_module = Cluster(tmp_path, executable=shutil.copy(executable, tmp_path))
+    assert "cannot load its libraries" in without_module.run_failing(*arguments)
+
+
 def test_example_daemon_configs_form_a_cluster(package_prefix, user_directory, request):
     # The ports are fixed, so each run takes a loopback address of its own.
     ip_address = "127.{}.{}.{}".format(*os.getpid().to_bytes(3, "big"))
@@ -148,7 +157,7 @@ def test_systemd_accepts_the_units(package_prefix, tmp_path):
     for path in (package_prefix.parent / "lib/systemd/system").iterdir():
         (tmp_path / path.name).write_text(path.read_text().replace("=/usr/", f"={package_prefix}/"))
     unit_paths = list(tmp_path.iterdir())
-    assert len(unit_paths) == 4
+    assert len(unit_paths) == 5
     command = ("systemd-analyze", "verify", "--man=no", *unit_paths)
     assert "flowring" not in run_command(*command, stderr=subprocess.STDOUT)
 

@@ -54,6 +54,12 @@ def fetch_complete_metrics(cluster):
     return wait_until(fetch_if_complete)
 
 
+def check_documented_names(text, pattern):
+    """Every metric that matches `pattern` in the alerts and the manual must be in `text`."""
+    for path in (EXAMPLE_DIRECTORY / "alerts.yml", REPOSITORY_DIRECTORY / "docs/monitoring.md"):
+        assert set(re.findall(pattern, path.read_text())) <= set(re.findall(pattern, text))
+
+
 def count_rule_hits(cluster):
     return sum(select_values(fetch_metrics(cluster), "rule_hits_total"))
 
@@ -74,9 +80,7 @@ def test_metrics_agree_with_status(cluster):
         for name in ("owned_records", "replica_records", "replication_lag_seconds_sum"):
             assert select_values(text, name, card=str(card["id"]))[0] > 0
 
-    exported_names = set(re.findall(r"flowring_\w+", text))
-    for path in (EXAMPLE_DIRECTORY / "alerts.yml", REPOSITORY_DIRECTORY / "docs/monitoring.md"):
-        assert set(re.findall(r"flowring_\w+", path.read_text())) <= exported_names
+    check_documented_names(text, r"flowring_(?!bridge_)\w+")
 
 
 def test_rule_hits_outlast_a_card_and_restart_with_a_policy(cluster, tmp_path):

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_state.h"
 #include "controller/admin/admin.h"
+#include "traffic/bridge/bridge_report.h"
 
 namespace flowring {
 
@@ -26,6 +27,7 @@ struct RingSegment {
 /// What the metrics and the dashboard show at one time.
 struct ClusterSample {
   ClusterStatus status;
+  std::vector<bridge::BridgeReport> bridges;
   std::uint32_t partition_count = 0;
   std::vector<RingSegment> ring;
   /// By rule index of `status.policy_version`. Never null.

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "admin/bridge_registry.h"
+
 namespace flowring {
 namespace {
 
@@ -70,6 +72,7 @@ std::string format_dashboard_json(const ClusterSample& sample) {
                    {"moving_partition_count", status.moving_partition_count},
                    {"lost_partition_count", status.lost_partition_count},
                    {"rules", format_most_hit_rules(sample)},
+                   {"bridges", sample.bridges},
                    {"cards", json::array()},
                    {"ring_owners", json::array()},
                    {"ring_health", json::array()}};

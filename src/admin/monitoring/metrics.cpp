@@ -183,6 +183,29 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
                       status.lost_partition_count);
 }
 
+void add_bridge_metrics(const bridge::BridgeReport& report, MetricSet& metrics) {
+  const Labels labels = {{"bridge", report.name}, {"host", report.host}};
+  metrics.add_gauge("bridge_up", "1 if a bridge forwards.", report.state == "forwarding", labels);
+  metrics.add_gauge("bridge_state", "1, labelled with the state of a bridge.", 1,
+                    extend_labels(labels, {{"state", report.state}}));
+  if (report.state == "missing") return;
+
+  metrics.add_gauge("bridge_threads", "Forwarding threads.", report.thread_count, labels);
+  metrics.add_counter("bridge_busy_seconds_total", "Time of all threads in cycles that had work.",
+                      report.busy_seconds, labels);
+  metrics.add_gauge("bridge_pending_frames", "Frames that await a verdict.",
+                    report.pending_frame_count, labels);
+  for (const bridge::DeviceReport& device : report.devices) {
+    const Labels device_labels = extend_labels(labels, {{"device", device.name}});
+    metrics.add_gauge("bridge_link_up", "1 if a device has a carrier.", device.link == "up",
+                      device_labels);
+    for (const auto& [outcome, count] : device.frame_counts) {
+      metrics.add_counter("bridge_frames_total", "What became of the frames received on a device.",
+                          count, extend_labels(device_labels, {{"outcome", outcome}}));
+    }
+  }
+}
+
 void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
   for (std::size_t index = 0; index < sample.rules->size(); ++index) {
     const RuleDescription& rule = (*sample.rules)[index];
@@ -207,6 +230,7 @@ std::string format_metrics(const std::optional<ClusterSample>& sample) {
          {&status.service_cards, &status.interface_cards, &status.controllers}) {
       for (const MemberStatus& card : *cards) add_member_metrics(card, metrics);
     }
+    for (const bridge::BridgeReport& report : sample->bridges) add_bridge_metrics(report, metrics);
     add_rule_metrics(*sample, metrics);
   }
   return metrics.serialize_text();

@@ -46,6 +46,7 @@ class SampleCollector {
     });
     if (!sample) return sample;
     sample->status = run_admin_command(backend_, request, GetStatusCommand{}).status;
+    sample->bridges = backend_.get_bridges().list_reports(Clock::now());
     if (policy.text && policy.version == sample->status.policy_version) {
       sample->rules = get_rules(policy);
     }

@@ -27,6 +27,7 @@ struct BridgeReport {
   /// Empty in the state "forwarding".
   std::string failure_reason;
   std::uint64_t thread_count = 0;
+  double uptime_seconds = 0;
   /// The time of all threads in cycles that had work.
   double busy_seconds = 0;
   std::uint64_t pending_frame_count = 0;

@@ -72,6 +72,7 @@ std::string ForwarderPool::get_outage_reason() const {
 }
 
 BridgeReport ForwarderPool::add_statistics(BridgeReport report) {
+  report.uptime_seconds = to_seconds(Clock::now() - start_time_);
   for (const Forwarder& forwarder : forwarders_) {
     forwarder.add_statistics(report);
   }

@@ -28,6 +28,7 @@ class ForwarderPool {
  private:
   const BridgeOptions& options_;
   Backend& backend_;
+  TimePoint start_time_ = Clock::now();
   std::deque<Forwarder> forwarders_;
   std::atomic<bool> is_stopped_ = false;
   /// Last, because destroying a future waits for its thread.

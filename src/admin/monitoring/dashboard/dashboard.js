@@ -1,5 +1,6 @@
 // Polls the controller and fills the page.
 
+import { showBridges } from "./bridge_table.js";
 import { CardTable } from "./card_table.js";
 import { drawLoad, drawRing, drawTimeSeries, makeLogarithmicScale } from "./charts.js";
 import {
@@ -55,6 +56,8 @@ function showProblems() {
       `The ${card.role} ${card.id} on ${card.host} is ${card.state}: ${card.failure_reason}`),
     ...cluster.cards.filter((card) => card.slowness_reason).map((card) =>
       `The ${card.role} ${card.id} on ${card.host} is slow: ${card.slowness_reason}`),
+    ...cluster.bridges.filter((bridge) => bridge.state !== "forwarding").map((bridge) =>
+      `The bridge ${bridge.name} is in the state ${bridge.state}: ${bridge.failure_reason}`),
   ].filter(Boolean);
   getElement("problem-panel").hidden = problems.length === 0;
   getElement("problems").replaceChildren(...problems.map((text) => createHtml("li", {}, text)));
@@ -137,6 +140,7 @@ function showSample(sample) {
   showRebalance();
   showReasonsAndRules();
   showCharts();
+  showBridges(cluster.bridges);
   cardTable.showCards(cluster.cards);
 }
 

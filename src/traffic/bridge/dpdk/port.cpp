@@ -91,7 +91,10 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
   }
   const auto queue_count = static_cast<std::uint16_t>(pools.size());
   const std::string operation =
-      fmt::format("cannot start device '{}' with --queues={} --mtu={}", name, queue_count, mtu);
+      kernel_device_
+          ? fmt::format("cannot start AF_XDP, which requires CAP_SYS_ADMIN, on device '{}'", name)
+          : fmt::format("cannot start device '{}' with --queues={} --mtu={}", name, queue_count,
+                        mtu);
   rte_eth_dev_info info{};
   check_result(rte_eth_dev_info_get(id_, &info), operation);
   const rte_eth_conf config = make_config(info, is_pci_device_, queue_count, mtu);

@@ -1,0 +1,57 @@
+#include "cli/bridge_reporter.h"
+
+#include <fmt/core.h>
+
+#include "admin/bridge_registry.h"
+
+namespace flowring {
+
+BridgeReporter::BridgeReporter(const std::filesystem::path& directory)
+    : directory_(directory), thread_(std::bind_front(&BridgeReporter::send_reports, this)) {}
+
+void BridgeReporter::publish_report(const bridge::BridgeReport& report) {
+  const std::lock_guard lock(mutex_);
+  if (!report_ || report_->state != report.state) {
+    has_new_state_ = true;
+    state_changed_.notify_one();
+  }
+  report_ = report;
+}
+
+void BridgeReporter::send_reports(const std::stop_token& stop_token) {
+  std::string logged_error;
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    state_changed_.wait_for(lock, stop_token, BridgeRegistry::kReportInterval,
+                            [&] { return std::exchange(has_new_state_, false); });
+    if (!report_ || stop_token.stop_requested()) continue;
+    const nlohmann::json body = *report_;
+    lock.unlock();
+    try {
+      directory_.connect().post_to_all_controllers("/v1/bridges/report", body);
+      logged_error.clear();
+    } catch (const std::exception& error) {
+      if (std::exchange(logged_error, error.what()) != error.what()) {
+        fmt::print(stderr, "warning: cannot report to the controllers: {}\n", error.what());
+      }
+    }
+  }
+}
+
+void BridgeReporter::withdraw_report() {
+  thread_ = {};
+  try {
+    if (report_) remove_bridge(directory_, report_->name);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: cannot remove the bridge from the status: {}\n", error.what());
+  }
+}
+
+bool remove_bridge(const ClusterDirectory& directory, const std::string& name) {
+  const auto replies =
+      directory.connect().post_to_all_controllers("/v1/bridges/remove", {{"name", name}});
+  return std::any_of(replies.begin(), replies.end(),
+                     [](const nlohmann::json& reply) { return reply.value("removed", false); });
+}
+
+}  // namespace flowring
