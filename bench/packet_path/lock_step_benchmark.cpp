@@ -151,7 +151,7 @@ class RoutingCard final : public StateMachine {
   void handle_client_message(const InboundMessage& message, TimePoint now) {
     const auto route_batch = [&](const ClientHeader& batch, auto descriptors) {
       router_.route_packets(descriptors, sessions_.admit_batch(message.sender, batch, now).value(),
-                            batch.batch_id, now);
+                            batch, now);
     };
     const ClientHeader& header = *ByteReader(message.bytes).read_value<ClientHeader>();
     if (header.header.type == MessageType::kClientHello) {

@@ -124,8 +124,8 @@ class PacketPath {
       return;
     }
     visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
-      router_.route_packets(descriptors, sessions_.admit_batch(kPeerId, batch, now_).value(),
-                            batch.batch_id, now_);
+      router_.route_packets(descriptors, sessions_.admit_batch(kPeerId, batch, now_).value(), batch,
+                            now_);
     });
   }
 
@@ -208,7 +208,7 @@ void measure_failover(benchmark::State& state) {
     for (std::span remaining(packets); !remaining.empty();) {
       const std::size_t count =
           std::min<std::size_t>(remaining.size(), StoredBatch::kCapacity / 16);
-      router.route_packets<Ipv6Address>(remaining.first(count), 0, 0, {});
+      router.route_packets<Ipv6Address>(remaining.first(count), 0, {}, {});
       remaining = remaining.subspan(count);
     }
     const TimePoint start_time = Clock::now();

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
+#include "base/device_path_id.h"
 #include "conntrack/sctp_state.h"
 #include "packet/flow_key.h"
 
@@ -98,6 +100,19 @@ template <typename Address>
 struct Entry {
   FlowKey<Address> key;
   RecordValue value;
+
+  /// Returns the devices of the connection's first packet. Replicated.
+  DevicePathId get_device_path_id() const {
+    return std::rotl(key.flags, kDevicePathRotation) & kMaxDevicePathId;
+  }
+  void set_device_path_id(DevicePathId id) {
+    const auto difference = static_cast<std::uint8_t>(id ^ get_device_path_id());
+    key.flags ^= std::rotr(difference, kDevicePathRotation);
+  }
+
+ private:
+  /// The id is in bits 6, 7 and 0 to 2 of the key's `flags`, which only a packet uses otherwise.
+  static constexpr int kDevicePathRotation = 2;
 };
 
 static_assert(sizeof(Entry<Ipv4Address>) == 32 && sizeof(Entry<Ipv6Address>) == 56);

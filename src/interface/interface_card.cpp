@@ -31,7 +31,8 @@ ClusterView make_cluster_view(const ClusterState& state) {
 }  // namespace
 
 InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink)
-    : agent_(config.member, sink, *this),
+    : sink_(sink),
+      agent_(config.member, sink, *this),
       sessions_(sink),
       router_(config.hash_key, config.max_pending_packet_count, sink, sessions_),
       card_list_server_(agent_.get_state(), sink) {}
@@ -92,15 +93,37 @@ bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoi
       return true;
     case MessageType::kClientPackets:
       return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
-        if (const auto session_index = sessions_.admit_batch(message.sender, batch, now)) {
-          router_.route_packets(descriptors, *session_index, batch.batch_id, now);
+        if (batch.device_path_id >= get_state().get_device_paths().size()) [[unlikely]] {
+          ++malformed_message_count_;
+        } else if (const auto session_index = sessions_.admit_batch(message.sender, batch, now)) {
+          router_.route_packets(descriptors, *session_index, batch, now);
         }
       });
+    case MessageType::kDevicePathRequest:
+      return handle_device_path_request(message);
     case MessageType::kCardListRequest:
       return card_list_server_.handle_request(message, now);
     default:
       return false;
   }
+}
+
+bool InterfaceCard::handle_device_path_request(const InboundMessage& message) {
+  const auto* request = ByteReader(message.bytes).read_value<DevicePathMessage>();
+  if (request == nullptr) {
+    return false;
+  }
+  const std::vector<DevicePath>& paths = get_state().get_device_paths();
+  DevicePathMessage reply{
+      {.type = MessageType::kDevicePathReply}, request->path, request->path_index};
+  if (const auto found = std::ranges::find(paths, request->path); found != paths.end()) {
+    reply.id = static_cast<DevicePathId>(found - paths.begin());
+  } else if (paths.size() <= kMaxDevicePathId) {
+    agent_.request_device_path(request->path);
+    return true;
+  }
+  sink_.send_message(message.sender, Channel::kData, {to_bytes(reply)});
+  return true;
 }
 
 void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {

@@ -41,9 +41,11 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   void handle_message(const InboundMessage& message, TimePoint now);
   void handle_session_fences(const InboundMessage& message, TimePoint now);
   void handle_fence_notice(const InboundMessage& message);
-  /// Returns false if the message is malformed.
+  /// These return false if the message is malformed.
   bool handle_client_message(const InboundMessage& message, TimePoint now);
+  bool handle_device_path_request(const InboundMessage& message);
 
+  MessageSink& sink_;
   MemberAgent agent_;
   ClientSessions sessions_;
   PacketRouter router_;

@@ -45,14 +45,18 @@ void PacketRouter::set_max_hold(Duration max_hold) {
 
 template <typename Address>
 void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptors,
-                                 std::uint32_t session_index, std::uint32_t batch_id,
+                                 std::uint32_t session_index, const ClientHeader& header,
                                  TimePoint now) {
   const auto packet_count = static_cast<std::uint32_t>(descriptors.size());
   const PendingPacket first_packet =
       context_.pool.allocate_batch(packet_count, std::is_same_v<Address, Ipv6Address>);
   RequestBatch& batch = context_.pool.get_batch(first_packet);
   batch.session_index = session_index;
-  batch.batch_id = batch_id;
+  batch.batch_id = header.batch_id;
+  batch.device_path_id = header.device_path_id;
+  if (header.device_path_id != 0) {
+    context_.request_flags |= RequestsHeader::kDevicePathsFlag;
+  }
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
   backlog_detector_.record_packets(packet_count);
@@ -119,9 +123,9 @@ void PacketRouter::admit_each_packet(std::span<const Request<Address>> requests,
 }
 
 template void PacketRouter::route_packets(std::span<const Ipv4Descriptor>, std::uint32_t,
-                                          std::uint32_t, TimePoint);
+                                          const ClientHeader&, TimePoint);
 template void PacketRouter::route_packets(std::span<const Ipv6Descriptor>, std::uint32_t,
-                                          std::uint32_t, TimePoint);
+                                          const ClientHeader&, TimePoint);
 
 /// Returns whether has_room() would hold for every packet of a batch, whatever their links.
 bool PacketRouter::has_room_for_batch() const {
@@ -168,7 +172,8 @@ void PacketRouter::send_requests(TimePoint now) {
   if (!std::exchange(has_unsent_packets_, false)) {
     return;
   }
-  context_.request_flags = backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
+  context_.request_flags &= ~RequestsHeader::kBacklogFlag;
+  context_.request_flags |= backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
   const std::string_view flags(reinterpret_cast<const char*>(unsent_flags_.data()),
                                unsent_flags_.size());
   for (std::size_t index = flags.find(1); index != std::string_view::npos;

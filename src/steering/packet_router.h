@@ -55,7 +55,7 @@ class PacketRouter {
   /// Queues or refuses each packet of a client's batch, which has 1 to 64.
   template <typename Address>
   void route_packets(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index,
-                     std::uint32_t batch_id, TimePoint now);
+                     const ClientHeader& header, TimePoint now);
 
   /// Handles kReplies or kDeferredReplies. Returns false if `message` is malformed or unexpected.
   bool handle_replies(const InboundMessage& message, TimePoint now);

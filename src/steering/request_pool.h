@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/clock.h"
+#include "base/device_path_id.h"
 #include "base/fifo.h"
 #include "packet/flow_key.h"
 #include "steering/pending_packet.h"
@@ -22,6 +23,7 @@ struct alignas(64) RequestBatch : StoredBatch {
   bool may_have_uncounted_packets = false;
   /// How many replies were deferred. It only affects when verdicts are flushed.
   std::uint8_t deferred_count = 0;
+  DevicePathId device_path_id = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
   std::uint64_t decided_mask = 0;
   /// A subset of `decided_mask`.

@@ -9,8 +9,7 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kMaxBatchPacketCount =
-    (kMaxMessageSize - sizeof(RequestsHeader)) / sizeof(Ipv6Request);
+constexpr std::size_t kMaxBatchBytes = kMaxMessageSize - sizeof(RequestsHeader);
 
 constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
@@ -34,13 +33,13 @@ TimePoint find_oldest_arrival_time(PacketSpan packets, bool is_ordered, const Re
 
 /// Returns the IPv6 packets' share of a full batch, which takes the older front packet each time.
 std::size_t count_ipv6_share(PacketSpan ipv6_packets, PacketSpan ipv4_packets,
-                             const RequestPool& pool) {
-  std::size_t low = kMaxBatchPacketCount - std::min(kMaxBatchPacketCount, ipv4_packets.size());
-  std::size_t high = std::min(kMaxBatchPacketCount, ipv6_packets.size());
+                             std::size_t max_count, const RequestPool& pool) {
+  std::size_t low = max_count - std::min(max_count, ipv4_packets.size());
+  std::size_t high = std::min(max_count, ipv6_packets.size());
   while (low < high) {
     const std::size_t middle = (low + high) / 2;
     if (pool.get_arrival_time(ipv6_packets[middle]) <
-        pool.get_arrival_time(ipv4_packets[kMaxBatchPacketCount - 1 - middle])) {
+        pool.get_arrival_time(ipv4_packets[max_count - 1 - middle])) {
       low = middle + 1;
     } else {
       high = middle;
@@ -90,9 +89,14 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
 [[gnu::flatten]] bool ServiceLink::send_batch(Context& context, TimePoint now) {
   PacketSpan ipv6_packets = ipv6_queue_.get_values();
   PacketSpan ipv4_packets = ipv4_queue_.get_values();
-  if (get_unsent_count() > kMaxBatchPacketCount) {
-    ipv6_packets = ipv6_packets.first(count_ipv6_share(ipv6_packets, ipv4_packets, context.pool));
-    ipv4_packets = ipv4_packets.first(kMaxBatchPacketCount - ipv6_packets.size());
+  const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
+  const std::size_t max_count = has_device_paths
+                                    ? kMaxBatchBytes / (sizeof(Ipv6Request) + sizeof(DevicePathId))
+                                    : kMaxBatchBytes / sizeof(Ipv6Request);
+  if (get_unsent_count() > max_count) {
+    ipv6_packets =
+        ipv6_packets.first(count_ipv6_share(ipv6_packets, ipv4_packets, max_count, context.pool));
+    ipv4_packets = ipv4_packets.first(max_count - ipv6_packets.size());
   }
   const TimePoint oldest_arrival_time =
       std::min(find_oldest_arrival_time(ipv6_packets, is_ordered_, context.pool),
@@ -115,6 +119,11 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                                                            &message[sizeof(RequestsHeader)]);
   end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, sent_packets + ipv6_packets.size(),
                                                 end);
+  if (has_device_paths) {
+    for (const PendingPacket packet : std::span(sent_packets, packet_count)) {
+      end = std::ranges::copy(to_bytes(context.pool.get_batch(packet).device_path_id), end).out;
+    }
+  }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, now) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
     sent_packets_.pop_back(packet_count);

@@ -55,8 +55,11 @@ bool BatchProcessor::add_batch(const InboundMessage& message) {
   if (header == nullptr) {
     return false;
   }
-  const Batch batch{message.sender, header, reader.read_array<Ipv6Request>(header->ipv6_count),
-                    reader.read_array<Ipv4Request>(header->ipv4_count), request_count_};
+  Batch batch{message.sender, header, reader.read_array<Ipv6Request>(header->ipv6_count),
+              reader.read_array<Ipv4Request>(header->ipv4_count), request_count_};
+  if ((header->header.flags & RequestsHeader::kDevicePathsFlag) != 0) {
+    batch.device_path_ids = reader.read_array<DevicePathId>(batch.get_request_count());
+  }
   if (reader.is_truncated()) {
     return false;
   }
@@ -197,9 +200,11 @@ void BatchProcessor::execute_lookups(std::span<const Lookup<Address>> lookups,
     const ReplyTarget target{batch->interface_card, batch->header->batch_id,
                              static_cast<std::uint16_t>(index - batch->first_index),
                              is_counted_packet(request.get_kind())};
+    const RequestOrigin origin{
+        target, batch->header->header.ring_version, now,
+        batch->device_path_ids.empty() ? DevicePathId{0} : batch->device_path_ids[target.index]};
     verdicts_[index] =
-        executor_.execute_request(request, lookup.slot, lookup_write_number,
-                                  {target, batch->header->header.ring_version, now}, now);
+        executor_.execute_request(request, lookup.slot, lookup_write_number, origin, now);
     replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
   }
 }

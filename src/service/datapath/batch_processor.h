@@ -49,6 +49,8 @@ class BatchProcessor {
     std::span<const Ipv4Request> ipv4_requests;
     /// The index of its first request in `verdicts_`.
     std::uint32_t first_index;
+    /// By request, or empty.
+    std::span<const DevicePathId> device_path_ids = {};
 
     std::uint32_t get_request_count() const { return header->ipv6_count + header->ipv4_count; }
   };

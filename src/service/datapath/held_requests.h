@@ -16,6 +16,7 @@ struct RequestOrigin {
   ReplyTarget target;
   RingVersion ring_version = 0;
   TimePoint arrival_time;
+  DevicePathId device_path_id = 0;
 };
 
 struct HeldRequest {

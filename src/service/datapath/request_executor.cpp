@@ -217,8 +217,10 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
       now - arrival_time < state_.get_settings().max_hold / 8) {
     return kDeferredReply;
   }
-  Occupancy occupancy{store_.get_owned_partition_count(),
-                      store_.get_owned_counts().unconfirmed_count, store_.get_free_record_count()};
+  Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
+                      .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
+                      .free_record_count = store_.get_free_record_count(),
+                      .owned_record_count = store_.get_owned_counts().live_count};
   for (const RemoteCopy& remote : partition.remote_copies) {
     const ServicePeer& peer = peers_.get_peer(remote.peer);
     if (!peer.has_create_credit()) {

@@ -133,7 +133,7 @@ void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& c
   const ItemHeader header = make_header(type, 0);
   copy.visit_entries([&](const auto& table, const auto& slot) {
     peers_.send_item(
-        peer, make_entry_item(header, slot.key, get_value(slot.value), table.get_hash(slot), now));
+        peer, make_entry_item(header, slot, get_value(slot.value), table.get_hash(slot), now));
   });
 }
 

@@ -97,7 +97,9 @@ struct alignas(kCacheLineSize) Partition {
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
       : copy(context, created_version), id(id) {}
 
-  static constexpr std::uint8_t kMaxRepairStamp = FlowKey<Ipv4Address>::kFragmentFlag - 1;
+  /// Stamps are the multiples of the first up to the second, which is also their mask.
+  static constexpr std::uint8_t kMinRepairStamp = 0x08;
+  static constexpr std::uint8_t kMaxRepairStamp = 0x18;
 
   /// Rule 9: returns true if a verdict from `entry` waits for the new replica, to which no write
   /// has sent it.
@@ -110,12 +112,13 @@ struct alignas(kCacheLineSize) Partition {
   }
   template <typename Address>
   static void set_repair_stamp(Entry<Address>& entry, std::uint8_t stamp) {
-    entry.key.flags = (entry.key.flags & FlowKey<Address>::kFragmentFlag) | stamp;
+    entry.key.flags = (entry.key.flags & ~kMaxRepairStamp) | stamp;
   }
   /// Afterwards no entry has the stamp.
   void advance_repair_stamp() {
-    if (repair_stamp++ == kMaxRepairStamp) {
-      repair_stamp = 1;
+    repair_stamp += kMinRepairStamp;
+    if (repair_stamp > kMaxRepairStamp) {
+      repair_stamp = kMinRepairStamp;
       copy.visit_entries([](const auto& /*table*/, auto& slot) { set_repair_stamp(slot, 0); });
     }
   }
@@ -162,9 +165,9 @@ struct alignas(kCacheLineSize) Partition {
   /// While `is_repairing`: a running card's retired copy may have writes that this copy lacks, so a
   /// record that becomes steady must reach the new replica too.
   bool may_lack_writes = false;
-  /// Entries with this stamp have been sent to that replica ahead of the backfill. From 1 to
-  /// kMaxRepairStamp; it is stored in the bits of the key's `flags` that only a packet uses.
-  std::uint8_t repair_stamp = 1;
+  /// Entries with this stamp have been sent to that replica ahead of the backfill. It is stored in
+  /// bits of the key's `flags` that only a packet uses.
+  std::uint8_t repair_stamp = kMinRepairStamp;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent = false;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.

@@ -89,11 +89,12 @@ struct EntryItem {
   std::uint8_t shared_flags = 0;
   /// Only RecordValue::kCarriedFlags.
   std::uint8_t local_flags = 0;
-  std::uint8_t reserved = 0;
+  std::uint8_t device_path_id = 0;
 };
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
+static_assert(kMaxDevicePathId <= UINT8_MAX);
 static_assert(sizeof(EntryItem<Ipv4Address>) == 48 && sizeof(EntryItem<Ipv6Address>) == 72);
 
 }  // namespace flowring

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <deque>
+#include <optional>
 
 #include "service/partition/partition_store.h"
 #include "service/replication/peer_table.h"
@@ -10,21 +11,23 @@
 
 namespace flowring {
 
-/// Returns an entry as an item of the type, partition, term and copy of `header`.
+/// Returns `entry`, with `value` in place of its own, as an item of the type, partition, term and
+/// copy of `header`.
 template <typename Address>
-EntryItem<Address> make_entry_item(ItemHeader header, const FlowKey<Address>& key,
+EntryItem<Address> make_entry_item(ItemHeader header, const Entry<Address>& entry,
                                    const RecordValue& value, FlowHash hash, TimePoint now) {
   header.is_ipv6 = std::is_same_v<Address, Ipv6Address>;
   header.argument = hash;
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
   // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
   return {header,
-          key,
+          entry.key,
           value.max_ack,
           idle_ms - std::min(idle_ms, 1U),
           value.state,
           value.shared_flags,
-          static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags)};
+          static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags),
+          static_cast<std::uint8_t>(entry.get_device_path_id())};
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
@@ -33,17 +36,24 @@ class Replicator {
   Replicator(PartitionStore& store, PeerTable& peers) : store_(store), peers_(peers) {}
 
   /// Stores `value` as dirty in `slot`, the result of find_slot() for `key`, and replicates it.
+  /// Without `device_path_id`, the slot keeps its own.
   /// A live `value` derives from Partition::get_current_value().
   template <typename Address>
   void write_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
-                   FlowHash hash, RecordValue value, TimePoint now) {
+                   FlowHash hash, RecordValue value, TimePoint now,
+                   std::optional<DevicePathId> device_path_id = std::nullopt) {
     if (observer_ != nullptr) [[unlikely]] {
-      observer_->observe_write(partition, Entry<Address>{key, slot.value}, value, now);
+      Entry<Address> previous{key, slot.value};
+      previous.set_device_path_id(slot.get_device_path_id());
+      observer_->observe_write(partition, previous, value, now);
     }
     has_written_ = true;
     const bool is_creation = value.is_live() && !slot.value.is_live();
     Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
     stored.value.local_flags = value.local_flags | RecordValue::kDirtyFlag;
+    if (device_path_id && *device_path_id != stored.get_device_path_id()) {
+      stored.set_device_path_id(*device_path_id);
+    }
     if (partition.is_repairing) [[unlikely]] {
       Partition::set_repair_stamp(stored, partition.repair_stamp);
     }
@@ -54,7 +64,7 @@ class Replicator {
       peer.sent_create_count += is_creation ? 1 : 0;
       partition.last_write_number = peers_.emplace_item(peer, [&] {
         return make_entry_item(
-            make_item_header(type, partition.id, partition.term, remote.created_version), key,
+            make_item_header(type, partition.id, partition.term, remote.created_version), stored,
             value, hash, now);
       });
     }

@@ -121,7 +121,8 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
                                           item.state,       item.shared_flags,
                                           item.local_flags, 0};
     value.local_flags |= is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    store_.store_entry(*partition, slot, item.key, header.argument, value);
+    store_.store_entry(*partition, slot, item.key, header.argument, value)
+        .set_device_path_id(item.device_path_id);
   }
   if (is_merge) {
     executor_.handle_merge(*partition);

@@ -25,10 +25,13 @@ TEST(InterfaceCardTest, counts_malformed_messages_and_refuses_packets_before_it_
   deliver_message({to_bytes(ClientHeader{{MessageType::kClientHello}})});
   deliver_message({to_bytes(packets_header.header)});
   deliver_message({to_bytes(packets_header)});
-  for (const std::uint32_t count : {0, 65}) {
+  for (const std::uint16_t count : {0, 65}) {
     deliver_message({to_bytes(ClientHeader{.header = packets_header.header, .count = count}),
                      to_bytes(std::array<Ipv4Descriptor, 65>{})});
   }
+  deliver_message(
+      {to_bytes(ClientHeader{.header = packets_header.header, .count = 1, .device_path_id = 1}),
+       to_bytes(Ipv4Descriptor{})});
   deliver_message({to_bytes(RepliesHeader{{MessageType::kReplies}})});
   deliver_message({to_bytes(ClientHeader{{MessageType::kLeaseGrant}})});
   deliver_message({to_bytes(packets_header), to_bytes(Ipv4Descriptor{})});
@@ -36,7 +39,7 @@ TEST(InterfaceCardTest, counts_malformed_messages_and_refuses_packets_before_it_
   CardStatistics statistics;
   card.fill_statistics(statistics);
   EXPECT_EQ(statistics.counters.at("ignored_client_batches"), 1);
-  EXPECT_EQ(statistics.counters.at("malformed_data_messages"), 6);
+  EXPECT_EQ(statistics.counters.at("malformed_data_messages"), 7);
   EXPECT_EQ(statistics.verdict_counts.at(make_verdict(Action::kRefused, Reason::kOverload)), 1);
 }
 

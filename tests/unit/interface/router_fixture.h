@@ -74,9 +74,9 @@ class RouterTest : public testing::Test {
     while (get_partition(hasher.make_request(descriptor).hash, kTestPartitionCount) != partition) {
       ++descriptor.source_port;
     }
-    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1};
-    router.route_packets<Address>(
-        {&descriptor, 1}, sessions.admit_batch(kClient, header, now).value(), packet_count, now);
+    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
+    router.route_packets<Address>({&descriptor, 1},
+                                  sessions.admit_batch(kClient, header, now).value(), header, now);
     return packet_count++;
   }
 
