@@ -126,7 +126,8 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   } else if (value.state < RecordState::kLastAck && !is_applied) {
     value.state = RecordState::kLastAck;
   }
-  if (!is_fully_closed(value)) {
+  // As in Linux, a first FIN after an RST does not let a SYN reuse the tuple.
+  if (value.state != RecordState::kClosed || has_shared_flag(value, tcp_flags::kFinSeenPair)) {
     value.shared_flags |= fin_bit;
   }
   return finish_transition(value);
@@ -203,6 +204,7 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
   const bool is_established = value.state == RecordState::kEstablished;
   const bool is_checked_by_linux = value.state <= RecordState::kEstablished &&
                                    !has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn) &&
+                                   is_ack_known(value, !event.is_reversed) &&
                                    (is_established || event.sequence != 0);
   if (is_checked_by_linux && reset_class == ResetClass::kStale) {
     return TransitionResult::kInvalid;

@@ -150,7 +150,7 @@ void ConnectionModel::apply_fin(const Packet& packet, bool is_resent) {
   } else if (phase_ == Phase::kFinWait && !(is_resent && has_sender_fin)) {
     phase_ = Phase::kLastAck;
   }
-  has_sender_fin = has_sender_fin || !is_closed();
+  has_sender_fin = has_fin() || phase_ != Phase::kReset;
 }
 
 void ConnectionModel::apply_data(const Packet& packet) {
