@@ -16,7 +16,8 @@ inline constexpr std::uint8_t kFinSeenPair = 0x0C;
 inline constexpr std::uint8_t kRestarted = 0x04;
 inline constexpr std::uint8_t kSimultaneousOpen = 0x10;
 /// Only in kClosed: Linux would have closed the connection on an RST that may be wrong. Packets are
-/// decided as in kClosed, but the record keeps the timeout of an open connection.
+/// decided as in kClosed, but the record keeps the timeout of an open connection, unless it also
+/// has kProvisionalReset.
 inline constexpr std::uint8_t kUnverifiedReset = 0x10;
 /// The last packet was a SYN that left the state unchanged. A SYN-ACK now restarts the connection.
 inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
@@ -43,7 +44,8 @@ constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed)
 
 inline bool has_unverified_reset(const RecordValue& value) {
   return value.state == RecordState::kClosed &&
-         (value.shared_flags & tcp_flags::kUnverifiedReset) != 0;
+         (value.shared_flags & tcp_flags::kUnverifiedReset) != 0 &&
+         (value.local_flags & tcp_flags::kProvisionalReset) == 0;
 }
 
 /// Returns true after a credible RST, or after a FIN from each side. The state alone does not say

@@ -49,9 +49,7 @@ void undo_provisional_reset(RecordValue& value) {
     return;
   }
   value.local_flags &= ~tcp_flags::kProvisionalReset;
-  if (has_shared_flag(value, tcp_flags::kFinSeenPair)) {
-    value.shared_flags |= tcp_flags::kUnverifiedReset;
-  } else {
+  if (!has_unverified_reset(value)) {
     value.state = RecordState::kEstablished;
   }
 }
@@ -209,18 +207,19 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
   if (is_checked_by_linux && reset_class == ResetClass::kStale) {
     return TransitionResult::kInvalid;
   }
-  if (is_checked_by_linux && is_established && reset_class == ResetClass::kUnverified) {
+  const bool needs_exact_number = is_checked_by_linux && is_established;
+  if (needs_exact_number && reset_class == ResetClass::kUnverified) {
     return finish_transition(value);  // The receiver judges it (RFC 5961).
   }
-  value.state = RecordState::kClosed;
-  value.shared_flags &= ~tcp_flags::kUnverifiedReset;
-  if (reset_class == ResetClass::kExact) {
+  if (reset_class == ResetClass::kExact || value.state != RecordState::kClosed) {
+    value.shared_flags &= ~tcp_flags::kUnverifiedReset;
     value.local_flags &= ~tcp_flags::kProvisionalReset;
-  } else if (was_open && reset_class == ResetClass::kPlausible) {
-    value.local_flags |= tcp_flags::kProvisionalReset;
-  } else if (was_open) {
-    value.shared_flags |= tcp_flags::kUnverifiedReset;
   }
+  if (reset_class != ResetClass::kExact && was_open) {
+    value.shared_flags |= needs_exact_number ? 0 : tcp_flags::kUnverifiedReset;
+    value.local_flags |= reset_class == ResetClass::kPlausible ? tcp_flags::kProvisionalReset : 0;
+  }
+  value.state = RecordState::kClosed;
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
 }
 

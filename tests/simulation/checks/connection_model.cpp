@@ -11,9 +11,9 @@ std::uint64_t ConnectionModel::encode_state() const {
         static_cast<unsigned>(fragment_verdict_), unsigned{server_ack_index_}}) {
     state = state << 8U | byte;
   }
-  for (const bool flag :
-       {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_, follows_ignored_syn_,
-        follows_reset_, follows_client_data_, is_restarted_, is_server_ack_current_}) {
+  for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
+                          follows_ignored_syn_, follows_reset_, follows_client_data_, is_restarted_,
+                          is_reset_in_linux_, is_server_ack_current_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   return state;
@@ -120,12 +120,13 @@ ConnectionModel::Certainty ConnectionModel::get_reset_certainty(std::uint32_t se
 
 void ConnectionModel::apply_reset(std::uint32_t sequence) {
   const Certainty certainty = get_reset_certainty(sequence);
-  if (certainty == Certainty::kNone && phase_ == Phase::kEstablished && !is_restarted_ &&
-      !follows_ignored_syn_) {
+  const bool is_checked = phase_ == Phase::kEstablished && !is_restarted_ && !follows_ignored_syn_;
+  if (certainty == Certainty::kNone && is_checked) {
     return;
   }
   if (is_open() || certainty == Certainty::kCertain) {
     reset_certainty_ = certainty;
+    is_reset_in_linux_ = !is_checked;
   }
   phase_ = Phase::kReset;
 }
@@ -165,8 +166,8 @@ void ConnectionModel::apply_data(const Packet& packet) {
 
 void ConnectionModel::apply_acknowledgement(const Packet& packet) {
   if (reset_certainty_ == Certainty::kProvisional) {
-    reset_certainty_ = has_fin() ? Certainty::kNone : Certainty::kCertain;
-    phase_ = has_fin() ? Phase::kReset : Phase::kEstablished;
+    reset_certainty_ = is_reset_in_linux_ ? Certainty::kNone : Certainty::kCertain;
+    phase_ = is_reset_in_linux_ ? Phase::kReset : Phase::kEstablished;
   }
   if (packet.is_from_server && packet.sequence >= kAckNumbers[server_ack_index_]) {
     server_ack_index_ = static_cast<std::uint8_t>(std::ranges::find(kAckNumbers, packet.sequence) -

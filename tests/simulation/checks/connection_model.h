@@ -73,6 +73,8 @@ class ConnectionModel {
   bool follows_client_data_ = false;
   /// A repeated handshake awaits its last ACK.
   bool is_restarted_ = false;
+  /// The connection stays in kReset even if the RST proves wrong.
+  bool is_reset_in_linux_ = false;
   bool is_server_ack_current_ = false;
   /// An index into kAckNumbers.
   std::uint8_t server_ack_index_ = 0;

@@ -89,6 +89,19 @@ TEST_F(IdleAgeTest, last_reachable_card_lets_a_record_expire) {
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
+TEST_F(IdleAgeTest, packet_that_the_last_reachable_card_accepted_counts_after_a_rollback) {
+  open_idle_connection(kMarkingTime);
+  b_.pause_process();
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  a_.crash_process(false);
+  cluster_.start_member(a_.get_config().card_id);
+  resume_controller();
+  b_.resume_process();
+  environment_.run_for(kLongTimeout - kMarkingTime / 2);
+  EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
+}
+
 TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_counts_as_activity) {
   open_idle_connection(kMarkingTime);
   const auto cut = cut_data(a_, b_);
