@@ -11,7 +11,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "base/clock.h"
 
 namespace flowring::store_internal {
 namespace {
@@ -220,9 +219,10 @@ EtcdResponse EtcdClient::post_request(std::string_view path, const std::string& 
                                       std::size_t max_response_bytes) {
   const std::size_t member_count = config_.endpoints.size();
   const milliseconds transfer_time((body.size() + max_response_bytes) / kMinBytesPerMillisecond);
-  TimePoint next_attempt_time = Clock::now();
-  const TimePoint retry_deadline = next_attempt_time + config_.retry_timeout + transfer_time;
-  milliseconds interval = config_.request_timeout + transfer_time;
+  const TimePoint start_time = Clock::now();
+  const TimePoint retry_deadline = start_time + config_.retry_timeout + transfer_time;
+  TimePoint next_attempt_time = start_time;
+  Duration interval = std::max<Duration>(config_.request_timeout + transfer_time, last_latency_);
   std::list<Attempt> attempts;
   std::vector<std::string> errors(member_count);
   for (std::size_t attempt_count = 0; !attempts.empty() || next_attempt_time < retry_deadline;) {
@@ -247,6 +247,7 @@ EtcdResponse EtcdClient::post_request(std::string_view path, const std::string& 
     const std::size_t index = attempt->get_member_index();
     if (attempt->has_status(kHttpOk)) {
       current_index_ = index;
+      last_latency_ = Clock::now() - start_time;
       EtcdResponse response = attempt->take_response();
       response.may_be_duplicate |= attempt_count > 1;
       return response;
@@ -261,6 +262,7 @@ EtcdResponse EtcdClient::post_request(std::string_view path, const std::string& 
     attempts.remove_if([&](const Attempt& other) { return &other == attempt; });
   }
   current_index_ = (current_index_ + 1) % member_count;
+  last_latency_ = {};
   std::erase(errors, "");
   throw StoreError(fmt::format("etcd request {} failed: {}", path, fmt::join(errors, "; ")));
 }

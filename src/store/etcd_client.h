@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "store/metadata_store.h"
 
 namespace flowring::store_internal {
@@ -36,6 +37,8 @@ class EtcdClient {
   /// libcurl's multi handle, which keeps the idle connections.
   std::shared_ptr<void> transfers_;
   std::size_t current_index_ = 0;
+  /// No request is repeated sooner, because each repetition costs a slow disk another sync.
+  Duration last_latency_{};
 };
 
 }  // namespace flowring::store_internal

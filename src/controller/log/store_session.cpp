@@ -17,7 +17,7 @@ bool StoreSession::is_available(TimePoint now) const {
 }
 
 bool StoreSession::permits_leadership(TimePoint now) const {
-  return is_available(error_message_ ? now : now - 4 * append_latency_);
+  return is_available(now - 4 * peak_latency_);
 }
 
 std::string StoreSession::describe_problem(TimePoint now) const {
@@ -78,14 +78,11 @@ void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
     return;
   }
   const RingVersion request_version = std::exchange(request_version_, std::nullopt).value();
-  const bool is_append = result.kind == StoreRequest::Kind::kAppend;
+  peak_latency_ = std::max(now - request_time_, peak_latency_ / 2);
   if (result.outcome == StoreResult::Outcome::kUnknown) {
-    is_resolving_append_ |= is_append;
+    is_resolving_append_ |= result.kind == StoreRequest::Kind::kAppend;
     handle_failure(result.error_message, now);
     return;
-  }
-  if (is_append) {
-    append_latency_ = std::max(now - request_time_, append_latency_ / 2);
   }
 
   const RingVersion old_version = state_.get_version();

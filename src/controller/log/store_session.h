@@ -67,8 +67,8 @@ class StoreSession {
   std::optional<std::string> error_message_;
   /// The read that follows a failed append does not show that the store accepts writes.
   bool is_resolving_append_ = false;
-  /// A peak that halves with each faster append.
-  Duration append_latency_{};
+  /// Of recent requests. It halves with each faster one.
+  Duration peak_latency_{};
   std::string space_shortage_;
 
   bool is_saving_snapshot_ = false;
