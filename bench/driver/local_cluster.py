@@ -73,7 +73,7 @@ def start_cluster(executable: Path, layout: Layout,
         cluster = LocalCluster(executable, Path(directory))
         try:
             cluster.run_command(
-                "up", f"--service-cards={layout.service_card_count}",
+                "up", "--no-restart", f"--service-cards={layout.service_card_count}",
                 f"--interface-cards={layout.interface_card_count}",
                 f"--capacity={layout.capacity}", *up_arguments)
             yield cluster

@@ -163,7 +163,7 @@ def get_host_arguments(host: Host, service_count: int, interface_count: int) -> 
 def start_hosts(deployment: Deployment, plan: DeploymentPlan) -> None:
     first_host, *other_hosts = hosts = deployment.hosts
     up_arguments = ["up", f"--metadata-store={plan.store}", f"--transport={plan.transport}",
-                    *plan.up_arguments]
+                    "--no-restart", *plan.up_arguments]
     card_counts = (plan.service_card_count, plan.interface_card_count)
     if not other_hosts:
         first_host.run_command(*up_arguments, f"--service-cards={card_counts[0]}",
@@ -177,7 +177,7 @@ def start_hosts(deployment: Deployment, plan: DeploymentPlan) -> None:
         up_arguments.append(f"--controller-peers={hosts[1].ip_address},{hosts[2].ip_address}")
     first_host.run_command(*up_arguments, *arguments.pop(first_host), "--no-wait",
                            f"--total-service-cards={plan.service_card_count}")
-    join_arguments = ("join", first_host.ip_address,
+    join_arguments = ("join", first_host.ip_address, "--no-restart",
                       f"--key-file={first_host.directory / 'cluster.key'}")
     # Each command returns only when all hosts have joined.
     with ThreadPoolExecutor(len(arguments)) as pool:

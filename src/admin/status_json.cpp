@@ -38,6 +38,7 @@ void to_json(json& output, const Member& member) {
                  {"pid", member.pid},
                  {"role", to_string(member.role)},
                  {"reachable", member.is_reachable()},
+                 {"leaving", member.is_leaving},
                  {"draining", member.state == MemberState::kDraining}});
   if (member.role == MemberRole::kServiceCard) {
     output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});

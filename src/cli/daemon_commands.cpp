@@ -1,4 +1,6 @@
 #include "cli/commands.h"
+#include "cli/launcher/launch.h"
+#include "cli/supervisor/supervisor.h"
 #include "daemon/daemons.h"
 
 namespace flowring {
@@ -19,10 +21,14 @@ void add_daemon_command(CLI::App& app, MemberRole role, void (*run_daemon)(const
 
 }  // namespace
 
-void register_daemon_commands(CLI::App& app, GlobalOptions& /*options*/) {
+void register_daemon_commands(CLI::App& app, GlobalOptions& options) {
   add_daemon_command(app, MemberRole::kServiceCard, run_service_card);
   add_daemon_command(app, MemberRole::kInterfaceCard, run_interface_card);
   add_daemon_command(app, MemberRole::kController, run_controller);
+  for (const char* name : {kSupervisorProcessName, kGuardProcessName}) {
+    app.add_subcommand(name)->group("")->callback(
+        [name, &options] { run_supervisor(ClusterDirectory(options.directory), name); });
+  }
 }
 
 }  // namespace flowring

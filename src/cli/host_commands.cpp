@@ -54,6 +54,8 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->check(CLI::Range(1, 86400))
       ->capture_default_str();
   command.add_flag("--no-wait", options.skips_wait, "Return before the cluster serves");
+  command.add_flag("--no-restart", options.skips_supervision,
+                   "Leave crashed and hung processes to the operator");
 }
 
 void run_up_command(UpArguments& arguments, const GlobalOptions& options) {

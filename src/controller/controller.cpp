@@ -316,7 +316,7 @@ class Controller::Implementation {
     const Member* predecessor = state_.find_card(config_.member.card_id);
     if ((self != nullptr && self->state == MemberState::kDead) ||
         (predecessor != nullptr && predecessor->role != MemberRole::kController) ||
-        !election_.should_take_over(admin_queue_.list_stopped_nodes(), now)) {
+        !election_.should_take_over(admin_queue_.list_stopped_nodes(now), now)) {
       return;
     }
     Member member = make_member(config_.member);

@@ -23,7 +23,8 @@ void handle_stop_signal(int /*signal_number*/) {
   if (Transport* transport = polled_transport) transport->interrupt_wait();
 }
 
-/// Another thread writes the log. If it falls behind, the oldest messages are dropped.
+}  // namespace
+
 void start_logging(const DaemonConfig& config) {
   const std::size_t queue_capacity = config.role == MemberRole::kController ? 8192 : 128;
   spdlog::init_thread_pool(queue_capacity, 1);
@@ -32,8 +33,6 @@ void start_logging(const DaemonConfig& config) {
   spdlog::set_level(spdlog::level::from_str(config.log_level));
   spdlog::cfg::load_env_levels();
 }
-
-}  // namespace
 
 DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
     : config_(config),

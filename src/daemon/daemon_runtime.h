@@ -10,6 +10,9 @@
 
 namespace flowring {
 
+/// Another thread writes the log. If it falls behind, the oldest messages are dropped.
+void start_logging(const DaemonConfig& config);
+
 /// What every daemon has: a new incarnation, its transport, logging, signal handling and the
 /// polling loop. A process has at most one. Not thread-safe, except for interrupt_wait().
 class DaemonRuntime {

@@ -81,8 +81,9 @@ class Cluster:
         assert result.stdout == ""
         return result.stderr
 
-    def run_up(self, *arguments):
+    def run_up(self, *arguments, is_supervised=False):
         """Runs `up`, with small defaults for the sizes that the arguments omit."""
+        arguments += () if is_supervised else ("--no-restart",)
         defaults = {"--service-cards": 4, "--interface-cards": 2, "--capacity": "1M"}
         for option, value in defaults.items():
             if not any(str(argument).startswith(option) for argument in arguments):
@@ -126,9 +127,11 @@ class Cluster:
     def get_controller_endpoint(self):
         return "{ip_address}:{port}".format(**self.get_host_state()["controllers"][0])
 
-    def get_join_arguments(self):
+    def get_join_arguments(self, is_supervised=False):
         """Returns the start of the command with which another host joins this cluster."""
-        return "join", self.get_controller_endpoint(), "--key-file", self.directory / "cluster.key"
+        return ("join", self.get_controller_endpoint(),
+                *([] if is_supervised else ["--no-restart"]),
+                "--key-file", self.directory / "cluster.key")
 
     def read_logs(self, name_prefix=""):
         paths = sorted((self.directory / "logs").glob(f"{name_prefix}*.log"))

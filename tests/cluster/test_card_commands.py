@@ -1,10 +1,12 @@
 """card and restart."""
 
+import contextlib
 import http.server
 import json
 import os
 import signal
 import threading
+import time
 
 import pytest
 
@@ -121,19 +123,44 @@ class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
             self.send_json(409, {"error": "a card is not a member of the cluster"})
 
 
-def test_removal_continues_after_a_leader_change(tmp_path):
-    with http.server.HTTPServer(("127.0.0.1", 0), FailingLeaderHandler) as server:
+@contextlib.contextmanager
+def serve_mock_controller(directory, handler):
+    """Yields the server, and a Cluster whose commands reach it."""
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         server.card_ids = {1, 2, 3, 4, 5}
         for name in ("controller.toml", "client.toml"):
             text = (REPOSITORY_DIRECTORY / "examples/daemons" / name).read_text()
-            (tmp_path / name).write_text(text.replace("7400", str(server.server_port)))
-        cluster = Cluster(tmp_path)
-        cluster.run("key", "generate", tmp_path / "cluster.key")
+            (directory / name).write_text(text.replace("7400", str(server.server_port)))
+        cluster = Cluster(directory)
+        cluster.run("key", "generate", directory / "cluster.key")
         threading.Thread(target=server.serve_forever).start()
         try:
-            result = cluster.run_json("card", "remove", 1, 2)
-            assert (result["ids"], result["copied_record_count"]) == ([1, 2], 7)
-            assert "not a member" in cluster.run_failing("card", "remove", 2, 3)
-            assert server.card_ids == {3, 4, 5}
+            yield server, cluster
         finally:
             server.shutdown()
+
+
+def test_removal_continues_after_a_leader_change(tmp_path):
+    with serve_mock_controller(tmp_path, FailingLeaderHandler) as (server, cluster):
+        result = cluster.run_json("card", "remove", 1, 2)
+        assert (result["ids"], result["copied_record_count"]) == ([1, 2], 7)
+        assert "not a member" in cluster.run_failing("card", "remove", 2, 3)
+        assert server.card_ids == {3, 4, 5}
+
+
+class SlowlyFailingLeaderHandler(FailingLeaderHandler):
+    """A controller that loses the leadership after each of the server's `terms_s`."""
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        if self.server.terms_s:
+            time.sleep(self.server.terms_s.pop(0))
+            self.send_json(503, {"error": "controller 101 is the leader"})
+        else:
+            self.send_json(200, {"copied_record_count": 7})
+
+
+def test_command_survives_leader_changes_that_are_far_apart(tmp_path):
+    with serve_mock_controller(tmp_path, SlowlyFailingLeaderHandler) as (server, cluster):
+        server.terms_s = [0, 10.5]  # A command waits for a leader for 10 s.
+        assert cluster.run_json("card", "drain", 1)["copied_record_count"] == 7

@@ -50,3 +50,14 @@ def test_card_fails_over_on_a_full_disk(small_disk_cluster, tmp_path, store):
     status = cluster.wait_until_balanced()
     assert status["store_available"] and status["service_cards"][0]["state"] == "dead"
     assert "is using its reserved space" in cluster.run("status").stdout
+
+
+def test_processes_restart_on_a_full_disk(small_disk_cluster):
+    cluster = small_disk_cluster
+    cluster.run_up(is_supervised=True)
+    fill_disk(cluster)
+    pids = {cluster.get_leader()["pid"], cluster.get_member(1)["pid"]}
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: pids.isdisjoint(member["pid"] for member in cluster.get_members()))
+    cluster.wait_until_balanced()

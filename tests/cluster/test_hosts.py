@@ -1,7 +1,10 @@
 """join and host drains. Each host is a directory with its own loopback address."""
 
 import os
+import signal
 import socket
+
+import pytest
 
 from cluster import finish_traffic, is_process_running, wait_until
 
@@ -57,6 +60,24 @@ def test_spread_control_plane_survives_the_first_host(start_cluster, create_clus
     assert len(status["service_cards"]) == 4
     assert status["lost_partition_count"] == 0
     assert status["connection_count"] >= 19_000
+
+
+@pytest.mark.parametrize("runs_on_replacement", [False, True])
+def test_forced_removal_of_a_host_spares_its_replacement(
+        start_cluster, create_cluster, runs_on_replacement):
+    first_host = start_cluster(*get_host_options(1))
+    lost_host, replacement = create_cluster(), create_cluster()
+    lost_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    lost_ids = [card["id"] for card in first_host.get_members() if card["host"] == "host2"]
+    for pid in lost_host.get_pids().values():
+        os.kill(pid, signal.SIGKILL)
+    replacement.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+
+    host = replacement if runs_on_replacement else first_host
+    assert host.run_json("card", "remove", "--force", "--host", "host2")["ids"] == lost_ids
+    assert {(card["pid"], card["state"]) for card in host.get_members() if card["host"] == "host2"
+            } == {(pid, "active") for pid in replacement.get_pids().values()}
+    assert "still running" in first_host.run_failing("card", "remove", "--force", "--host", "host2")
 
 
 def test_relays_carry_the_traffic_and_restart(start_cluster, create_cluster):

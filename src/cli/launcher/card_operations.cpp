@@ -29,13 +29,20 @@ HostState load_compatible_host_state(const ClusterDirectory& directory) {
   return state;
 }
 
-std::set<CardId> list_selected_ids(const json& members, const CardSelection& selection) {
-  std::set<CardId> ids(selection.ids.begin(), selection.ids.end());
+/// A forced removal spares a host's reachable cards if it also has unreachable ones, because those
+/// may be the cards of a replacement with the same name.
+std::set<CardId> list_selected_ids(const json& members, const CardSelection& selection,
+                                   bool is_forced) {
+  std::set<CardId> ids;
+  std::set<CardId> unreachable_ids;
   for (const json& member : members) {
-    if (member.at("host") == selection.host && member.at("role") != "controller") {
-      ids.insert(member.at("id").get<CardId>());
-    }
+    if (member.at("host") != selection.host || member.at("role") == "controller") continue;
+    const CardId id = member.at("id");
+    ids.insert(id);
+    if (!find_member(members, id).at("reachable").get<bool>()) unreachable_ids.insert(id);
   }
+  if (is_forced && !unreachable_ids.empty()) ids = unreachable_ids;
+  ids.insert(selection.ids.begin(), selection.ids.end());
   return ids;
 }
 
@@ -46,13 +53,6 @@ void remove_local_daemons(const ClusterDirectory& directory, const std::set<Card
     if (ids.contains(daemon.id)) names.push_back(get_process_name(daemon));
   }
   directory.remove_processes(names);
-}
-
-/// Returns the newest incarnation of card `id`, or an empty object.
-json find_member(const json& members, CardId id) {
-  const auto member = std::find_if(members.rbegin(), members.rend(),
-                                   [&](const json& other) { return other.at("id") == id; });
-  return member != members.rend() ? *member : json::object();
 }
 
 json post_card_command(AdminClient& client, const std::string& operation,
@@ -131,30 +131,22 @@ void wait_until_etcd_is_healthy(const ClusterDirectory& directory, const HostSta
   }
 }
 
-void restart_etcd_member(const ClusterDirectory& directory, const HostState& state,
-                         std::size_t index) {
+void restart_auxiliary_process(const ClusterDirectory& directory, const HostState& state,
+                               const std::string& name) {
   Launch launch(directory, state);
   launch.commit();
   {
     const FileDescriptor lock = directory.acquire_lock();
-    launch.restart_etcd_member(index);
+    launch.restart_process(name);
   }
   wait_until_etcd_is_healthy(directory, state, launch);
 }
 
-void restart_relay(const ClusterDirectory& directory, const HostState& state) {
-  Launch launch(directory, state);
-  launch.commit();
-  const FileDescriptor lock = directory.acquire_lock();
-  launch.restart_relay();
-}
-
-/// A card that another host's command removed has exited, but still has its files.
 std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
                                               const json& members) {
   std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
-  std::erase_if(
-      daemons, [&](const DaemonConfig& daemon) { return find_member(members, daemon.id).empty(); });
+  std::erase_if(daemons,
+                [&](const DaemonConfig& daemon) { return is_card_removed(members, daemon); });
   return daemons;
 }
 
@@ -168,10 +160,12 @@ json add_cards(const ClusterDirectory& directory, CardCounts counts, double weig
       client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
   Launch launch(directory, state);
   raise_timeouts_for_added_cards(directory, counts, client, launch);
+  // Nothing waits for a controller under the lock, which the supervisor needs to restart one.
+  const json members = launch.fetch_members(client);
   {
     const FileDescriptor lock = directory.acquire_lock();
     launch.start_cards(counts, first_id, weight);
-    update_client_config(directory, state, client.call_any_controller("/v1/members"));
+    update_client_config(directory, state, members);
   }
   json result = launch.wait_until_serving(client);
   for (CardId id = first_id; id < first_id + counts.get_total(); ++id) result["ids"].push_back(id);
@@ -181,8 +175,7 @@ json add_cards(const ClusterDirectory& directory, CardCounts counts, double weig
 json change_cards(const ClusterDirectory& directory, const std::string& operation,
                   const CardSelection& selection) {
   AdminClient client = directory.connect();
-  const std::set<CardId> ids =
-      list_selected_ids(client.call_any_controller("/v1/members"), selection);
+  const std::set<CardId> ids = list_selected_ids(client.get("/v1/members"), selection, false);
   json result = post_card_command(client, operation, selection);
   result["ids"] = ids;
   return result;
@@ -199,11 +192,10 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
       throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
     }
   }
-  const std::set<CardId> ids = list_selected_ids(old_members, selection);
+  const std::set<CardId> ids = list_selected_ids(old_members, selection, is_forced);
   if (is_forced) {
-    const std::set<CardId> running_ids = list_running_local_ids(directory, ids);
-    check_forced_removal(old_members, running_ids);
-    remove_local_daemons(directory, running_ids);
+    check_forced_removal(old_members, list_running_local_ids(directory, ids));
+    remove_local_daemons(directory, ids);  // The supervisor would restart those that have crashed.
   }
   json result = request_removal(client, selection, ids, is_forced);
   result["ids"] = ids;
@@ -231,7 +223,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   launch.commit();  // The card keeps its configuration file even if it fails to start.
   {
     const FileDescriptor lock = directory.acquire_lock();
-    launch.restart_daemon(daemon);
+    launch.restart_process(get_process_name(daemon));
   }
   json result = launch.wait_until_serving(client);
   result["ids"] = {id};
@@ -247,31 +239,34 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;
-  const auto restart_if_crashed = [&](const std::string& name, const auto& restart_process) {
+  const auto restart_if_crashed = [&](const std::string& name) {
     const FileDescriptor lock = directory.acquire_lock();
     if (directory.is_process_running(name)) return;
     fmt::print(stderr, "restarting crashed {}\n", name);
-    restart_process();
+    launch.restart_process(name);
     ++restarted_count;
   };
   // Nothing waits for one process alone: it may need the others for a quorum.
-  if (state.relay_port != 0) restart_if_crashed(kRelayProcessName, [&] { launch.restart_relay(); });
-  for (const std::size_t index : list_local_etcd_members(state)) {
-    restart_if_crashed(get_etcd_process_name(index), [&] { launch.restart_etcd_member(index); });
-  }
+  for (const std::string& name : list_auxiliary_process_names(state)) restart_if_crashed(name);
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-    if (daemon.role != MemberRole::kController) continue;
-    restart_if_crashed(get_process_name(daemon), [&] { launch.restart_daemon(daemon); });
+    if (daemon.role == MemberRole::kController) restart_if_crashed(get_process_name(daemon));
   }
   json members;
   launch.wait_until("a controller lists the members", [&] {
     members = client.call_any_controller("/v1/members");
     return !members.empty();
   });
+  bool has_joining_daemon = false;
   for (const DaemonConfig& daemon : load_member_configs(directory, members)) {
-    restart_if_crashed(get_process_name(daemon), [&] { launch.restart_daemon(daemon); });
+    const std::string name = get_process_name(daemon);
+    restart_if_crashed(name);
+    if (find_member(members, daemon.id).at("pid") !=
+        read_pid_file(directory.get_pid_path(name)).pid) {
+      launch.adopt_daemon(daemon);
+      has_joining_daemon = true;
+    }
   }
-  if (restarted_count == 0) return 0;
+  if (restarted_count == 0 && !has_joining_daemon) return 0;
   wait_until_etcd_is_healthy(directory, state, launch);
   launch.wait_until_serving(client);
   return restarted_count;
@@ -283,15 +278,10 @@ std::size_t restart_host(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
   std::vector<std::pair<std::string, std::function<void()>>> steps;
-  for (const std::size_t index : list_local_etcd_members(state)) {
-    steps.emplace_back(get_etcd_process_name(index),
-                       [&, index] { restart_etcd_member(directory, state, index); });
+  for (const std::string& name : list_auxiliary_process_names(state)) {
+    steps.emplace_back(name, [&, name] { restart_auxiliary_process(directory, state, name); });
   }
-  if (state.relay_port != 0) {
-    steps.emplace_back(kRelayProcessName, [&] { restart_relay(directory, state); });
-  }
-  std::vector<DaemonConfig> daemons =
-      load_member_configs(directory, client.call_any_controller("/v1/members"));
+  std::vector<DaemonConfig> daemons = load_member_configs(directory, client.get("/v1/members"));
   std::stable_partition(daemons.begin(), daemons.end(), [](const DaemonConfig& daemon) {
     return daemon.role == MemberRole::kController;
   });

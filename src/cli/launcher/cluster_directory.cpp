@@ -19,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CpuLayout, service_cpus, interfa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
-                                   controllers, uses_etcd, etcd_members, wire_version)
+                                   controllers, uses_etcd, etcd_members, wire_version,
+                                   is_supervised)
 
 namespace {
 
@@ -85,7 +86,9 @@ HostState ClusterDirectory::load_host_state() const {
   }
   try {
     nlohmann::json state = nlohmann::json::parse(read_text_file(path));
-    state.emplace("wire_version", 1);  // Release 0.1.0 does not record it.
+    // Earlier releases do not record these.
+    state.emplace("wire_version", 1);
+    state.emplace("is_supervised", false);
     return state;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
@@ -106,15 +109,22 @@ void ClusterDirectory::sync_directories() const {
   }
 }
 
+std::optional<DaemonConfig> ClusterDirectory::find_daemon_config(
+    const std::string& process_name) const {
+  for (const MemberRole role :
+       {MemberRole::kServiceCard, MemberRole::kInterfaceCard, MemberRole::kController}) {
+    if (process_name.starts_with(get_daemon_command(role))) {
+      return load_daemon_config(get_config_path(process_name), role);
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
   std::vector<DaemonConfig> configs;
   for (const std::string& name : list_process_names()) {
-    for (const MemberRole role :
-         {MemberRole::kServiceCard, MemberRole::kInterfaceCard, MemberRole::kController}) {
-      if (name.starts_with(get_daemon_command(role))) {
-        configs.push_back(load_daemon_config(get_config_path(name), role));
-      }
-    }
+    if (std::optional<DaemonConfig> config = find_daemon_config(name))
+      configs.push_back(std::move(*config));
   }
   std::sort(configs.begin(), configs.end(),
             [](const DaemonConfig& left, const DaemonConfig& right) { return left.id < right.id; });

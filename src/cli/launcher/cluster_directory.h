@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,9 +42,11 @@ class ClusterDirectory {
   /// The caller holds the lock.
   void sync_directories() const;
 
+  /// Returns nothing for a process that is neither a card nor a controller.
+  std::optional<DaemonConfig> find_daemon_config(const std::string& process_name) const;
   /// Returns the daemons of this host, running or not, by id.
   std::vector<DaemonConfig> load_daemon_configs() const;
-  /// Returns the names of the processes that were started and not stopped. Some may have crashed.
+  /// Returns the sorted names of the processes that were started and not stopped, running or not.
   std::vector<std::string> list_process_names() const;
   bool is_process_running(const std::string& process_name) const;
   /// Stops the processes, and deletes their pid and configuration files.

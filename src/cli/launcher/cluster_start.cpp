@@ -140,6 +140,7 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.transport = options.host.transport.value_or(DaemonConfig{}.transport);
   state.mtu = options.host.mtu.value_or(DaemonConfig{}.mtu);
   state.relay_port = options.relay_port;
+  state.is_supervised = !options.host.skips_supervision;
   state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
@@ -203,7 +204,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);
 
   Launch launch(directory, state, options.host.timeout_s);
-  launch.restart_relay();
+  if (state.relay_port != 0) launch.restart_process(kRelayProcessName);
   place_control_plane(options, launch.get_ports(), state);
   directory.save_host_state(state);
   start_processes(directory, options, plan, launch);

@@ -54,7 +54,7 @@ void drain_cards(AdminClient client, const std::vector<CardId>& ids) {
     } catch (const HttpError& error) {
       // The leader may have stopped with another host.
       if (error.get_status() != kHttpTimeout && error.get_status() != kHttpUnavailable) throw;
-      const json version = client.call_any_controller("/v1/status").at("ring_version");
+      const json version = client.get("/v1/status").at("ring_version");
       if (std::exchange(previous_version, version) == version || Clock::now() >= deadline) throw;
     }
   }

@@ -134,20 +134,22 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   state.transport = host.transport.value_or(source.transport);
   state.mtu = host.mtu.value_or(source.mtu);
   state.relay_port = source.relay_port;
+  state.is_supervised = !host.skips_supervision;
   state.relay_datagram_rate = host.relay_datagram_rate;
   state.record_limit = source.record_limit;
   state.start_generation = source.controller.start_generation;
   state.controllers = source.controllers;
   check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight),
                counts.service + 1);
-  launch.restart_relay();
+  if (state.relay_port != 0) launch.restart_process(kRelayProcessName);
   if (const std::optional<std::size_t> index = find_local_controller(state)) {
     start_local_controller(*index, source, state, launch);
   }
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
   const SettingValues timeouts =
-      choose_timeouts(machine, counts, measure_round_trips(key, state.address.ip_address, seed));
+      choose_timeouts(machine, counts,
+                      RoundTripProbe(key, state.address.ip_address, seed).measure_min_round_trip());
   const bool was_started = raise_timeouts(client, timeouts, source.controller, launch);
   launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);

@@ -25,6 +25,14 @@ std::vector<std::string> list_names_with_prefix(const ClusterDirectory& director
   return names;
 }
 
+void start_supervisor(const ClusterDirectory& directory, const HostState& state) {
+  const FileDescriptor lock = directory.acquire_lock();
+  if (directory.list_process_names().empty()) return;  // `down` has run meanwhile.
+  Launch launch(directory, state);
+  launch.commit();
+  for (const char* name : {kSupervisorProcessName, kGuardProcessName}) launch.restart_process(name);
+}
+
 }  // namespace
 
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine) {
@@ -70,7 +78,7 @@ std::string install_policy(const ClusterDirectory& directory, const std::string&
 
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options) {
-  if (state.uses_etcd) launch.restart_etcd_member(index);
+  if (state.uses_etcd) launch.restart_process(get_etcd_process_name(index));
   DaemonConfig config = launch.make_config(MemberRole::kController, id);
   config.address = state.controllers.at(index);
   config.controller = options;
@@ -86,7 +94,7 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
   try {
     launch.wait_until("a controller answers",
                       [&] { return client.call_any_controller("/v1/leader").is_object(); });
-    if (!skips_wait) launch.wait_until_serving(client);
+    if (!skips_wait) launch.wait_until_joined(client);
     launch.commit();
   } catch (const std::exception&) {
     if (!launch.is_committed() &&
@@ -95,13 +103,17 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
     }
     throw;
   }
+  if (state.is_supervised) start_supervisor(directory, state);
+  if (!skips_wait) launch.wait_until_serving(client);
+  const nlohmann::json members = launch.fetch_members(client);
   lock = directory.acquire_lock();
-  update_client_config(directory, state, client.call_any_controller("/v1/members"));
+  update_client_config(directory, state, members);
 }
 
 std::size_t stop_host(const ClusterDirectory& directory) {
   const std::size_t running_count = count_running_processes(directory);
-  // The controllers stop first, so that they do not treat the cards' exits as failures.
+  directory.remove_processes(list_names_with_prefix(directory, kSupervisorProcessName));
+  // The controllers stop next, so that they do not treat the cards' exits as failures.
   directory.remove_processes(list_names_with_prefix(directory, "controller"));
   // On SIGTERM, an etcd leader waits for seconds to hand over to a member that is stopping too.
   // Every commit is already on disk.

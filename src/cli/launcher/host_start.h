@@ -24,6 +24,7 @@ struct HostOptions {
   CpuOverrides cpus;
   std::uint32_t timeout_s = kDefaultLaunchTimeoutSeconds;
   bool skips_wait = false;
+  bool skips_supervision = false;
 };
 
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine);

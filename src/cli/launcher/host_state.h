@@ -31,6 +31,7 @@ struct HostState {
   std::uint64_t record_limit = 0;
   std::uint64_t start_generation = 0;
   std::vector<NodeAddress> controllers;
+  bool is_supervised = false;
   bool uses_etcd = false;
   /// They never change, because the data directories of etcd record them.
   std::vector<EtcdMember> etcd_members;

@@ -39,6 +39,16 @@ std::string read_last_line(const std::filesystem::path& path) {
 
 }  // namespace
 
+std::vector<std::string> list_auxiliary_process_names(const HostState& state) {
+  std::vector<std::string> names;
+  if (state.is_supervised) names = {kSupervisorProcessName, kGuardProcessName};
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    names.push_back(get_etcd_process_name(index));
+  }
+  if (state.relay_port != 0) names.emplace_back(kRelayProcessName);
+  return names;
+}
+
 Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::uint32_t timeout_s)
     : directory_(directory),
       state_(state),
@@ -106,15 +116,35 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
   for (const DaemonConfig& card : cards) start_daemon(card);
 }
 
+void Launch::restart_process(const std::string& name) {
+  if (const std::optional<DaemonConfig> config = directory_.find_daemon_config(name)) {
+    restart_daemon(*config);
+  } else if (name == kRelayProcessName) {
+    restart_relay();
+  } else if (name == kSupervisorProcessName || name == kGuardProcessName) {
+    // They stay in the cards' session, because the cards that they start inherit it.
+    start_subcommand(name, {name, "--directory", directory_.get_path()}, false);
+  } else {
+    for (const std::size_t index : list_local_etcd_members(state_)) {
+      if (name == get_etcd_process_name(index)) restart_etcd_member(index);
+    }
+  }
+}
+
+void Launch::adopt_daemon(const DaemonConfig& config) {
+  const std::string name = get_process_name(config);
+  processes_[name] = read_pid_file(directory_.get_pid_path(name));
+  daemon_pids_[config.id] = processes_.at(name).pid;
+}
+
 void Launch::restart_daemon(const DaemonConfig& config) {
   const std::string name = get_process_name(config);
   ports_.lock_port(config.address.port);
   // A session is a scheduling group. sched_yield() passes a core only within one, but a group that
   // runs on many cores has little weight on each, against any other process.
-  replace_process(name,
-                  {std::filesystem::read_symlink("/proc/self/exe"), get_daemon_command(config.role),
-                   "--config", directory_.get_config_path(name)},
-                  config.dedicated_cpu || config.role == MemberRole::kController);
+  start_subcommand(name,
+                   {get_daemon_command(config.role), "--config", directory_.get_config_path(name)},
+                   config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
   if (config.role == MemberRole::kController) raise_session_priority(processes_.at(name).pid);
 }
@@ -128,27 +158,34 @@ void Launch::restart_etcd_member(std::size_t member_index) {
     const std::vector<int> cpus =
         choose_background_cpus(state_.cpu_layout, MemberRole::kController);
     if (!cpus.empty()) set_thread_cpus(cpus);
-    replace_process(name, make_etcd_arguments(directory_, state_, member_index), true);
+    replace_process(name, "etcd", make_etcd_arguments(directory_, state_, member_index), true);
   }).get();
   raise_session_priority(processes_.at(name).pid);
 }
 
 void Launch::restart_relay() {
-  if (state_.relay_port == 0) return;
   ports_.lock_port(state_.relay_port);
-  replace_process(
+  start_subcommand(
       kRelayProcessName,
-      {std::filesystem::read_symlink("/proc/self/exe"), "relay", "--address",
-       state_.address.ip_address, "--port", std::to_string(state_.relay_port), "--mtu",
-       std::to_string(state_.mtu), "--datagram-rate", std::to_string(state_.relay_datagram_rate),
-       "--key-file", directory_.get_key_path()},
+      {"relay", "--address", state_.address.ip_address, "--port", std::to_string(state_.relay_port),
+       "--mtu", std::to_string(state_.mtu), "--datagram-rate",
+       std::to_string(state_.relay_datagram_rate), "--key-file", directory_.get_key_path()},
       true);
 }
 
-void Launch::replace_process(const std::string& name, std::vector<std::string> arguments,
-                             bool has_own_session) {
+// The link still names this executable after an upgrade has replaced its file, so the supervisor
+// never starts a release that the running processes would refuse.
+void Launch::start_subcommand(const std::string& name, std::vector<std::string> arguments,
+                              bool has_own_session) {
+  constexpr const char* kExecutableLink = "/proc/self/exe";
+  arguments.insert(arguments.begin(), std::filesystem::read_symlink(kExecutableLink));
+  replace_process(name, kExecutableLink, std::move(arguments), has_own_session);
+}
+
+void Launch::replace_process(const std::string& name, const std::string& program,
+                             std::vector<std::string> arguments, bool has_own_session) {
   stop_processes({read_pid_file(directory_.get_pid_path(name))});
-  processes_[name] = start_process({std::move(arguments), directory_.get_log_path(name),
+  processes_[name] = start_process({program, std::move(arguments), directory_.get_log_path(name),
                                     directory_.get_pid_path(name), has_own_session});
 }
 
@@ -183,7 +220,16 @@ void Launch::wait_until(const std::string& description, const std::function<bool
       fmt::format("timed out after {} s waiting until {}{}", timeout_s, description, last_error));
 }
 
-json Launch::wait_until_serving(AdminClient& client) {
+json Launch::fetch_members(AdminClient& client) const {
+  json members;
+  wait_until("a controller lists the members", [&] {
+    members = client.call_any_controller("/v1/members");
+    return true;
+  });
+  return members;
+}
+
+void Launch::wait_until_joined(AdminClient& client) {
   wait_until("every started process has joined the cluster", [&] {
     std::map<CardId, pid_t> missing_pids = daemon_pids_;
     for (const json& member : client.list_host_members(state_.address.host)) {
@@ -196,6 +242,10 @@ json Launch::wait_until_serving(AdminClient& client) {
   // The cards may hold records from now on, so no failure may stop them all at once.
   commit();
   set_interrupt_handler(SIG_DFL);
+}
+
+json Launch::wait_until_serving(AdminClient& client) {
+  wait_until_joined(client);
   json ids = json::array();
   for (const auto& [id, pid] : daemon_pids_) ids.push_back(id);
   json summary;
@@ -208,6 +258,17 @@ json Launch::wait_until_serving(AdminClient& client) {
     return !summary.is_null();
   });
   return summary;
+}
+
+json find_member(const json& members, CardId id) {
+  const auto member = std::find_if(members.rbegin(), members.rend(),
+                                   [&](const json& other) { return other.at("id") == id; });
+  return member != members.rend() ? *member : json::object();
+}
+
+bool is_card_removed(const json& members, const DaemonConfig& card) {
+  const json member = find_member(members, card.id);
+  return member.empty() || member.value("leaving", false) || member.at("host") != card.address.host;
 }
 
 void update_client_config(const ClusterDirectory& directory, const HostState& state,

@@ -12,6 +12,12 @@ namespace flowring {
 
 inline constexpr std::uint32_t kDefaultLaunchTimeoutSeconds = 300;
 inline constexpr const char* kRelayProcessName = "relay";
+inline constexpr const char* kSupervisorProcessName = "supervisor";
+/// Restarts only the supervisor.
+inline constexpr const char* kGuardProcessName = "supervisor-guard";
+
+/// Returns the processes of a host that are neither cards nor controllers.
+std::vector<std::string> list_auxiliary_process_names(const HostState& state);
 
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
 /// destructor removes them again. While it exists, SIGINT and SIGTERM make the waits throw.
@@ -31,15 +37,18 @@ class Launch {
   void start_daemon(const DaemonConfig& config);
   /// Starts the service cards and then the interface cards, with ids from `first_id`.
   void start_cards(CardCounts counts, CardId first_id, double weight);
-  /// Replaces the process, if one is running, with a new one from the same configuration file.
-  void restart_daemon(const DaemonConfig& config);
-  void restart_etcd_member(std::size_t member_index);
-  /// Does nothing if the cluster has no relays.
-  void restart_relay();
+  /// Replaces the process `name`, if it is running, with a new one. The caller holds the lock.
+  void restart_process(const std::string& name);
+  /// Makes the waits cover a running daemon that the supervisor has started.
+  void adopt_daemon(const DaemonConfig& config);
 
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   std::uint32_t max_timeout_s = UINT32_MAX) const;
+  /// Returns /v1/members of the first controller that answers.
+  nlohmann::json fetch_members(AdminClient& client) const;
+  /// Waits until the daemons are members, and commits.
+  void wait_until_joined(AdminClient& client);
   /// Waits until the daemons are members and rebalancing has ended. Returns its summary.
   nlohmann::json wait_until_serving(AdminClient& client);
 
@@ -47,8 +56,13 @@ class Launch {
   bool is_committed() const { return is_committed_; }
 
  private:
-  void replace_process(const std::string& name, std::vector<std::string> arguments,
-                       bool has_own_session);
+  void restart_daemon(const DaemonConfig& config);
+  void restart_etcd_member(std::size_t member_index);
+  void restart_relay();
+  void start_subcommand(const std::string& name, std::vector<std::string> arguments,
+                        bool has_own_session);
+  void replace_process(const std::string& name, const std::string& program,
+                       std::vector<std::string> arguments, bool has_own_session);
   void check_processes() const;
 
   const ClusterDirectory& directory_;
@@ -59,6 +73,12 @@ class Launch {
   std::map<CardId, pid_t> daemon_pids_;
   bool is_committed_ = false;
 };
+
+/// Returns the newest incarnation of card `id` in `members` (/v1/members), or an empty object.
+nlohmann::json find_member(const nlohmann::json& members, CardId id);
+
+/// A card that another host's command removed has exited, but still has its files.
+bool is_card_removed(const nlohmann::json& members, const DaemonConfig& card);
 
 /// Writes client.toml with this host's interface cards, then those of `members` (/v1/members).
 /// Then syncs the directory, since this follows every change of its processes.

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <spawn.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,7 +15,6 @@
 
 #include "base/clock.h"
 #include "base/process_status.h"
-#include "base/text_file.h"
 
 namespace flowring {
 namespace {
@@ -48,12 +48,6 @@ bool is_listed(const ProcessHandle& process) {
   return read_process_status(process.pid).start_stamp == process.start_stamp;
 }
 
-void send_signal(const std::vector<ProcessHandle>& processes, int signal_number) {
-  for (const ProcessHandle& process : processes) {
-    if (is_running(process)) ::kill(process.pid, signal_number);
-  }
-}
-
 /// Returns the processes for which `predicate` still holds after `timeout`.
 std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
                                       std::vector<ProcessHandle> processes, Duration timeout) {
@@ -83,12 +77,22 @@ pid_t spawn_process(const ProcessOptions& options) {
                            options.has_own_session ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
   pid_t pid = 0;
   const int error =
-      posix_spawnp(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+      posix_spawnp(&pid, options.program.c_str(), &actions, &attributes, pointers.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0)
     throw std::system_error(error, std::generic_category(), "cannot start " + arguments[0]);
   return pid;
+}
+
+/// Overwrites the file in place and without a sync, so that a restart works on a full or slow disk.
+void write_pid_file(const std::filesystem::path& path, const ProcessHandle& process) {
+  const std::string operation = "cannot write " + path.string();
+  const FileDescriptor file(check_system_call(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), operation));
+  const int size = check_system_call(
+      ::dprintf(file.get(), "%d\n%s\n", process.pid, process.start_stamp.c_str()), operation);
+  check_system_call(::ftruncate(file.get(), size), operation);
 }
 
 }  // namespace
@@ -97,7 +101,7 @@ ProcessHandle start_process(const ProcessOptions& options) {
   const pid_t pid = spawn_process(options);
   ProcessHandle process{pid, read_process_status(pid).start_stamp};
   try {
-    write_text_file(options.pid_path, fmt::format("{}\n{}\n", pid, process.start_stamp));
+    write_pid_file(options.pid_path, process);
   } catch (const std::exception&) {
     stop_processes({process});
     throw;
@@ -114,6 +118,20 @@ ProcessHandle read_pid_file(const std::filesystem::path& pid_path) {
 bool is_running(const ProcessHandle& process) {
   const ProcessStatus status = read_process_status(process.pid);
   return !status.has_exited && status.start_stamp == process.start_stamp;
+}
+
+void send_signal(const std::vector<ProcessHandle>& processes, int signal_number) {
+  for (const ProcessHandle& process : processes) {
+    if (is_running(process)) ::kill(process.pid, signal_number);
+  }
+}
+
+FileDescriptor open_exit_descriptor(const ProcessHandle& process) {
+  FileDescriptor descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process.pid, 0)));
+  const int error_number = errno;
+  if (!is_running(process)) return {};
+  if (descriptor.is_open()) return descriptor;
+  throw std::system_error(error_number, std::generic_category(), "pidfd_open");
 }
 
 void stop_processes(const std::vector<ProcessHandle>& processes) {

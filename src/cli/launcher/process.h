@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "transport/file_descriptor.h"
+
 namespace flowring {
 
 /// Names one process. Unlike a pid, it never names a later one.
@@ -16,7 +18,9 @@ struct ProcessHandle {
 };
 
 struct ProcessOptions {
-  /// The first is the program, which is searched in PATH.
+  /// Searched in PATH.
+  std::string program;
+  /// The first is the program's name.
   std::vector<std::string> arguments;
   /// Standard output and standard error are appended to it.
   std::filesystem::path log_path;
@@ -33,6 +37,12 @@ ProcessHandle read_pid_file(const std::filesystem::path& pid_path);
 
 /// A paused process is running. One that has exited but is not yet reaped is not.
 bool is_running(const ProcessHandle& process);
+
+/// Skips the processes that are not running.
+void send_signal(const std::vector<ProcessHandle>& processes, int signal_number);
+
+/// Returns a descriptor that becomes readable when `process` exits, or none if it is not running.
+FileDescriptor open_exit_descriptor(const ProcessHandle& process);
 
 /// Sends SIGTERM and SIGCONT, and SIGKILL after a timeout. Returns when all have exited.
 void stop_processes(const std::vector<ProcessHandle>& processes);

@@ -4,48 +4,41 @@
 
 #include <algorithm>
 
-#include "transport/transport.h"
-
 namespace flowring {
-namespace {
 
-using namespace std::chrono_literals;
+RoundTripProbe::RoundTripProbe(const ClusterKey& key, const std::string& ip_address,
+                               NodeAddress peer)
+    : transport_({.node_id = generate_node_id(),
+                  .address = {.host = {}, .ip_address = ip_address},
+                  .cluster_key = key,
+                  .uses_shared_memory = false}),
+      peer_(std::move(peer)) {}
 
-constexpr Duration kMeasurementDuration = 250ms;
-/// A query without an answer after this time counts as lost, not as slow.
-constexpr Duration kQueryTimeout = 500ms;
-constexpr Duration kTotalTimeout = 10s;
-
-std::optional<Duration> measure_round_trip(Transport& transport, const NodeAddress& peer) {
+std::optional<Duration> RoundTripProbe::measure_round_trip() {
   const TimePoint start_time = Clock::now();
-  transport.discover_peer(peer);
+  transport_.discover_peer(peer_);
   for (TimePoint now = start_time; now < start_time + kQueryTimeout; now = Clock::now()) {
-    if (!transport.receive_input(now).events.empty()) return now - start_time;
-    transport.transmit_output(now);
-    transport.wait_until(start_time + kQueryTimeout);
+    if (!transport_.receive_input(now).events.empty()) return Clock::now() - start_time;
+    transport_.transmit_output(now);
+    transport_.wait_until(start_time + kQueryTimeout);
   }
   return std::nullopt;
 }
 
-}  // namespace
-
-RoundTripTimes measure_round_trips(const ClusterKey& key, const std::string& ip_address,
-                                   const NodeAddress& peer) {
-  Transport transport({.node_id = generate_node_id(),
-                       .address = {.host = {}, .ip_address = ip_address},
-                       .cluster_key = key,
-                       .uses_shared_memory = false});
-  std::vector<Duration> samples;
-  const TimePoint start_time = Clock::now();
-  while (Clock::now() - start_time < (samples.empty() ? kTotalTimeout : kMeasurementDuration)) {
-    if (const auto sample = measure_round_trip(transport, peer)) samples.push_back(*sample);
+Duration RoundTripProbe::measure_min_round_trip() {
+  constexpr Duration kMeasurementDuration = std::chrono::milliseconds(250);
+  std::optional<Duration> minimum;
+  for (TimePoint deadline = Clock::now() + std::chrono::seconds(10); Clock::now() < deadline;) {
+    if (const std::optional<Duration> sample = measure_round_trip()) {
+      if (!minimum) deadline = Clock::now() + kMeasurementDuration;
+      minimum = std::min(*sample, minimum.value_or(*sample));
+    }
   }
-  if (samples.empty()) {
+  if (!minimum) {
     throw std::runtime_error(fmt::format("{} does not answer on UDP port {}: check the firewall",
-                                         peer.ip_address, peer.port));
+                                         peer_.ip_address, peer_.port));
   }
-  std::sort(samples.begin(), samples.end());
-  return {samples[(samples.size() - 1) / 2], samples.back()};
+  return *minimum;
 }
 
 }  // namespace flowring

@@ -1,14 +1,28 @@
 #pragma once
 
-#include "cli/launcher/sizing.h"
-#include "transport/cluster_key.h"
-#include "wire/node.h"
+#include <optional>
+
+#include "transport/transport.h"
 
 namespace flowring {
 
-/// Exchanges datagrams between `ip_address` and the daemon at `peer` for 250 ms. Throws
-/// std::runtime_error if the daemon does not answer for 10 s.
-RoundTripTimes measure_round_trips(const ClusterKey& key, const std::string& ip_address,
-                                   const NodeAddress& peer);
+/// Sends UDP queries, which a daemon's polling thread answers. Not thread-safe.
+class RoundTripProbe {
+ public:
+  static constexpr Duration kQueryTimeout = std::chrono::milliseconds(500);
+
+  /// Throws std::system_error unless `ip_address` is local.
+  RoundTripProbe(const ClusterKey& key, const std::string& ip_address, NodeAddress peer);
+
+  /// Returns nothing after kQueryTimeout.
+  std::optional<Duration> measure_round_trip();
+  /// Returns the minimum over 250 ms, which unlike the median does not depend on the hosts' load.
+  /// Throws std::runtime_error if the daemon does not answer for 10 s.
+  Duration measure_min_round_trip();
+
+ private:
+  Transport transport_;
+  NodeAddress peer_;
+};
 
 }  // namespace flowring

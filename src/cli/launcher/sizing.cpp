@@ -24,8 +24,20 @@ constexpr std::uint32_t kSingleHostSuspicionTimeoutMs = 10;
 constexpr std::uint32_t kSharedCoreSuspicionTimeoutMs = 150;
 /// A card sends no heartbeat while it loads its first snapshot, and all cards do so together.
 constexpr std::uint32_t kCardStartTimeMs = 200;
-/// Under load, the longest round trip is many times the median of idle hosts.
-constexpr int kRoundTripSafetyFactor = 32;
+
+/// The classes are wide, so that hosts of one network get the same value. Under load, the longest
+/// round trip is at least 30 times the minimum.
+std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
+  using namespace std::chrono_literals;
+  for (const auto& [limit, timeout_ms] : {std::pair<Duration, std::uint32_t>{0us, 0},
+                                          {250us, 35},
+                                          {1ms, 75},
+                                          {4ms, 150},
+                                          {12ms, 400}}) {
+    if (min_round_trip <= limit) return timeout_ms;
+  }
+  return 1000;
+}
 
 }  // namespace
 
@@ -65,8 +77,7 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
   }
 }
 
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
-                              RoundTripTimes round_trips) {
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts, Duration min_round_trip) {
   const std::uint32_t cards_per_core =
       (counts.get_total() + machine.core_count - 1) / machine.core_count;
   const bool has_ample_cores = !machine.is_overloaded &&
@@ -75,12 +86,8 @@ SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
   const std::uint32_t default_ms = Settings{}.suspicion_timeout / std::chrono::milliseconds(1);
   const std::uint32_t scheduling_ms =
       has_ample_cores ? default_ms : std::max(80 * cards_per_core, kSharedCoreSuspicionTimeoutMs);
-  const std::uint32_t network_ms =
-      std::chrono::ceil<std::chrono::milliseconds>(kRoundTripSafetyFactor * round_trips.median +
-                                                   2 * round_trips.maximum)
-          .count();
   const std::uint32_t suspicion_ms =
-      std::min(std::max(scheduling_ms, default_ms + network_ms), 1000U);
+      std::min(std::max(scheduling_ms, choose_network_timeout_ms(min_round_trip)), 1000U);
   if (suspicion_ms == default_ms) {
     return {{"suspicion_timeout_ms", std::to_string(kSingleHostSuspicionTimeoutMs)}};
   }

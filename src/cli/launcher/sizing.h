@@ -33,16 +33,9 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight);
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
                   std::uint32_t service_card_count);
 
-/// Measured to another host; 0 without one.
-struct RoundTripTimes {
-  Duration median{};
-  /// Includes the stalls of both hosts.
-  Duration maximum{};
-};
-
-/// Returns failure detection timeouts that a healthy card meets under full load.
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts,
-                              RoundTripTimes round_trips);
+/// Returns failure detection timeouts that a healthy card meets under full load. `min_round_trip`
+/// is that to another host, or 0 without one.
+SettingValues choose_timeouts(const Machine& machine, CardCounts counts, Duration min_round_trip);
 
 /// Returns `timeouts` for a cluster on etcd. When a card fails together with a member, packets
 /// also wait for the elections of etcd and of the controllers.

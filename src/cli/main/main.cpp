@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -65,6 +67,7 @@ int run_command_line(int argc, char** argv) {
 }  // namespace flowring
 
 int main(int argc, char** argv) {
+  ::prctl(PR_SET_NAME, "flowring");  // A process that the launcher starts would be named "exe".
   try {
     return flowring::run_command_line(argc, argv);
   } catch (const std::exception& error) {

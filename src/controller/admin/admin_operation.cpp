@@ -45,16 +45,27 @@ const Member& get_card(CardId card_id, const ClusterState& state) {
   return *member;
 }
 
-/// Returns the newest incarnations of `card_ids` and of the cards of `host`.
+/// Returns the newest incarnations of `card_ids` and of the cards of `host`. A forced removal also
+/// covers the host's controller. It spares a replacement with the same name: the running members
+/// that joined after all the silent ones.
 std::set<NodeId> select_nodes(const std::vector<CardId>& card_ids, const std::string& host,
-                              bool includes_host_controllers, const ClusterState& state) {
+                              bool is_forced, const ControllerContext& context, TimePoint now) {
+  const ClusterState& state = context.state;
   std::set<NodeId> nodes;
+  std::set<NodeId> later_nodes;
   for (const Member& member : state.get_members()) {
-    if (!host.empty() && member.address.host == host &&
-        state.find_card(member.card_id) == &member &&
-        (includes_host_controllers || member.role != MemberRole::kController)) {
-      nodes.insert(member.node_id);
+    if (host.empty() || member.address.host != host || state.find_card(member.card_id) != &member ||
+        (!is_forced && member.role == MemberRole::kController)) {
+      continue;
     }
+    later_nodes.insert(member.node_id);
+    if (is_forced && member.node_id != context.config.member.node_id &&
+        !context.peers.is_heard(member.node_id, now)) {
+      nodes.merge(later_nodes);
+    }
+  }
+  if (nodes.empty()) {
+    nodes = later_nodes;
   }
   if (!host.empty() && nodes.empty()) {
     throw std::invalid_argument(fmt::format("host '{}' has no card in the cluster", host));
@@ -167,7 +178,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
 
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
     if (!start_time_) {
-      nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), state_);
+      nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), context_, now);
       for (const NodeId node : nodes_) {
         card_ids_[node] = state_.find_member(node)->card_id;
       }
@@ -212,9 +223,9 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
     return poll_balance(first_version_, context_);
   }
 
-  std::set<NodeId> list_stopped_nodes() const override {
+  std::set<NodeId> list_stopped_nodes(TimePoint now) const override {
     return is_forced() && !start_time_
-               ? select_nodes(command_.card_ids, command_.host, true, state_)
+               ? select_nodes(command_.card_ids, command_.host, true, context_, now)
                : std::set<NodeId>{};
   }
 
@@ -261,8 +272,9 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
  public:
   using OperationBase::OperationBase;
 
-  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
-    const std::set<NodeId> nodes = select_nodes(command_.card_ids, command_.host, false, state_);
+  bool add_changes(EntryBuilder& builder, TimePoint now) override {
+    const std::set<NodeId> nodes =
+        select_nodes(command_.card_ids, command_.host, false, context_, now);
     return update_members(nodes, builder, [](Member& member) {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;

@@ -20,7 +20,7 @@ class AdminOperation {
   virtual std::optional<RebalanceSummary> poll_completion(TimePoint now) = 0;
 
   /// Returns the members that the operator asserts to be dead.
-  virtual std::set<NodeId> list_stopped_nodes() const { return {}; }
+  virtual std::set<NodeId> list_stopped_nodes(TimePoint /*now*/) const { return {}; }
 };
 
 /// `command` is not a GetStatusCommand. `context` must outlive the result.

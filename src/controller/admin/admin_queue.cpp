@@ -76,10 +76,10 @@ void AdminQueue::redirect_commands(CardId leader_card_id) {
   });
 }
 
-std::set<NodeId> AdminQueue::list_stopped_nodes() {
+std::set<NodeId> AdminQueue::list_stopped_nodes(TimePoint now) {
   std::set<NodeId> nodes;
   process_commands([&](const PendingCommand& command) {
-    nodes.merge(command.operation->list_stopped_nodes());
+    nodes.merge(command.operation->list_stopped_nodes(now));
     return std::nullopt;
   });
   return nodes;

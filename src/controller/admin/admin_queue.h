@@ -25,7 +25,7 @@ class AdminQueue {
   /// Ends every command with kNotLeader.
   void redirect_commands(CardId leader_card_id);
   /// Returns the members that forced removals assert to be dead.
-  std::set<NodeId> list_stopped_nodes();
+  std::set<NodeId> list_stopped_nodes(TimePoint now);
 
  private:
   struct PendingCommand {

@@ -62,12 +62,12 @@ TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
 
 TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
   const auto choose_timeout = [](int round_trip_us) {
-    return choose_timeouts(make_machine(32), {8, 4},
-                           {std::chrono::microseconds(round_trip_us), std::chrono::milliseconds(5)})
+    return choose_timeouts(make_machine(32), {8, 4}, std::chrono::microseconds(round_trip_us))
         .at("suspicion_timeout_ms");
   };
-  EXPECT_EQ(choose_timeout(100), "39");
-  EXPECT_EQ(choose_timeout(2000), "99");
+  for (const int round_trip_us : {10, 100, 250}) EXPECT_EQ(choose_timeout(round_trip_us), "35");
+  for (const int round_trip_us : {1100, 2200, 3900})
+    EXPECT_EQ(choose_timeout(round_trip_us), "150");
   EXPECT_EQ(choose_timeout(400'000), "1000");
 }
 
