@@ -136,10 +136,9 @@ int get_exit_code(const Statistics& statistics) {
   if (totals[Counters::kWrongVerdict] > 0) {
     return kWrongVerdictExitCode;
   }
-  const bool is_probe_incomplete =
-      statistics.is_aborted ||
-      statistics.get_counters(Phase::kProbing).get_action_count(Action::kRefused) > 0;
-  return totals.get_unanswered_count() > 0 || is_probe_incomplete ? kUnansweredExitCode : 0;
+  const bool is_incomplete = statistics.is_aborted || totals.get_unanswered_count() > 0 ||
+                             totals[Counters::kRefusedSavedPacket] > 0;
+  return is_incomplete ? kUnansweredExitCode : 0;
 }
 
 std::string format_json_report(const Report& report) {

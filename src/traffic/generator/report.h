@@ -22,7 +22,7 @@ struct Report {
 inline constexpr int kWrongVerdictExitCode = 3;
 inline constexpr int kUnansweredExitCode = 4;
 
-/// Returns 0 only if every packet got its expected verdict or, before the final probe, a refusal.
+/// Returns 0 only if every packet got its expected verdict or, for a first packet, a refusal.
 int get_exit_code(const Statistics& statistics);
 
 std::string format_json_report(const Report& report);

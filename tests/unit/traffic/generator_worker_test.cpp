@@ -224,6 +224,16 @@ TEST_F(GeneratorTest, FailsIfTheProbesAreRefused) {
   EXPECT_EQ(totals[Counters::kProbedSession], 0U);
 }
 
+TEST_F(GeneratorTest, fails_if_one_packet_of_a_saved_connection_is_refused) {
+  int saved_packet_count = 0;
+  cluster.intercept_packet = [&](bool has_record) {
+    const bool is_refused = has_record && cluster.load_start && ++saved_packet_count == 100;
+    return is_refused ? std::optional(kRefusedVerdict) : std::nullopt;
+  };
+  EXPECT_EQ(run_workers(), kUnansweredExitCode);
+  EXPECT_EQ(totals[Counters::kRefusedSavedPacket], 1U);
+}
+
 TEST_F(GeneratorTest, AbortsIfEveryPacketTimesOut) {
   options.connection_count = 100'000'000;
   options.window_size = 100;
