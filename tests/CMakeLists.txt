@@ -12,8 +12,9 @@ foreach(module IN LISTS FLOWRING_MODULES)
   endif()
 endforeach()
 
-# The replay order is tested against the connection state machines.
-target_link_libraries(traffic_test PRIVATE flowring_conntrack)
+# Fragments and replay are tested against the cards' connection tracking and overload detection.
+target_link_libraries(client_test PRIVATE flowring_conntrack)
+target_link_libraries(traffic_test PRIVATE flowring_service)
 
 # A mock plays an etcd with a slow disk.
 target_link_libraries(store_test PRIVATE PkgConfig::httplib)

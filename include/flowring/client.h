@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "flowring/checksum_mode.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
 
@@ -89,6 +90,10 @@ class Client {
   /// gets the verdict `skip`, and a malformed one `drop`.
   bool submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
+
+  /// Applies to each RawFrame that is submitted from now on. The default is kIgnore. The call is
+  /// one store, so it can precede every frame.
+  void set_checksum_mode(ChecksumMode mode);
 
   /// Transmits the submitted packets. poll() and wait() also do.
   void flush();

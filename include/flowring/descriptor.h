@@ -48,8 +48,9 @@ enum class PacketKind : std::uint8_t {
   kSctpHeartbeatRequest = kIcmpRequest,
   kSctpHeartbeatAck = kIcmpReply,
 
-  kLaterFragment = 32,  ///< Finds, or waits for, its datagram's fragment record.
-  kFragmentVerdict,     ///< Step 2 of a first fragment: `sequence` holds the verdict to store.
+  kLaterFragment = 32,    ///< Finds, or waits for, a fragment record.
+  kFragmentVerdict,       ///< Not a packet: stores the verdict in `sequence` as a fragment record.
+  kDeleteFragmentRecord,  ///< As kDeleteRecord.
 };
 
 /// The fields of one packet that decide its verdict.

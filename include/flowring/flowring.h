@@ -33,6 +33,13 @@ enum flowring_packet_kind {
 /* LINKTYPE_ numbers of the pcap format. */
 enum flowring_link_type { FLOWRING_LINK_ETHERNET = 1, FLOWRING_LINK_RAW_IP = 101 };
 
+/* See flowring/checksum_mode.h. */
+enum flowring_checksum_mode {
+  FLOWRING_CHECKSUM_IGNORE,
+  FLOWRING_CHECKSUM_VERIFY,
+  FLOWRING_CHECKSUM_VERIFY_UNLESS_OFFLOADED
+};
+
 /* In host byte order. */
 typedef struct {
   uint16_t source_port;
@@ -102,6 +109,9 @@ ptrdiff_t flowring_submit_ipv6(flowring_client* client, size_t ingress_index,
                                uint64_t first_packet_id);
 ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
                                 const flowring_frame* frame, uint64_t packet_id);
+
+/* Applies to each frame that is submitted from now on. The default is FLOWRING_CHECKSUM_IGNORE. */
+void flowring_set_checksum_mode(flowring_client* client, enum flowring_checksum_mode mode);
 
 /* Transmits the submitted packets and waits up to `timeout_ns`, which may be 0, for a result.
  * Returns the number of results written, or -1. */

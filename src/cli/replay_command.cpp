@@ -57,6 +57,10 @@ void register_replay_command(CLI::App& app, GlobalOptions& options) {
                       "The zone of every packet, from 0 to 65535");
   command->add_flag("!--bridged", arguments->options.is_routed,
                     "Also track packets whose hop limit is 0 or 1");
+  command->add_flag_callback(
+      "--verify-checksums",
+      [arguments] { arguments->options.checksum_mode = ChecksumMode::kVerifyUnlessOffloaded; },
+      "A packet with a bad checksum is invalid, unless its sender offloaded the checksum");
   command->callback([arguments, &options] { run_replay(*arguments, options.directory); });
 }
 

@@ -26,6 +26,8 @@ static_assert(sizeof(flowring_result) == sizeof(PacketResult));
 static_assert(offsetof(flowring_result, verdict) == offsetof(PacketResult, verdict));
 static_assert(FLOWRING_SKIP == static_cast<int>(Action::kSkip));
 static_assert(FLOWRING_TCP_RST_ACK == static_cast<int>(PacketKind::kTcpRstAck));
+static_assert(FLOWRING_CHECKSUM_VERIFY_UNLESS_OFFLOADED ==
+              static_cast<int>(ChecksumMode::kVerifyUnlessOffloaded));
 
 std::string& get_last_error() {
   thread_local std::string last_error;
@@ -117,6 +119,10 @@ ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
       .is_routed = frame->is_routed != 0};
   return flowring::catch_exceptions(
       [&] { return client->submit(ingress_index, raw_frame, packet_id); });
+}
+
+void flowring_set_checksum_mode(flowring_client* client, flowring_checksum_mode mode) {
+  client->set_checksum_mode(static_cast<flowring::ChecksumMode>(mode));
 }
 
 ptrdiff_t flowring_poll_results(flowring_client* client, flowring_result* results, size_t capacity,

@@ -72,6 +72,7 @@ class Client::Implementation {
   Transport transport;
   ClientCore core;
   DutyCycle duty_cycle;
+  ChecksumMode checksum_mode = ChecksumMode::kIgnore;
 };
 
 Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options) {
@@ -149,7 +150,8 @@ bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint6
                               .bytes = {data, frame.bytes.size()},
                               .original_length = frame.original_length,
                               .zone = frame.zone,
-                              .is_routed = frame.is_routed}),
+                              .is_routed = frame.is_routed,
+                              .checksum_mode = implementation_->checksum_mode}),
                 packet_id);
 }
 
@@ -157,6 +159,8 @@ bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
                     std::uint64_t packet_id) {
   return implementation_->core.submit(ingress_index, packet, packet_id);
 }
+
+void Client::set_checksum_mode(ChecksumMode mode) { implementation_->checksum_mode = mode; }
 
 void Client::flush() { implementation_->run_duty_cycle(); }
 

@@ -21,10 +21,12 @@ void ClientCore::select_device_path(std::size_t path_index) {
   selected_path_index_ = static_cast<std::uint16_t>(path_index);
 }
 
-/// Each multi-step packet has a free batch reserved for its next step.
+/// Each multi-step packet and each fragment has a free batch reserved for its next step.
 bool ClientCore::has_room() const {
   return pending_count_ < max_pending_count_ &&
-         pool_.get_used_count() + multi_step_packets_.size() + 1 < kMaxBatchCount && is_connected();
+         pool_.get_used_count() + multi_step_packets_.size() + fragments_.get_pending_count() + 1 <
+             kMaxBatchCount &&
+         is_connected();
 }
 
 inline void ClientCore::add_result_group(const ResultGroup& group) {
@@ -84,13 +86,33 @@ template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv6Descrip
 template <typename Address>
 void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                               std::uint64_t packet_id) {
-  if (steps.has_follow_up()) [[unlikely]] {
-    multi_step_packets_.emplace(
-        next_step_key_, MultiStepPacket{steps, packet_id, ingress_index, selected_path_index_});
-    packet_id = next_step_key_++;
+  if (steps.is_fragment()) [[unlikely]] {
+    fragments_.add_fragment(ingress_index, steps, packet_id);
+  } else if (steps.has_follow_up()) [[unlikely]] {
+    start_steps({steps, packet_id, ingress_index, selected_path_index_});
+  } else {
+    append_descriptors(ingress_index, selected_path_index_, std::span(&steps.get_descriptor(), 1),
+                       packet_id, false);
   }
-  append_descriptors(ingress_index, selected_path_index_, std::span(&steps.get_descriptor(), 1),
-                     packet_id, steps.has_follow_up());
+}
+
+[[gnu::noinline]] void ClientCore::start_steps(const MultiStepPacket& packet) {
+  const auto append_step = [&](const auto& steps) {
+    append_descriptors(packet.ingress_index, packet.device_path_index,
+                       std::span(&steps.get_descriptor(), 1), next_step_key_, true);
+  };
+  std::visit(append_step, packet.steps);
+  multi_step_packets_.emplace(next_step_key_++, packet);
+}
+
+void ClientCore::submit_fragment_request(std::size_t ingress_index, const AnyPacketSteps& steps,
+                                         std::uint64_t request_id) {
+  // A first fragment gets here within its submit(), and fragment records ignore devices.
+  start_steps({steps, request_id, ingress_index, selected_path_index_, true});
+}
+
+void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
+  add_result_group({packet_id, 1, verdict});
 }
 
 [[gnu::flatten]] bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
@@ -135,7 +157,11 @@ TimePoint ClientCore::process_timeouts(TimePoint now) {
   if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
     process_tick(now);
   }
-  const TimePoint next_time = directory_.open_sessions(now);
+  TimePoint next_time = directory_.open_sessions(now);
+  if (is_connected()) {
+    next_time =
+        std::min(next_time, fragments_.process_timeouts(now, directory_.get_view().max_hold));
+  }
   send_queued_packets(now);
   if (pending_count_ == result_count_) {
     last_tick_time_ = TimePoint::max();  // Idle time is no packet's age.
@@ -278,8 +304,14 @@ void ClientCore::advance_steps() {
       return verdict;
     };
     if (const auto verdict = std::visit(advance_packet, packet.steps)) {
-      add_result_group({packet.packet_id, 1, *verdict});
+      const std::uint64_t packet_id = packet.packet_id;
+      const bool is_fragment_request = packet.is_fragment_request;
       multi_step_packets_.erase(result.packet_id);
+      if (is_fragment_request) {
+        fragments_.handle_verdict(packet_id, *verdict);
+      } else {
+        add_result_group({packet_id, 1, *verdict});
+      }
     }
   }
   step_results_.clear();

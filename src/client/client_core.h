@@ -2,13 +2,13 @@
 
 #include <array>
 #include <span>
-#include <variant>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/fifo.h"
 #include "client/card_directory.h"
+#include "client/fragment_tracker.h"
 #include "client/packet_batch.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
@@ -26,7 +26,9 @@ struct ClientCoreConfig {
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.
-class ClientCore final : public StateMachine, private CardDirectory::Listener {
+class ClientCore final : public StateMachine,
+                         private CardDirectory::Listener,
+                         private FragmentTracker::Listener {
  public:
   /// An `ingress_index` is first reduced modulo this number.
   static constexpr std::size_t kMaxIngressCount = 1024;
@@ -87,10 +89,12 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   };
 
   struct MultiStepPacket {
-    std::variant<Ipv4PacketSteps, Ipv6PacketSteps> steps;
+    AnyPacketSteps steps;
     std::uint64_t packet_id;
     std::size_t ingress_index;
     std::uint16_t device_path_index;
+    /// `packet_id` is a request id of `fragments_`.
+    bool is_fragment_request = false;
   };
 
   // client_core.cpp: submission and verdicts.
@@ -98,6 +102,10 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   template <typename Address>
   void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
+  void start_steps(const MultiStepPacket& packet);
+  void submit_fragment_request(std::size_t ingress_index, const AnyPacketSteps& steps,
+                               std::uint64_t request_id) override;
+  void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override;
   template <typename Address>
   std::size_t append_descriptors(std::size_t ingress_index, std::uint16_t device_path_index,
                                  std::span<const Descriptor<Address>> descriptors,
@@ -137,6 +145,7 @@ class ClientCore final : public StateMachine, private CardDirectory::Listener {
   std::uint64_t next_step_key_ = 0;
   /// Verdicts of steps, by key of `multi_step_packets_`, until advance_steps().
   std::vector<PacketResult> step_results_;
+  FragmentTracker fragments_{*this};
 
   SilenceTimer silence_timer_;
   TimePoint last_tick_time_ = TimePoint::max();

@@ -138,6 +138,7 @@ class PacketDecider {
         }
         break;
       case PacketKind::kDeleteRecord:
+      case PacketKind::kDeleteFragmentRecord:
         // An earlier attempt may have deleted the record.
         decision_.verdict =
             load_record(existing) || event_.is_resent ? kFoundVerdict : kNotFoundVerdict;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "packet/fragment_extent.h"
+#include "packet/checksum.h"
 #include "packet/ip_header.h"
 #include "packet/link_header.h"
 #include "packet/sctp_header.h"
@@ -85,19 +85,22 @@ Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHe
           0};
 }
 
-/// Returns a descriptor whose key is the datagram's fragment record. The ports hold the fragment
-/// identifier. Keys ignore direction but identifiers do not, so the protocol field holds it.
 template <typename Address>
-Descriptor<Address> make_fragment_descriptor(IpHeader<Address> header, PacketKind kind,
-                                             std::uint16_t zone) {
-  header.protocol = header.source_address < header.destination_address ? 0 : 1;
-  const PortPair ports = {static_cast<std::uint16_t>(header.fragment_id >> 16U),
-                          static_cast<std::uint16_t>(header.fragment_id)};
-  const FragmentExtent extent = {
-      header.fragment_offset,
-      static_cast<std::uint16_t>(header.total_length - header.fragment_data_offset),
-      header.has_more_fragments};
-  return make_descriptor(header, {ports, kind, extent.to_sequence()}, zone);
+FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
+  // IPv6's length field omits the fixed header, and reassembly removes the fragment header.
+  constexpr std::size_t kOmittedLength = sizeof(Address) == sizeof(Ipv6Address) ? 48 : 0;
+  const std::size_t length =
+      header.total_length - std::min(header.fragment_data_offset, header.total_length);
+  return {header.fragment_id,
+          {header.fragment_offset, static_cast<std::uint32_t>(header.fragment_offset + length),
+           header.has_more_fragments},
+          static_cast<std::uint32_t>(header.fragment_data_offset - kOmittedLength)};
+}
+
+/// The data packets of TCP and SCTP neither create nor close a record.
+bool needs_checksum(const CapturedFrame& frame, std::uint8_t protocol, PacketKind kind) {
+  return frame.checksum_mode != ChecksumMode::kIgnore && kind != PacketKind::kSctpPayload &&
+         (protocol != ip_protocol::kTcp || kind != PacketKind::kData);
 }
 
 /// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.
@@ -131,8 +134,10 @@ template <typename Address>
     return kMalformedVerdict;
   }
   if (header.fragment_offset != 0) {
-    return PacketSteps<Address>(
-        make_fragment_descriptor(header, PacketKind::kLaterFragment, frame.zone));
+    PacketSteps<Address> steps(
+        make_descriptor(header, {{}, PacketKind::kLaterFragment}, frame.zone));
+    steps.fragment = make_fragment_header(header);
+    return steps;
   }
 
   TransportSegment segment = get_segment(header, packet);
@@ -140,7 +145,12 @@ template <typename Address>
   if (header.header_length <= packet.get_captured_length()) {
     transport = parse_transport_header(segment);
   }
-  if (frame.is_routed && header.hop_limit <= 1 && transport.kind != PacketKind::kTruncated) {
+  const PacketView addresses =
+      packet.get_prefix(header.kFixedLength).get_suffix(header.kFixedLength - 2 * sizeof(Address));
+  if (transport.kind != PacketKind::kTruncated &&
+      ((frame.is_routed && header.hop_limit <= 1) ||
+       (needs_checksum(frame, header.protocol, transport.kind) &&
+        has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
   }
   const Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
@@ -154,7 +164,7 @@ template <typename Address>
     steps.append_step(descriptor);
   }
   if (header.has_more_fragments) {
-    steps.append_step(make_fragment_descriptor(header, PacketKind::kFragmentVerdict, frame.zone));
+    steps.fragment = make_fragment_header(header);
   }
   return steps;
 }
@@ -170,6 +180,10 @@ ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header
       header.total_length > packet.get_length()) {
     return kMalformedVerdict;
   }
+  if (std::is_same_v<Address, Ipv4Address> && frame.checksum_mode != ChecksumMode::kIgnore &&
+      has_bad_ipv4_checksum(packet.get_prefix(header.header_length), frame.checksum_mode)) {
+    return kMalformedVerdict;
+  }
   TransportSegment segment = get_segment(header, packet.get_prefix(header.total_length));
   const bool is_tcp = header.protocol == ip_protocol::kTcp;
   if ((is_tcp || header.protocol == ip_protocol::kUdp) && header.fragment_offset == 0 &&
@@ -177,8 +191,10 @@ ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header
       segment.bytes.get_captured_length() >= kPortsLength) [[likely]] {
     const TransportHeader transport =
         is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment);
-    return ParsedPacket(std::in_place_type<PacketSteps<Address>>,
-                        make_descriptor(header, transport, frame.zone));
+    if (!needs_checksum(frame, header.protocol, transport.kind)) [[likely]] {
+      return ParsedPacket(std::in_place_type<PacketSteps<Address>>,
+                          make_descriptor(header, transport, frame.zone));
+    }
   }
   return parse_general_packet<Address>(frame, link_header_length);
 }

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "flowring/checksum_mode.h"
 #include "packet/packet_steps.h"
 
 namespace flowring {
@@ -18,6 +19,7 @@ struct CapturedFrame {
   std::uint16_t zone = 0;
   /// The firewall is a router, so a packet whose hop limit is 0 or 1 is invalid.
   bool is_routed = false;
+  ChecksumMode checksum_mode = ChecksumMode::kIgnore;
 };
 
 inline constexpr Verdict kNotIpVerdict = make_verdict(Action::kSkip, Reason::kNotIp);

@@ -4,10 +4,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <variant>
 
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
-#include "packet/packet_kind.h"
+#include "packet/fragment_header.h"
 
 namespace flowring {
 
@@ -17,7 +18,8 @@ namespace flowring {
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
 ///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
-///   first fragment          the steps of its datagram, then kFragmentVerdict
+///   first fragment          the steps of its datagram
+///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
 template <typename Address>
 class PacketSteps {
  public:
@@ -55,35 +57,31 @@ class PacketSteps {
   /// Takes the current step's verdict. Returns the packet's, or nullopt if another step follows.
   std::optional<Verdict> apply_verdict(Verdict verdict) {
     const Action action = get_action(verdict);
-    const PacketKind kind = get_descriptor().kind;
-    if (kind == PacketKind::kFragmentVerdict) {
-      // Without the fragment record the other fragments are dropped. The earlier step had its
-      // effect, so the packet cannot be reported as refused.
-      const bool is_lost = action != Action::kAccept && get_action(verdict_) == Action::kAccept;
-      return is_lost ? make_verdict(Action::kTimeout, get_reason(verdict)) : verdict_;
-    }
-    if (step_index_ + 1 == step_count_ || (is_lookup(kind) && action > Action::kDrop)) {
+    if (step_index_ + 1 == step_count_ || action > Action::kDrop) {
       return verdict;
     }
-    verdict_ = verdict;
     Descriptor<Address>& next_step = descriptors_[++step_index_];
-    if (!is_lookup(kind)) {
-      next_step.sequence = static_cast<std::uint32_t>(verdict);
-    } else if (action != Action::kAccept) {
+    if (action != Action::kAccept) {
       next_step.kind =
           get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
     }
     return std::nullopt;
   }
 
+  bool is_fragment() const {
+    return fragment.extent.begin != 0 || fragment.extent.has_more_fragments;
+  }
+
+  FragmentHeader fragment;
+
  private:
-  std::array<Descriptor<Address>, 3> descriptors_;
+  std::array<Descriptor<Address>, 2> descriptors_;
   std::uint8_t step_count_ = 1;
   std::uint8_t step_index_ = 0;
-  Verdict verdict_{};
 };
 
 using Ipv4PacketSteps = PacketSteps<Ipv4Address>;
 using Ipv6PacketSteps = PacketSteps<Ipv6Address>;
+using AnyPacketSteps = std::variant<Ipv4PacketSteps, Ipv6PacketSteps>;
 
 }  // namespace flowring

@@ -1,4 +1,4 @@
-"""Builds raw IP packets and pcap files. Transport checksums are 0."""
+"""Builds raw IP packets and pcap files. Only SCTP and fragments lack a transport checksum."""
 
 import ipaddress
 import struct
@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 FIN, SYN, RST, PSH, ACK = 0x01, 0x02, 0x04, 0x08, 0x10
 TCP, UDP = 6, 17
+# By protocol.
+CHECKSUM_OFFSETS = {TCP: 16, UDP: 6, 1: 2, 58: 2}
 
 
 class Direction(NamedTuple):
@@ -29,10 +31,14 @@ class Direction(NamedTuple):
         """`fragment` is (identifier, offset, has_more_fragments)."""
         addresses = b"".join(ipaddress.ip_address(address).packed for address in self[:2])
         identifier, offset, has_more = fragment or (0, 0, False)
+        if not fragment and protocol in CHECKSUM_OFFSETS:
+            pseudo_header = addresses + struct.pack("!II", protocol, len(payload))
+            payload = insert_checksum(payload, CHECKSUM_OFFSETS[protocol],
+                                      b"" if protocol == 1 else pseudo_header)
         if not self.is_ipv6():
             fields = (20 + len(payload), identifier, has_more << 13 | offset // 8)
             header = struct.pack("!4HBBH", 0x4500, *fields, hop_limit, protocol, 0)
-            return header + addresses + payload
+            return insert_checksum(header + addresses, 10) + payload
         if fragment:
             payload = struct.pack("!BxHI", protocol, offset | has_more, identifier) + payload
             protocol = 44
@@ -68,6 +74,18 @@ class Direction(NamedTuple):
 
     def build_icmp(self, *fields):
         return self.build_ip(self.get_icmp_protocol(), pack_icmp(*fields))
+
+
+def insert_checksum(data, offset, pseudo_header=b""):
+    if len(data) < offset + 2:
+        return data
+    before, after = data[:offset], data[offset + 2:]
+    word_sum = int.from_bytes(pseudo_header + before + after + bytes(len(data) % 2), "big")
+    return before + struct.pack("!H", 0xFFFF - word_sum % 0xFFFF) + after
+
+
+def corrupt_packet(packet):
+    return packet[:-1] + bytes([packet[-1] ^ 1])
 
 
 def pack_icmp(icmp_type, code=0, identifier=0, payload=b""):

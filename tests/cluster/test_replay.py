@@ -1,7 +1,7 @@
 import subprocess
 
-from replay_client import ESTABLISHED, INVALID, NEW, parse_verdicts, replay_packets
-from synthetic_packets import UDP, Direction, pack_capture
+from replay_client import ESTABLISHED, INVALID, NEW, UNKNOWN, parse_verdicts, replay_packets
+from synthetic_packets import ACK, RST, SYN, UDP, Direction, corrupt_packet, pack_capture
 
 CLIENT = Direction("100.64.0.1", "203.0.113.1")
 EXCHANGE = [CLIENT.build_udp(), CLIENT.get_reverse().build_udp()]
@@ -33,3 +33,31 @@ def test_malformed_and_last_hop_packets(cluster):
     verdicts = replay_packets(cluster, [bytes(30), EXCHANGE[0][:15], last_hop])
     assert verdicts == ["skip not_ip", INVALID, INVALID]
     assert replay_packets(cluster, [last_hop], "--bridged") == [NEW]
+
+
+def test_checksums_are_verified_on_request_unless_offloaded(cluster):
+    syn, reset = CLIENT.build_tcp(SYN), CLIENT.build_tcp(RST, 1)
+    offloaded_syn = syn[:10] + bytes(2) + syn[12:36] + bytes(4)
+    packets = [corrupt_packet(syn), offloaded_syn, corrupt_packet(reset),
+               CLIENT.get_reverse().build_tcp(SYN | ACK, 0, 1)]
+    verdicts = replay_packets(cluster, packets, "--verify-checksums")
+    assert verdicts == [INVALID, NEW, INVALID, ESTABLISHED]
+    assert replay_packets(cluster, packets[:1], "--zone", 1) == [NEW]
+
+
+def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster):
+    cluster.run("settings", "set", "fragment_record_timeout_ms=600000")
+    first, middle, last = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1)
+    verdicts = [replay_packets(cluster, [fragment]) for fragment in (first, middle, last, last)]
+    assert verdicts == [[NEW], [NEW], [NEW], [UNKNOWN]]
+    assert cluster.get_status()["connection_count"] == 1
+
+
+def test_port_scan_is_slowed_down_and_not_refused(start_cluster, tmp_path):
+    cluster = start_cluster("--capacity", "5M")
+    syns = [CLIENT._replace(destination=f"203.0.113.{host}").build_tcp(SYN) for host in range(16)]
+    packets = [syn[:22] + port.to_bytes(2, "big") + syn[24:]
+               for syn in syns for port in range(1024, 65536)]
+    (tmp_path / "scan.pcap").write_bytes(pack_capture(packets))
+    output = cluster.run("replay", tmp_path / "scan.pcap").stdout
+    assert output.count("accept\tnew") == len(packets)

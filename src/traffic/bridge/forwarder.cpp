@@ -120,7 +120,8 @@ std::size_t Forwarder::submit_burst(std::uint16_t queue_index) {
   const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
   for (const Frame& frame : std::span(frames).first(frame_count)) {
     const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
-    const ParsedPacket packet = classify_frame(frame.bytes, options_.classifier);
+    const ParsedPacket packet =
+        classify_frame(frame.bytes, frame.is_checksum_verified, options_.classifier);
     if (const auto* verdict = std::get_if<Verdict>(&packet)) {
       release_frame(pending_frame, get_outcome(*verdict));
     } else if (const auto id = pending_frames_.add_frame(pending_frame, compute_flow_id(packet));

@@ -50,7 +50,8 @@ void check_classifier_options(const ClassifierOptions& options) {
   }
 }
 
-ParsedPacket classify_frame(ByteSpan frame, const ClassifierOptions& options) {
+ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
+                            const ClassifierOptions& options) {
   const PacketView view(frame, frame.size());
   const LinkHeader outer_header = read_ethernet_header(view);
   const LinkHeader header = skip_vlan_tags(outer_header, view);
@@ -64,8 +65,10 @@ ParsedPacket classify_frame(ByteSpan frame, const ClassifierOptions& options) {
   const std::uint16_t vlan_id = is_vlan_ether_type(outer_header.ether_type)
                                     ? view.read_uint16(outer_header.length) & kVlanIdMask
                                     : 0;
-  ParsedPacket packet =
-      parse_packet({.bytes = frame, .zone = options.uses_vlan_zones ? vlan_id : options.zone});
+  ParsedPacket packet = parse_packet(
+      {.bytes = frame,
+       .zone = options.uses_vlan_zones ? vlan_id : options.zone,
+       .checksum_mode = is_checksum_verified ? ChecksumMode::kIgnore : ChecksumMode::kVerify});
   const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
   if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kUntracked &&
       !options.filters_neighbor_discovery && is_discovery_message(view.get_suffix(header.length))) {

@@ -24,6 +24,7 @@ inline constexpr Verdict kBypassVerdict = make_verdict(Action::kAccept, Reason::
 void check_classifier_options(const ClassifierOptions& options);
 
 /// As parse_packet(), but returns kBypassVerdict for address resolution and the passed EtherTypes.
-ParsedPacket classify_frame(ByteSpan frame, const ClassifierOptions& options);
+ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
+                            const ClassifierOptions& options);
 
 }  // namespace flowring::bridge

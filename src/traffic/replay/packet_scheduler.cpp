@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "packet/ip_protocol.h"
+
 namespace flowring {
 namespace {
 
@@ -21,8 +23,7 @@ std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
 }  // namespace
 
 template <typename Address>
-PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Address>& steps,
-                                                          std::uint64_t packet_index) {
+void PacketScheduler::stage_packet(const PacketSteps<Address>& steps, std::uint64_t packet_index) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
     slots_.emplace_back();
@@ -39,29 +40,25 @@ PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const PacketSteps<Addr
   Slot& slot = slots_[slot_index];
   slot.packet_index = packet_index;
   slot.packet.emplace<PacketSteps<Address>>(steps);
-  if (descriptor.kind == PacketKind::kLaterFragment) {
-    slot.queue_index = kOrphanQueue;
-    slot.packet_class = PacketClass::kLaterFragment;
-  } else {
-    slot.queue_index = (source_hash + destination_hash + descriptor.protocol) % kOrphanQueue;
-    slot.packet_class =
-        source_hash > destination_hash ? PacketClass::kReverse : PacketClass::kForward;
-    if (descriptor.kind == PacketKind::kSctpTagLookup) [[unlikely]] {
-      slot.packet_class = PacketClass::kExclusive;
-    }
-  }
-  return slot_index;
-}
-
-template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv4PacketSteps&,
-                                                                   std::uint64_t);
-template PacketScheduler::SlotIndex PacketScheduler::allocate_slot(const Ipv6PacketSteps&,
-                                                                   std::uint64_t);
-
-void PacketScheduler::stage_packet(SlotIndex slot_index) {
+  const PacketKind kind = descriptor.kind;
+  const bool is_later_fragment = kind == PacketKind::kLaterFragment;
+  const bool starts_handshake = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
+  slot.queue_index = is_later_fragment
+                         ? kFragmentQueue
+                         : (source_hash + destination_hash + descriptor.protocol) % kFragmentQueue;
+  slot.is_reversed = !is_later_fragment && source_hash > destination_hash;
+  slot.is_exclusive = starts_handshake || steps.has_follow_up();
+  slot.is_blocked = steps.is_fragment();
+  slot.can_retry =
+      !steps.is_fragment() && (starts_handshake || (descriptor.protocol != ip_protocol::kTcp &&
+                                                    descriptor.protocol != ip_protocol::kSctp));
+  slot.is_released = false;
   prefetch_queue(slot_index);
   staged_slots_.push_back(slot_index);
 }
+
+template void PacketScheduler::stage_packet(const Ipv4PacketSteps&, std::uint64_t);
+template void PacketScheduler::stage_packet(const Ipv6PacketSteps&, std::uint64_t);
 
 void PacketScheduler::enqueue_staged_packets() {
   for (const SlotIndex slot_index : staged_slots_) {
@@ -70,8 +67,28 @@ void PacketScheduler::enqueue_staged_packets() {
     if (queue.waiting_list.head == slot_index) {
       release_packets(queue);
     }
+    if (!slots_[slot_index].is_released) {
+      delayed_packets_.push_back({slots_[slot_index].packet_index, slot_index});
+    }
   }
   staged_slots_.clear();
+  release_fragments();
+}
+
+void PacketScheduler::release_fragments() {
+  for (; !delayed_packets_.is_empty(); delayed_packets_.pop_front(1)) {
+    const auto [packet_index, slot_index] = delayed_packets_.get_values().front();
+    Slot& slot = slots_[slot_index];
+    if (slot.packet_index != packet_index) {
+      continue;
+    }
+    if (std::exchange(slot.is_blocked, false)) {
+      release_packets(queues_[slot.queue_index]);
+    }
+    if (!slot.is_released) {
+      return;
+    }
+  }
 }
 
 void PacketScheduler::complete_packet(SlotIndex slot_index) {
@@ -85,12 +102,14 @@ void PacketScheduler::complete_packet(SlotIndex slot_index) {
 
 void PacketScheduler::release_packets(Queue& queue) {
   while (queue.waiting_list.head != kNoSlot) {
-    const PacketClass packet_class = slots_[queue.waiting_list.head].packet_class;
-    if (queue.active_count > 0 &&
-        (queue.active_class != packet_class || packet_class == PacketClass::kExclusive)) {
+    Slot& slot = slots_[queue.waiting_list.head];
+    if (slot.is_blocked || (queue.active_count > 0 && (queue.is_reversed != slot.is_reversed ||
+                                                       queue.is_exclusive || slot.is_exclusive))) {
       return;
     }
-    queue.active_class = packet_class;
+    slot.is_released = true;
+    queue.is_reversed = slot.is_reversed;
+    queue.is_exclusive = slot.is_exclusive;
     ++queue.active_count;
     ++active_count_;
     push_slot(ready_list_, pop_slot(queue.waiting_list));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/fifo.h"
 #include "base/prefetch.h"
 #include "packet/flow_key.h"
 #include "packet/packet_parser.h"
@@ -15,41 +16,41 @@ namespace flowring {
 ///
 /// Connections are hashed to a fixed number of FIFO queues; a collision only costs parallelism. The
 /// client keeps the order of packets that share an ingress, so a queue releases a whole run of
-/// packets of one class, and the next run once all of them have their verdicts.
+/// packets of one direction, and the next run once all of them have their verdicts.
+///
+/// A fragment is released only after every earlier packet of the capture. The client then gets the
+/// fragments of a datagram in order and together, however long the queue of its connection is.
 class PacketScheduler {
  public:
   using SlotIndex = std::uint32_t;
   using QueueIndex = std::uint32_t;
-  /// The queue of orphan fragments, which depend on nothing.
-  static constexpr QueueIndex kOrphanQueue = 1U << 16U;
-
-  /// A kExclusive packet changes its record in a second step, which a packet of the same run would
-  /// overtake.
-  enum class PacketClass : std::uint8_t { kForward, kReverse, kLaterFragment, kExclusive };
 
   struct Slot {
     std::uint64_t packet_index = 0;
     TimePoint submit_time;
     SlotIndex next_slot = 0;
-    QueueIndex queue_index = kOrphanQueue;
-    PacketClass packet_class = PacketClass::kLaterFragment;
+    QueueIndex queue_index = 0;
+    bool is_reversed = false;
+    /// The packet is a run by itself: it has two steps, or later packets need the record that it
+    /// may be refused.
+    bool is_exclusive = false;
+    /// Submitting the packet again after a refusal changes no other packet's verdict.
+    bool can_retry = false;
+    /// A fragment, until all earlier packets are released.
+    bool is_blocked = false;
+    bool is_released = false;
     ParsedPacket packet;
 
     /// Consecutive for the two directions, so they use different interface cards.
-    std::size_t get_ingress_index() const {
-      return queue_index + static_cast<std::size_t>(packet_class);
-    }
+    std::size_t get_ingress_index() const { return queue_index + (is_reversed ? 1 : 0); }
   };
 
-  /// Stores a packet, in the queue of its connection or, for a later fragment, in kOrphanQueue.
-  /// Invalidates references to slots.
+  /// Stores a packet and prefetches its queue. Invalidates references to slots.
   template <typename Address>
-  SlotIndex allocate_slot(const PacketSteps<Address>& steps, std::uint64_t packet_index);
+  void stage_packet(const PacketSteps<Address>& steps, std::uint64_t packet_index);
 
   Slot& get_slot(SlotIndex slot_index) { return slots_[slot_index]; }
 
-  /// Marks an allocated packet for the queue that its slot names, and prefetches that queue.
-  void stage_packet(SlotIndex slot_index);
   /// Appends the staged packets to their queues, in order.
   void enqueue_staged_packets();
 
@@ -57,6 +58,8 @@ class PacketScheduler {
   bool has_ready_packet() const { return ready_list_.head != kNoSlot; }
   SlotIndex peek_ready_packet() const { return ready_list_.head; }
   void pop_ready_packet() { pop_slot(ready_list_); }
+  /// Makes a submitted packet ready again.
+  void retry_packet(SlotIndex slot_index) { push_slot(ready_list_, slot_index); }
 
   void prefetch_queue(SlotIndex slot_index) const {
     prefetch_line(&queues_[slots_[slot_index].queue_index]);
@@ -65,16 +68,14 @@ class PacketScheduler {
   /// Frees the slot of a packet that has its verdict, and releases those that waited for it.
   void complete_packet(SlotIndex slot_index);
 
-  /// Ignores staged packets.
-  bool is_queue_empty(QueueIndex queue_index) const {
-    return queues_[queue_index].active_count == 0;
-  }
   /// Returns the number of packets that are ready or submitted.
   std::size_t get_active_count() const { return active_count_; }
   std::size_t get_allocated_count() const { return slots_.size() - free_slots_.size(); }
 
  private:
   static constexpr SlotIndex kNoSlot = UINT32_MAX;
+  /// Later fragments name no connection. All lower indexes are for connections.
+  static constexpr QueueIndex kFragmentQueue = 1U << 16U;
 
   struct SlotList {
     SlotIndex head = kNoSlot;
@@ -84,17 +85,27 @@ class PacketScheduler {
   struct Queue {
     SlotList waiting_list;
     std::uint32_t active_count = 0;
-    PacketClass active_class = PacketClass::kForward;
+    /// Both describe the active packets.
+    bool is_reversed = false;
+    bool is_exclusive = false;
+  };
+
+  struct DelayedPacket {
+    std::uint64_t packet_index;
+    SlotIndex slot_index;
   };
 
   void push_slot(SlotList& list, SlotIndex slot_index);
   SlotIndex pop_slot(SlotList& list);
   void release_packets(Queue& queue);
+  void release_fragments();
 
-  std::vector<Queue> queues_ = std::vector<Queue>(kOrphanQueue + 1);
+  std::vector<Queue> queues_ = std::vector<Queue>(kFragmentQueue + 1);
   std::vector<Slot> slots_;
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> staged_slots_;
+  /// The packets that were not released at once, in capture order.
+  Fifo<DelayedPacket> delayed_packets_;
   SlotList ready_list_;
   std::size_t active_count_ = 0;
 };

@@ -1,8 +1,10 @@
 #include "traffic/replay/replay.h"
 
 #include <exception>
+#include <utility>
 
-#include "traffic/replay/fragment_matcher.h"
+#include "traffic/replay/overload_throttle.h"
+#include "traffic/replay/packet_scheduler.h"
 #include "traffic/replay/result_writer.h"
 
 namespace flowring {
@@ -12,12 +14,10 @@ using namespace std::chrono_literals;
 
 /// Packets read per duty cycle.
 constexpr std::size_t kBatchSize = 1024;
-/// Enough outstanding packets to hide the round trip, and too few to overload a cluster.
+/// Enough outstanding packets to hide the round trip.
 constexpr std::size_t kMaxActiveCount = 4096;
 /// How many packets may wait for earlier ones while the replay looks for other connections.
 constexpr std::size_t kMaxAllocatedCount = std::size_t{1} << 18U;
-/// How long a later fragment waits for its first fragment to arrive from a paced or live input.
-constexpr Duration kOrphanInterval = 20ms;
 constexpr Duration kProgressInterval = 2s;
 constexpr Duration kMaxWait = 1ms;
 
@@ -32,7 +32,6 @@ class Replay {
       submit_packets();
       receive_results(timeout);
       writer_.write_lines(now_);
-      matcher_.advance_window(writer_.get_packet_count(), writer_.get_decided_count());
       report_progress();
     }
     writer_.flush_lines();
@@ -46,8 +45,7 @@ class Replay {
  private:
   bool can_add_packet() const {
     return scheduler_.get_active_count() < kMaxActiveCount &&
-           scheduler_.get_allocated_count() < kMaxAllocatedCount && matcher_.can_add_packet() &&
-           writer_.can_add_packet();
+           scheduler_.get_allocated_count() < kMaxAllocatedCount && writer_.can_add_packet();
   }
 
   /// Reads one batch. Returns how long the duty cycle may then wait for results.
@@ -61,7 +59,6 @@ class Replay {
       }
       const Duration delay = next_record_ != nullptr ? compute_delay(*next_record_) : kMaxWait;
       if (delay > Duration::zero()) {
-        release_orphans();
         return delay;
       }
       add_packet(next_record_->frame);
@@ -93,24 +90,15 @@ class Replay {
         std::chrono::duration<double>(std::clamp(delay_s, 0.0, to_seconds(kMaxWait))));
   }
 
-  /// Called while the input has no packet to offer.
-  void release_orphans() {
-    if (reader_.is_at_end()) {
-      matcher_.release_orphans(writer_.get_packet_count());
-    } else if (now_ >= next_orphan_time_) {
-      matcher_.release_orphans(std::exchange(orphan_end_index_, writer_.get_packet_count()));
-      next_orphan_time_ = now_ + kOrphanInterval;
-    }
-  }
-
   void add_packet(const CapturedFrame& frame) {
-    const ParsedPacket packet = parse_packet(
-        {frame.link_type, frame.bytes, frame.original_length, options_.zone, options_.is_routed});
+    const ParsedPacket packet =
+        parse_packet({frame.link_type, frame.bytes, frame.original_length, options_.zone,
+                      options_.is_routed, options_.checksum_mode});
     const std::uint64_t packet_index = writer_.add_packet();
     if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
-      matcher_.add_packet(*ipv4_steps, packet_index);
+      scheduler_.stage_packet(*ipv4_steps, packet_index);
     } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(&packet)) {
-      matcher_.add_packet(*ipv6_steps, packet_index);
+      scheduler_.stage_packet(*ipv6_steps, packet_index);
     } else {
       record_result(packet_index, std::get<Verdict>(packet), Duration::zero());
     }
@@ -119,7 +107,13 @@ class Replay {
   void submit_packets() {
     scheduler_.enqueue_staged_packets();
     now_ = Clock::now();
-    for (; scheduler_.has_ready_packet() && submitted_count_ < kMaxActiveCount;
+    if (!options_.speed && throttle_.advance_time(now_)) {
+      for (const PacketScheduler::SlotIndex slot_index : std::exchange(refused_slots_, {})) {
+        scheduler_.retry_packet(slot_index);
+      }
+    }
+    for (; !throttle_.is_paused() && scheduler_.has_ready_packet() &&
+           submitted_count_ < kMaxActiveCount;
          ++submitted_count_) {
       const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
       PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
@@ -142,6 +136,10 @@ class Replay {
     for (const PacketResult& result : std::span(results_).first(result_count)) {
       const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
       const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+      if (throttle_.record_verdict(result.verdict) && slot.can_retry && !options_.speed) {
+        refused_slots_.push_back(slot_index);
+        continue;
+      }
       record_result(slot.packet_index, result.verdict, now_ - slot.submit_time);
       scheduler_.complete_packet(slot_index);
     }
@@ -167,7 +165,8 @@ class Replay {
   const std::size_t ingress_count_ = std::max<std::size_t>(client_.get_ingress_count(), 2);
   ResultWriter writer_;
   PacketScheduler scheduler_;
-  FragmentMatcher matcher_{scheduler_};
+  OverloadThrottle throttle_;
+  std::vector<PacketScheduler::SlotIndex> refused_slots_;
   const CaptureRecord* next_record_ = nullptr;  ///< Read but not yet due.
   std::exception_ptr capture_error_;
   std::array<PacketResult, kMaxActiveCount> results_{};
@@ -175,8 +174,6 @@ class Replay {
   TimePoint now_ = Clock::now();
   TimePoint start_time_ = now_;
   double first_timestamp_s_ = 0;
-  TimePoint next_orphan_time_;
-  std::uint64_t orphan_end_index_ = 0;
   ReplaySummary summary_;
 };
 

@@ -23,6 +23,7 @@ struct ReplayOptions {
   std::optional<double> speed;
   std::uint16_t zone = 0;
   bool is_routed = true;  ///< See CapturedFrame.
+  ChecksumMode checksum_mode = ChecksumMode::kIgnore;
   /// Called every few seconds.
   std::function<void(const ReplaySummary&)> report_progress;
 };

@@ -34,8 +34,6 @@ class ResultWriter {
   void flush_lines();
 
   std::uint64_t get_packet_count() const { return packet_count_; }
-  /// Returns the length of the prefix of packets that had verdicts at the last write_lines().
-  std::uint64_t get_decided_count() const { return decided_count_; }
 
  private:
   /// An orphan fragment delays every later line by 500 ms. This is 500 ms at 16 M packets/s.

@@ -140,22 +140,6 @@ TYPED_TEST(PacketParserTest, icmp_error_to_a_third_host_is_invalid) {
   EXPECT_EQ(steps.get_descriptor().kind, PacketKind::kInvalid);
 }
 
-TYPED_TEST(PacketParserTest, first_fragment_stores_its_verdict_under_the_key_of_the_others) {
-  auto steps = this->parse_steps({.has_more_fragments = true}, make_udp_header(7, 53, 3000));
-  ASSERT_EQ(steps.apply_verdict(kAccepted), std::nullopt);
-  const auto store = steps.get_descriptor();
-  EXPECT_EQ(store.sequence, static_cast<std::uint32_t>(kAccepted));
-  const auto is_same_datagram = [&](const IpFields& fields) {
-    return this->has_same_key(store, this->parse_steps(fields, Bytes(8)).get_descriptor());
-  };
-  EXPECT_TRUE(is_same_datagram({.fragment_offset = 8}));
-  EXPECT_FALSE(is_same_datagram({.fragment_id = 1, .fragment_offset = 8}));
-  EXPECT_FALSE(is_same_datagram({.source_host = 2, .destination_host = 1, .fragment_offset = 8}));
-  EXPECT_EQ(PacketSteps(steps).apply_verdict(kRefused),
-            make_verdict(Action::kTimeout, Reason::kTableFull));
-  EXPECT_EQ(steps.apply_verdict(make_verdict(Action::kAccept, Reason::kEstablished)), kAccepted);
-}
-
 TYPED_TEST(PacketParserTest, fragments_cannot_hide_or_overwrite_tcp_flags) {
   const auto steps = this->parse_steps({.protocol = 6, .has_more_fragments = true}, Bytes(8, 1));
   EXPECT_EQ(steps.get_descriptor().kind, PacketKind::kInvalid);

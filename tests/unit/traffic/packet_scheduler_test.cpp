@@ -2,10 +2,11 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "support/map_tracker.h"
 #include "support/packet_builder.h"
-#include "traffic/replay/fragment_matcher.h"
+#include "traffic/replay/packet_scheduler.h"
 
 namespace flowring::test_packets {
 namespace {
@@ -37,16 +38,13 @@ class PacketSchedulerTest : public testing::Test {
     std::array<std::deque<PacketScheduler::SlotIndex>, 3> ingress_queues;
     std::size_t read_count = 0;
     for (std::size_t decided_count = 0; decided_count < packets_.size();) {
-      for (int count = 0; count < 2 && read_count < packets_.size() && matcher_.can_add_packet();
-           ++count, ++read_count) {
-        matcher_.add_packet(packets_[read_count], read_count);
-      }
-      if (read_count == packets_.size() && matcher_.can_add_packet()) {
-        matcher_.release_orphans(read_count);
+      for (int count = 0; count < 2 && read_count < packets_.size(); ++count, ++read_count) {
+        scheduler_.stage_packet(packets_[read_count], read_count);
       }
       scheduler_.enqueue_staged_packets();
       for (; scheduler_.has_ready_packet(); scheduler_.pop_ready_packet()) {
         const auto slot_index = scheduler_.peek_ready_packet();
+        submission_order_.push_back(scheduler_.get_slot(slot_index).packet_index);
         ingress_queues.at(scheduler_.get_slot(slot_index).get_ingress_index() % 3)
             .push_back(slot_index);
       }
@@ -60,14 +58,13 @@ class PacketSchedulerTest : public testing::Test {
       while (decided_count < read_count && verdicts[decided_count] != kNotIpVerdict) {
         ++decided_count;
       }
-      matcher_.advance_window(read_count, decided_count);
     }
     return verdicts;
   }
 
   std::vector<Ipv4PacketSteps> packets_;
   PacketScheduler scheduler_;
-  FragmentMatcher matcher_{scheduler_};
+  std::vector<std::uint64_t> submission_order_;
   std::size_t max_active_count_ = 0;
   std::mt19937 random_{1};
 };
@@ -95,26 +92,22 @@ TEST_F(PacketSchedulerTest, parallel_replay_equals_sequential_replay) {
   EXPECT_GT(max_active_count_, 100);
 }
 
-TEST_F(PacketSchedulerTest, datagram_has_one_verdict_despite_reordering_duplicates_and_reused_ids) {
-  std::vector<Action> expected_actions;
-  std::array<std::uint16_t, 3> offsets = {0, 8, 16};
-  for (std::uint16_t port = 1000; port < 9000; ++port) {
-    const bool is_permitted = random_() % 2 == 0;
-    const auto fragment_id = static_cast<std::uint16_t>(random_() % 8);
-    std::shuffle(offsets.begin(), offsets.end(), random_);
-    for (const std::uint16_t offset : {offsets[0], offsets[0], offsets[1], offsets[2]}) {
-      append_packet({17, 1, 2, fragment_id, offset, offset != 16},
-                    make_udp_header(port, is_permitted ? 443 : 23, 24));
-      expected_actions.push_back(is_permitted ? Action::kAccept : Action::kDrop);
-    }
-    if (port % 100 == 0) {
-      append_packet({.fragment_id = port, .fragment_offset = 8}, Bytes(8));
-      expected_actions.push_back(Action::kDrop);
+TEST_F(PacketSchedulerTest, fragment_is_submitted_after_every_earlier_packet) {
+  for (int count = 0; count < 20000; ++count) {
+    const auto port = static_cast<std::uint16_t>(1000 + random_() % 20);
+    const auto offset = static_cast<std::uint16_t>(random_() % 8 == 0 ? 8 : 0);
+    if (random_() % 2 == 0) {
+      append_packet({17, 1, 2, 0, offset, random_() % 8 == 0}, make_udp_header(port, 443));
+    } else {
+      append_packet({17, 2, 1}, make_udp_header(443, port));
     }
   }
-  const std::vector<Verdict> verdicts = replay_packets();
-  for (std::size_t index = 0; index < verdicts.size(); ++index) {
-    ASSERT_EQ(get_action(verdicts[index]), expected_actions[index]) << "index=" << index;
+  replay_packets();
+  ASSERT_FALSE(std::ranges::is_sorted(submission_order_));
+  std::set unsubmitted_indexes(submission_order_.begin(), submission_order_.end());
+  for (const std::uint64_t index : submission_order_) {
+    ASSERT_TRUE(!packets_[index].is_fragment() || index == *unsubmitted_indexes.begin()) << index;
+    unsubmitted_indexes.erase(index);
   }
 }
 

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace flowring {
+
+/// Whether the parser verifies checksums: that of the IPv4 header, and the transport checksum of a
+/// packet that can create or close a record. A packet with a bad one is `invalid`.
+enum class ChecksumMode : std::uint8_t {
+  kIgnore,  ///< For a frame that its device has verified.
+  kVerify,
+  /// For captures. Also accepts the value that a sender stores before its device computes the
+  /// checksum: 0, or the sum of the pseudo-header.
+  kVerifyUnlessOffloaded,
+};
+
+}  // namespace flowring

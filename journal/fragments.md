@@ -1,0 +1,59 @@
+# Fragments and reused identifiers
+
+## Problem
+
+The first fragment wrote its verdict to a record keyed by the addresses and the identifier, and
+later fragments read that record for 2 s. A later fragment is submitted one round trip before its
+own first fragment's write, so after any reuse within 2 s it read the previous datagram's verdict.
+Linux gives each connected socket its own 16-bit counter, which makes that common. Of 10,000
+datagrams from 200 sockets through `bridge`, half to a denied port, 185 of the 5,000 permitted ones
+were lost, and fragments of denied ones were forwarded. `replay` had its own matcher, so no
+comparison with the kernel showed it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A shorter record timeout | Not built: it only lowers the rate of wrong verdicts. |
+| The owner counts bytes and deletes a complete datagram's record | Not built: a re-sent fragment counts twice, an exact set of extents does not fit in a record, and every fragment becomes a replicated write. |
+| Reassembly in the client only | Exact, but fragments that reach different clients never meet. |
+| Reassembly in the client, and one record for each offset at which two clients' fragments meet, deleted by its reader | Chosen. |
+
+With the offset in the key, the verdict passes only along adjacent fragments, so overlaps need no
+check on a card. The cards gained one `case` label, for the deletion.
+
+## Rejected while designing it
+
+- **An atomic read and delete.** Its second attempt after a failover would find nothing, and drop a
+  fragment of a saved connection. A read and a separate deletion can each be repeated.
+- **Records only, with no datagrams in the client.** A duplicate then waits as an orphan and takes
+  the next datagram's record, whose own fragment does the same.
+- **Forgetting a datagram once its record is written.** With `first, gap, last, first, last` and one
+  identifier, the first `last` and the second `first` make a complete datagram. The client therefore
+  remembers extents, but only to group fragments.
+- **Trusting the remembered verdict.** Another client may have completed that datagram, so after a
+  write the verdict always comes from the record.
+
+## Wrong guesses that the random tests found
+
+- A repeated extent was first taken for a duplicate within its datagram. A client that sees only the
+  last fragment of each datagram sees nothing else, so 17 of 100 rounds with two clients gave wrong
+  verdicts. A repeated extent of an answered datagram now starts a new one.
+- That alone would drop a late duplicate, and the fragments adjacent to it. The client cannot tell it
+  from the next datagram's fragment, but the cluster can: it is a duplicate if the last record that
+  the client wrote is still there. A deletion answers that at once; a read would wait.
+- A duplicate of a waiting fragment joined the preceding run, which then wrote no record for the
+  original (35 of 300 rounds). It now joins the original's run.
+
+## Costs
+
+A datagram of n fragments that is complete within the hold time costs one request, where it cost
+n + 1 and a replicated record. Each gap, in time or between clients, costs a write, a read and a
+deletion, and 2 ms of latency. The hold time is the spacing of full-size fragments at 6 Mbit/s; no
+other value was measured, and no verdict depends on it.
+
+## Checksums
+
+The first fragment is decided before its datagram is complete, to keep its connection's order. A
+fragmented datagram's transport checksum is therefore not verified. TCP segments without SYN, FIN or
+RST are not verified either: they are most of the bytes, and neither create nor close a record.

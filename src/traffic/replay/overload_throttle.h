@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "flowring/verdict.h"
+
+namespace flowring {
+
+/// Keeps an unpaced replay from being refused as a flood. Free of I/O.
+///
+/// A service card whose queue stays long for 200 ms refuses the addresses with many unanswered
+/// connections. So the replay pauses after each interval in which most packets opened connections,
+/// and after every interval once it has been refused. See journal/capture-replay.md.
+class OverloadThrottle {
+ public:
+  static constexpr Duration kActiveInterval = std::chrono::milliseconds(100);
+  /// Lets the queues drain, and then spans a whole 20 ms window of every card.
+  static constexpr Duration kPause = std::chrono::milliseconds(60);
+  /// Cards refuse for 5 s after an overload. One that lasts this long has another cause.
+  static constexpr Duration kMaxRetryDuration = std::chrono::seconds(15);
+
+  /// Returns true if an active interval begins. The caller then submits the refused packets again.
+  bool advance_time(TimePoint now) {
+    if (now < end_time_) {
+      return false;
+    }
+    if (!is_paused_) {
+      overload_start_time_ =
+          has_refusal_ ? std::optional(overload_start_time_.value_or(now)) : std::nullopt;
+      retries_packets_ = now - overload_start_time_.value_or(now) < kMaxRetryDuration;
+      was_refused_ |= has_refusal_;
+    }
+    is_paused_ = !is_paused_ && (was_refused_ || 2 * new_count_ > verdict_count_);
+    end_time_ = now + (is_paused_ ? kPause : kActiveInterval);
+    has_refusal_ = false;
+    new_count_ = verdict_count_ = 0;
+    return !is_paused_;
+  }
+
+  bool is_paused() const { return is_paused_; }
+
+  /// Returns true if `verdict` is a refusal that a later attempt may avoid.
+  bool record_verdict(Verdict verdict) {
+    ++verdict_count_;
+    new_count_ += verdict == make_verdict(Action::kAccept, Reason::kNew) ? 1 : 0;
+    const bool is_refused = verdict == make_verdict(Action::kRefused, Reason::kOverload);
+    has_refusal_ |= is_refused;
+    return is_refused && retries_packets_;
+  }
+
+ private:
+  /// Of the current interval or pause, as are the next three.
+  TimePoint end_time_ = TimePoint::min();
+  std::uint64_t verdict_count_ = 0;
+  std::uint64_t new_count_ = 0;
+  bool has_refusal_ = false;
+  bool is_paused_ = false;
+  bool was_refused_ = false;
+  bool retries_packets_ = true;
+  /// Since when every active interval has had a refusal.
+  std::optional<TimePoint> overload_start_time_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client/fragment_tracker.h"
+#include "support/map_tracker.h"
+
+namespace flowring {
+
+/// A FragmentTracker whose requests a MapTracker decides.
+class FragmentClient final : private FragmentTracker::Listener {
+ public:
+  static constexpr Duration kMaxHold = std::chrono::seconds(1);
+  static constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
+
+  explicit FragmentClient(MapTracker& cluster) : cluster_(cluster) {}
+
+  /// Runs the timers, and decides the requests that were submitted at least `delay` ago.
+  void poll_cluster(TimePoint now, Duration delay = {}) {
+    now_ = now;
+    tracker.process_timeouts(now, kMaxHold);
+    for (std::size_t count = requests_.size(); count > 0; --count) {
+      PendingRequest request = requests_.front();
+      requests_.pop_front();
+      const auto decide_step = [&](auto& steps) -> std::optional<Verdict> {
+        const Decision decision = cluster_.apply_descriptor(steps.get_descriptor());
+        const bool is_waiting = decision.change == RecordChange::kAwaitFragment &&
+                                now - request.time < kFragmentTimeout;
+        return is_waiting ? std::nullopt : steps.apply_verdict(decision.verdict);
+      };
+      if (const auto verdict =
+              now - request.time < delay ? std::nullopt : std::visit(decide_step, request.steps)) {
+        tracker.handle_verdict(request.id, *verdict);
+      } else {
+        requests_.push_back(request);
+      }
+    }
+  }
+
+  FragmentTracker tracker{*this};
+  std::map<std::uint64_t, Verdict> results;
+  std::size_t request_count = 0;
+
+ private:
+  struct PendingRequest {
+    AnyPacketSteps steps;
+    std::uint64_t id;
+    TimePoint time;
+  };
+
+  void submit_fragment_request(std::size_t /*ingress_index*/, const AnyPacketSteps& steps,
+                               std::uint64_t request_id) override {
+    requests_.push_back({steps, request_id, now_});
+    ++request_count;
+  }
+  void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override {
+    FLOWRING_CHECK(results.emplace(packet_id, verdict).second);
+  }
+
+  MapTracker& cluster_;
+  std::deque<PendingRequest> requests_;
+  TimePoint now_;
+};
+
+}  // namespace flowring

@@ -1,0 +1,234 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "support/packet_builder.h"
+#include "unit/client/fragment_client.h"
+
+namespace flowring::test_packets {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ne;
+
+constexpr Verdict kAccepted = make_verdict(Action::kAccept, Reason::kNew);
+constexpr Verdict kDenied = make_verdict(Action::kDrop, Reason::kPolicy);
+constexpr FragmentExtent kFirst = {0, 1480, true};
+constexpr FragmentExtent kMiddle = {1480, 2960, true};
+constexpr FragmentExtent kLast = {2960, 3000, false};
+
+template <typename Address>
+class FragmentTrackerTest : public testing::Test {
+ protected:
+  /// `verdict` selects a permitted or a denied port.
+  void submit_fragment(FragmentExtent extent, Verdict verdict = kAccepted,
+                       std::size_t client_index = 0) {
+    fields_.fragment_offset = static_cast<std::uint16_t>(extent.begin);
+    fields_.has_more_fragments = extent.has_more_fragments;
+    Bytes payload = make_udp_header(7, verdict == kAccepted ? 443 : 23, 3000);
+    payload.resize(extent.end - extent.begin);
+    const ParsedPacket packet = parse_bytes(make_ip_packet<Address>(fields_, payload));
+    clients_.at(client_index)
+        .tracker.add_fragment(0, std::get<PacketSteps<Address>>(packet), datagram_verdicts_.size());
+    datagram_verdicts_.push_back(verdict);
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      ++cluster_.now_ms;
+      for (FragmentClient& client : clients_) {
+        client.poll_cluster(now_, cluster_delay_);
+      }
+    }
+  }
+
+  /// Returns all verdicts in submission order, once every datagram and record has expired.
+  std::vector<Verdict> take_verdicts() {
+    advance_time(3s);
+    std::vector<Verdict> verdicts(std::exchange(datagram_verdicts_, {}).size(), kNotIpVerdict);
+    for (FragmentClient& client : clients_) {
+      for (const auto& [packet_id, verdict] : std::exchange(client.results, {})) {
+        verdicts.at(packet_id) = verdict;
+      }
+      EXPECT_EQ(client.tracker.get_pending_count(), 0);
+      EXPECT_EQ(client.tracker.get_datagram_count(), 0);
+    }
+    return verdicts;
+  }
+
+  void expect_datagram_verdicts() {
+    const std::vector<Verdict> expected_verdicts = datagram_verdicts_;
+    EXPECT_EQ(take_verdicts(), expected_verdicts);
+  }
+
+  Verdict draw_verdict() { return random_() % 2 == 0 ? kAccepted : kDenied; }
+  std::vector<FragmentExtent> draw_order() {
+    std::vector extents = {kFirst, kMiddle, kLast};
+    std::shuffle(extents.begin(), extents.end(), random_);
+    return extents;
+  }
+
+  MapTracker cluster_{make_chain_text("udp dport 443 accept")};
+  std::array<FragmentClient, 2> clients_{FragmentClient(cluster_), FragmentClient(cluster_)};
+  Duration cluster_delay_{};
+  IpFields fields_;
+  /// By packet id.
+  std::vector<Verdict> datagram_verdicts_;
+  TimePoint now_;
+  std::mt19937 random_{1};
+};
+
+using AddressTypes = testing::Types<Ipv4Address, Ipv6Address>;
+TYPED_TEST_SUITE(FragmentTrackerTest, AddressTypes);
+
+TYPED_TEST(FragmentTrackerTest, complete_datagram_needs_one_request_and_frees_its_identifier) {
+  for (int count = 0; count < 100; ++count) {
+    const Verdict verdict = this->draw_verdict();
+    for (const FragmentExtent& extent : this->draw_order()) {
+      this->submit_fragment(extent, verdict);
+    }
+  }
+  this->expect_datagram_verdicts();
+  EXPECT_EQ(this->clients_[0].request_count, 100);
+}
+
+TYPED_TEST(FragmentTrackerTest, reused_identifier_is_exact_at_one_client_with_any_spacing) {
+  for (int round = 0; round < 300; ++round) {
+    this->cluster_delay_ = round % 10 * 1ms;
+    for (int count = 0; count < 4; ++count) {
+      const Verdict verdict = this->draw_verdict();
+      for (const FragmentExtent& extent : this->draw_order()) {
+        this->submit_fragment(extent, verdict);
+        this->advance_time(this->random_() % 3 * 3ms);
+      }
+    }
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, reused_identifier_is_exact_across_clients_with_fixed_paths) {
+  for (int round = 0; round < 100; ++round) {
+    const std::vector<FragmentExtent> extents = this->draw_order();
+    const std::array paths = {this->random_() % 2, this->random_() % 2, this->random_() % 2};
+    for (int count = 0; count < 6; ++count) {
+      const Verdict verdict = this->draw_verdict();
+      for (std::size_t index = 0; index < paths.size(); ++index) {
+        this->submit_fragment(extents[index], verdict, paths.at(index));
+      }
+      this->advance_time(20ms);
+    }
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, changing_paths_never_give_a_fragment_another_datagrams_verdict) {
+  for (int count = 0; count < 500; ++count) {
+    const Verdict verdict = this->draw_verdict();
+    for (const FragmentExtent& extent : this->draw_order()) {
+      this->submit_fragment(extent, verdict, this->random_() % 2);
+      this->advance_time(this->random_() % 3 * 3ms);
+    }
+    this->advance_time(600ms);
+  }
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, duplicate_gets_the_verdict_until_its_datagram_is_complete) {
+  for (int round = 0; round < 300; ++round) {
+    std::vector<FragmentExtent> extents = this->draw_order();
+    extents.insert(extents.begin() + 1 + round % 2, FragmentExtent(extents[this->random_() % 2]));
+    for (const FragmentExtent& extent : extents) {
+      this->submit_fragment(extent);
+      this->advance_time(this->random_() % 3 * 5ms);
+    }
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, overlapping_or_oversized_datagram_never_passes_whole) {
+  const std::vector<std::vector<FragmentExtent>> datagrams = {
+      {kFirst, {1472, 2000, false}},
+      {{1472, 2000, false}, kFirst},
+      {kFirst, {16, 32, true}},
+      {kFirst, kLast, {1480, 2000, false}},
+      {kFirst, kLast, {3000, 3008, true}},
+      {kFirst, {1480, 1480, true}},
+      {kFirst, {1480, 1490, true}},
+      {{0, 64000, true}, {64000, 65536, false}}};
+  for (const auto& extents : datagrams) {
+    for (const auto& [spacing, client_count] : {std::pair(0ms, 1U), {10ms, 1U}, {0ms, 2U}}) {
+      for (std::size_t index = 0; index < extents.size(); ++index) {
+        this->submit_fragment(extents[index], kAccepted, index % client_count);
+        this->advance_time(spacing);
+      }
+      const std::vector<Verdict> verdicts = this->take_verdicts();
+      EXPECT_THAT(verdicts, Contains(Ne(kAccepted))) << "case " << &extents - datagrams.data();
+      if (spacing == 0ms && client_count == 1) {
+        EXPECT_THAT(verdicts, Each(Ne(kAccepted)));
+      }
+    }
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, overlapping_first_fragments_are_two_datagrams_only_if_apart) {
+  for (const Duration spacing : {0ms, 10ms}) {
+    this->submit_fragment(kFirst);
+    this->advance_time(spacing);
+    this->submit_fragment({0, 1488, true}, kDenied);
+  }
+  EXPECT_THAT(this->take_verdicts(),
+              ElementsAre(kMalformedVerdict, kMalformedVerdict, kAccepted, kDenied));
+}
+
+TYPED_TEST(FragmentTrackerTest, longest_datagram_passes) {
+  const std::uint32_t max_length = sizeof(TypeParam) == 4 ? 65515 : 65535;
+  for (const std::uint32_t length : {max_length, max_length + 1}) {
+    this->submit_fragment({0, 64000, true});
+    this->submit_fragment({64000, length, false});
+  }
+  EXPECT_THAT(this->take_verdicts(),
+              ElementsAre(kAccepted, kAccepted, kMalformedVerdict, kMalformedVerdict));
+}
+
+TYPED_TEST(FragmentTrackerTest, lost_fragment_does_not_pass_its_verdict_to_the_next_datagram) {
+  for (const Duration spacing : {0ms, 10ms}) {
+    this->submit_fragment(kFirst);
+    this->advance_time(spacing);
+    for (const FragmentExtent& extent : {kFirst, kMiddle, kLast}) {
+      this->submit_fragment(extent, kDenied);
+      this->advance_time(spacing);
+    }
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, other_identifiers_directions_and_offsets_find_no_record) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment({kMiddle.begin + 8, kMiddle.begin + 16, true}, kAccepted, 1);
+  this->submit_fragment({kMiddle.begin + 256, 3000, false}, kAccepted, 1);
+  this->fields_ = {.fragment_id = 1};
+  this->submit_fragment(kMiddle);
+  this->fields_ = {.source_host = 2, .destination_host = 1};
+  this->submit_fragment(kMiddle);
+  this->datagram_verdicts_.resize(1);
+  this->datagram_verdicts_.resize(5, kOrphanFragmentVerdict);
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, incomplete_datagrams_take_bounded_memory) {
+  for (std::size_t count = 0; count < FragmentTracker::kMaxRememberedCount + 1000; ++count) {
+    this->fields_ = {.source_host = static_cast<std::uint8_t>(count >> 16U),
+                     .fragment_id = static_cast<std::uint16_t>(count)};
+    this->submit_fragment({0, 8, true});
+  }
+  this->advance_time(10ms);
+  EXPECT_EQ(this->clients_[0].tracker.get_datagram_count(), FragmentTracker::kMaxRememberedCount);
+  this->expect_datagram_verdicts();
+}
+
+}  // namespace
+}  // namespace flowring::test_packets
