@@ -47,8 +47,6 @@ admission changes of [fair-admission.md](fair-admission.md), which act on neithe
 
 Without the write that clears the flag, 20 of the first 140 simulator seeds fail (mutation `exact_age_write`).
 
-Not covered: a recovery from retired copies restarts all timers.
-
 ## A burst that falls idle
 
 The second audit found a host 55% above the mean, which had been cut off after a burst of connections fell idle.
@@ -97,3 +95,26 @@ restarted. The runs alternated. The new version has other changes too, none to e
 
 That reproduces the expired third, but not the 18%, which took a tenfold change of weight. **A gain in balance is therefore
 likely, not established.** The timers that a repair restarts still add their part.
+
+## A bound for every traffic mix
+
+The mean lifetime was a mistake. With 200,000 UDP connections that fell idle together, and a timeout of 120 s, a crash
+after 50 s let inbound packets pass after 170 s, and two crashes after 220 s. The fullest card was 47 to 71% above the mean.
+
+| Cause | Change |
+|---|---|
+| Few records had ended, so none was marked before half of its timeout | The sweep marks at an eighth, always |
+| A restarted timer counted as activity, so each failover restarted it again | `kRestartedTimerFlag` travels with the record, and the next pass marks it. A time per partition would not do: the returning card takes the partition before that pass |
+| A merge from a retired copy restarted all timers | It keeps exact ages, except after a rollback |
+| The last reachable card expired nothing, and restarted all timers when it got a replica | It treats an expired record as absent, and marks it locally so that no failover revives it |
+
+The price is the one that the mean lifetime avoided: a UDP packet after 15 s of silence waits for the replica, and
+causes two writes. The sweep writes a record at most once per idle period, or twice for TCP
+([RST validation](reset-validation.md)). It marks nothing before a repair's backfill, and its mask now skips
+steady records that have been idle for under 10 s.
+
+After the change, with one crash and with two, packets passed at 117 s and were dropped at 123 s. The fullest card was
+at most 1.1% above the mean.
+
+The simulator's new expiry check failed 2 of 100,000 seeds. In one that was traced, a re-sent packet's write waited 124 ms for a
+paused replica, which was then promoted. Cards share no clock, so an age does not advance in transit; the check now allows that.

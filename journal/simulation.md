@@ -98,3 +98,10 @@ Seed 59915 at 443de7a never converged. A card was admitted, suspected and remove
 A restart was prepared for a card that had just died. Its new incarnation joined before the command ended, and the command
 reported success for the dead one. The caller then stopped an undrained card, and a second fault left one card of three, which
 refused a connection. The command now follows the card id, and fails if that card is active again.
+
+## A balance check that can fail
+
+The check allowed six extra partitions, and most seeds have 16 or fewer in all. A tolerance of two failed 12 of 298 seeds, such
+as with 37 partitions for a share of 32: arcs of whole partitions are coarse there. It now allows what the planner
+requires of itself, 27.5% and at most 5.5 partitions, and it also has a lower bound. The minimum is two partitions: the
+planner's search missed its own 1.65 in one of 100,000 seeds, with 7 for a share of 5.3.

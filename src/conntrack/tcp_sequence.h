@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "conntrack/record.h"
@@ -66,10 +65,11 @@ inline void record_steady_segment(RecordValue& value, bool is_reversed,
                                   std::uint32_t acknowledgement) {
   static_assert(select_direction_bit(tcp_flags::kAckCurrentPair, false) == 1);
   const auto direction = static_cast<unsigned>(is_reversed);
-  const std::uint32_t max_ack = value.max_ack[direction];
-  const unsigned flags = select_direction_bit(tcp_flags::kLastWasDataPair, false) +
-                         static_cast<unsigned>(acknowledgement >= max_ack);
-  value.max_ack[direction] = std::max(max_ack, acknowledgement);
+  const std::uint32_t advance = acknowledgement - value.max_ack[direction];
+  // All ones if `acknowledgement` is older than `max_ack`. A comparison compiles to a branch.
+  const std::uint32_t older_mask = -(advance >> 31U);
+  const unsigned flags = select_direction_bit(tcp_flags::kLastWasDataPair, false) + 1 + older_mask;
+  value.max_ack[direction] += advance & ~older_mask;
   value.local_flags = (value.local_flags & ~tcp_flags::kLastWasDataPair) | flags << direction;
 }
 

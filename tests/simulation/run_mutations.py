@@ -71,9 +71,32 @@ MUTATIONS = {
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
         "service/partition/assignment_applier.cpp",
-        "partition.timers_restarted_at = now;", "(void)now;"),
+        "partition.promoted_at = now;", "(void)now;"),
     "exact_age_write": Edit(
         "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
+    "idle_age_write": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "kExactAgeDivisor = 8", "kExactAgeDivisor = 2"),
+    "restarted_timer_write": Edit(
+        "conntrack/record.h", "| kRestartedTimerFlag;", ";"),
+    "merged_idle_age": Edit(
+        "service/migration/copy_sender.cpp", "|| !value.has_exact_age()", "|| true"),
+    "merged_timer_restart": Edit(
+        "service/migration/copy_sender.cpp", "|| !value.has_exact_age()", ""),
+    "rollback_timer_restart": Edit(
+        "service/migration/copy_sender.cpp", ").is_rolled_back;", ").term == 0;"),
+    "carried_acknowledgements": Edit(
+        "service/replication/replicator.h", "key, value.max_ack,", "key, {},"),
+    "carried_flags": Edit(
+        "conntrack/record.h", "kCarriedFlags = 0x3F", "kCarriedFlags = kRestartedTimerFlag"),
+    "stale_acknowledgements": Edit(
+        "conntrack/record.h", "~(kVolatileFlags | kSteadyFlag)", "~kSteadyFlag"),
+    "sequence_range_write": Edit(
+        "conntrack/tracker.cpp", "else if (has_ack_range_change(",
+        "else if (false && has_ack_range_change("),
+    "idle_acknowledgement_write": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
+    "own_write_number": Edit(
+        "service/replication/replicator.h", "] = partition.last_write_number;", "] = 0;"),
     "session_fence": Edit(
         "service/datapath/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
     "fence_in_stream": Edit(

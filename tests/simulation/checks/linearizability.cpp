@@ -138,7 +138,18 @@ class Checker {
       idle_start = std::max(idle_start, partition.repairs.find_last_end(step.end_time));
     }
     return idle_start < step.start_time - timeout - get_timer_tolerance(timeout) -
-                            partition.copying.sum_overlap(idle_start, step.end_time);
+                            get_max_transit_time(idle_start, step.end_time);
+  }
+
+  /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.
+  Duration get_max_transit_time(TimePoint begin, TimePoint end) const {
+    Duration total = context_.partition.copying.sum_overlap(begin, end);
+    for (const Step& step : steps_) {
+      if (step.is_resent && step.start_time < end && step.effect_end_time > begin) {
+        total += std::min(end, step.effect_end_time) - std::max(begin, step.start_time);
+      }
+    }
+    return total;
   }
 
   void activate_step(Step& step) {

@@ -53,7 +53,7 @@ class Periods {
 /// When the protocol's documented exceptions applied to a partition. Each period lasts until the
 /// log again shows only complete copies, at least two, and no open transfer.
 struct PartitionTimeline {
-  /// From any change of the assignment: an idle age does not advance while it is in a stream.
+  /// From any change of the assignment: records may be in a stream.
   Periods copying;
   /// From a repair or a transfer: the expiry sweep may miss the partition.
   Periods handoffs;

@@ -125,7 +125,7 @@ void run_random_simulation(Environment& environment) {
   const auto profile =
       static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
   ClusterConfig config = draw_cluster_config(random, profile);
-  const bool has_idle_connections = random.draw_boolean(0.1);
+  const bool has_idle_connections = random.draw_boolean(0.05);
   if (has_idle_connections) {
     config.settings.timeouts.tcp_established_ms = kIdleConnectionTimeout.count();
   }

@@ -31,7 +31,7 @@ TimePoint open_idle_connections(Simulation& simulation) {
     }
   }
   const TimePoint end_time = simulation.environment.get_time() + kEndDelay;
-  simulation.environment.run_for(3500ms);
+  simulation.environment.run_for(4s);
   return end_time;
 }
 

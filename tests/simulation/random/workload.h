@@ -8,7 +8,7 @@ namespace flowring::simulation {
 inline constexpr std::array<std::uint16_t, 2> kDeniablePorts = {8001, 8002};
 
 /// The timeout of established TCP connections that open_idle_connections() requires.
-inline constexpr std::chrono::milliseconds kIdleConnectionTimeout = 6s;
+inline constexpr std::chrono::milliseconds kIdleConnectionTimeout = 10s;
 
 /// Opens connections that send nothing more, and advances time until no failover may prolong them.
 /// Looks them up around their expiry, until the returned time.
