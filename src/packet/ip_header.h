@@ -24,6 +24,8 @@ struct IpHeader {
   std::uint32_t fragment_id = 0;
   std::uint16_t fragment_offset = 0;  ///< In bytes.
   bool has_more_fragments = false;
+  /// An IPv6 routing header holds the final destination, which the transport checksum covers.
+  bool has_remaining_route = false;
   std::uint8_t protocol = 0;
   std::uint8_t hop_limit = 0;
 };
@@ -94,6 +96,8 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
       header.fragment_id = extension.read_uint32(4);
       header.fragment_data_offset = header.header_length + extension_length;
     }
+    header.has_remaining_route |=
+        header.protocol == ip_protocol::kRouting && extension.read_uint8(3) != 0;
     header.protocol = extension.read_uint8(0);
     header.header_length += extension_length;
   }

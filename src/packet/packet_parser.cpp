@@ -149,7 +149,7 @@ template <typename Address>
       packet.get_prefix(header.kFixedLength).get_suffix(header.kFixedLength - 2 * sizeof(Address));
   if (transport.kind != PacketKind::kTruncated &&
       ((frame.is_routed && header.hop_limit <= 1) ||
-       (needs_checksum(frame, header.protocol, transport.kind) &&
+       (needs_checksum(frame, header.protocol, transport.kind) && !header.has_remaining_route &&
         has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
   }

@@ -90,5 +90,13 @@ TEST(Ipv4ChecksumTest, header_is_verified_but_tcp_data_and_udp_without_a_checksu
   }
 }
 
+TEST(Ipv6ChecksumTest, packet_is_verified_only_at_the_end_of_its_route) {
+  for (const std::uint8_t segments_left : {0, 1}) {
+    const Bytes packet = make_ip_packet<Ipv6Address>(
+        {43}, join_bytes({{6, 2, 4, segments_left}, Bytes(20), make_tcp_segment(7, 80, 0x02)}));
+    EXPECT_EQ(is_valid(packet, kVerify), segments_left != 0);
+  }
+}
+
 }  // namespace
 }  // namespace flowring::test_packets
