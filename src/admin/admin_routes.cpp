@@ -13,16 +13,15 @@
 namespace flowring {
 namespace {
 
-using httplib::Request;
 using nlohmann::json;
 
 constexpr std::uint32_t kDefaultTimeoutSeconds = 60;
 constexpr std::uint32_t kMaxTimeoutSeconds = 3600;
 constexpr std::uint32_t kMaxAllocationCount = 4096;
 
-Duration get_timeout(const Request& request) {
-  if (!request.has_param("timeout_s")) return std::chrono::seconds(kDefaultTimeoutSeconds);
-  const std::string text = request.get_param_value("timeout_s");
+Duration get_timeout(const HttpRequest& request) {
+  const std::string text =
+      request.get_parameter("timeout_s", std::to_string(kDefaultTimeoutSeconds));
   std::uint32_t seconds = 0;
   const char* const end = text.data() + text.size();
   if (std::from_chars(text.data(), end, seconds).ptr != end || seconds == 0 ||
@@ -34,7 +33,7 @@ Duration get_timeout(const Request& request) {
 }
 
 /// Limits the depth, because copying or printing a JSON value is recursive.
-json parse_body(const Request& request) {
+json parse_body(const HttpRequest& request) {
   json body =
       json::parse(request.body, [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
         if (depth > 4) throw std::invalid_argument("the request body is nested too deeply");
@@ -68,7 +67,7 @@ auto read_state(AdminBackend& backend, Reader read) {
   return value;
 }
 
-json get_leadership(AdminBackend& backend, const Request& /*request*/) {
+json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
   json reply;
   backend.read_controller([&](const Controller& controller) {
     reply = {{"leader", controller.is_leader()},
@@ -77,23 +76,23 @@ json get_leadership(AdminBackend& backend, const Request& /*request*/) {
   return reply;
 }
 
-json get_status(AdminBackend& backend, const Request& request) {
+json get_status(AdminBackend& backend, const HttpRequest& request) {
   json status = run_admin_command(backend, request, GetStatusCommand{}).status;
   status["bridges"] = backend.get_bridges().list_reports(Clock::now());
   return status;
 }
 
-json store_bridge_report(AdminBackend& backend, const Request& request) {
+json store_bridge_report(AdminBackend& backend, const HttpRequest& request) {
   backend.get_bridges().store_report(parse_body(request), Clock::now());
   return json::object();
 }
 
-json remove_bridge_report(AdminBackend& backend, const Request& request) {
+json remove_bridge_report(AdminBackend& backend, const HttpRequest& request) {
   return {{"removed", backend.get_bridges().remove_report(parse_body(request).at("name"))}};
 }
 
-json get_members(AdminBackend& backend, const Request& request) {
-  const std::string host = request.get_param_value("host");
+json get_members(AdminBackend& backend, const HttpRequest& request) {
+  const std::string host = request.get_parameter("host");
   return read_state(backend, [&](const ClusterState& state) {
     std::vector<Member> members;
     std::copy_if(state.get_members().begin(), state.get_members().end(),
@@ -103,14 +102,14 @@ json get_members(AdminBackend& backend, const Request& request) {
   });
 }
 
-json get_policy(AdminBackend& backend, const Request& /*request*/) {
+json get_policy(AdminBackend& backend, const HttpRequest& /*request*/) {
   const VersionedPolicy policy =
       read_state(backend, [](const ClusterState& state) { return state.get_active_policy(); });
   if (!policy.text) throw HttpError(kHttpUnavailable, "the cluster has not started");
   return {{"policy_version", policy.version}, {"text", *policy.text}};
 }
 
-json load_policy(AdminBackend& backend, const Request& request) {
+json load_policy(AdminBackend& backend, const HttpRequest& request) {
   const std::shared_ptr<const Policy> policy = compile_policy(request.body);
   run_admin_command(backend, request, LoadPolicyCommand{request.body});
   std::vector<std::string> warnings;
@@ -118,7 +117,7 @@ json load_policy(AdminBackend& backend, const Request& request) {
   return {{"rule_count", policy->get_rule_count()}, {"warnings", warnings}};
 }
 
-json get_settings(AdminBackend& backend, const Request& /*request*/) {
+json get_settings(AdminBackend& backend, const HttpRequest& /*request*/) {
   const Settings settings =
       read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
   json values = json::object();
@@ -129,7 +128,7 @@ json get_settings(AdminBackend& backend, const Request& /*request*/) {
 }
 
 template <bool kOnlyRaises>
-json set_settings(AdminBackend& backend, const Request& request) {
+json set_settings(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
   SetSettingsCommand command;
   command.only_raises = kOnlyRaises;
@@ -141,7 +140,7 @@ json set_settings(AdminBackend& backend, const Request& request) {
 }
 
 template <RemoveCardsCommand::Mode kMode>
-json remove_cards(AdminBackend& backend, const Request& request) {
+json remove_cards(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
   const RemoveCardsCommand command{parse_card_ids(body), body.value("host", ""), kMode};
   if (command.card_ids.empty() && command.host.empty()) {
@@ -150,31 +149,31 @@ json remove_cards(AdminBackend& backend, const Request& request) {
   return run_admin_command(backend, request, command).rebalance;
 }
 
-json resume_cards(AdminBackend& backend, const Request& request) {
+json resume_cards(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
   const ResumeCardsCommand command{parse_card_ids(body), body.value("host", "")};
   return run_admin_command(backend, request, command).rebalance;
 }
 
-json set_weight(AdminBackend& backend, const Request& request) {
+json set_weight(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
   const SetWeightCommand command{parse_integer("id", body.at("id")), body.at("weight")};
   return run_admin_command(backend, request, command).rebalance;
 }
 
-json wait_until_balanced(AdminBackend& backend, const Request& request) {
+json wait_until_balanced(AdminBackend& backend, const HttpRequest& request) {
   const WaitUntilBalancedCommand command{parse_card_ids(parse_body(request))};
   return run_admin_command(backend, request, command).rebalance;
 }
 
-json allocate_card_ids(AdminBackend& backend, const Request& request) {
+json allocate_card_ids(AdminBackend& backend, const HttpRequest& request) {
   const std::optional<CardId> first_id = backend.allocate_card_ids(
       parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount));
   if (!first_id) throw HttpError(kHttpUnavailable, "this controller is not the leader");
   return {{"first_id", *first_id}};
 }
 
-json get_bootstrap_files(AdminBackend& backend, const Request& /*request*/) {
+json get_bootstrap_files(AdminBackend& backend, const HttpRequest& /*request*/) {
   const BootstrapFiles& files = backend.get_bootstrap_files();
   json content = {{"config", files.config_text}};
   if (files.policy_text) content["policy"] = *files.policy_text;
@@ -183,12 +182,13 @@ json get_bootstrap_files(AdminBackend& backend, const Request& /*request*/) {
 
 }  // namespace
 
-void set_json_content(httplib::Response& response, const json& content) {
-  response.set_content(content.dump(-1, ' ', false, json::error_handler_t::replace) + "\n",
-                       "application/json");
+HttpResponse make_json_response(const json& content) {
+  return {.headers = {{"Content-Type", "application/json"}},
+          .body = content.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
 }
 
-AdminResult run_admin_command(AdminBackend& backend, const Request& request, AdminCommand command) {
+AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
+                              AdminCommand command) {
   const Duration timeout = get_timeout(request);
   std::optional<AdminResult> result = backend.run_command(std::move(command), timeout);
   if (!result) {
@@ -202,32 +202,32 @@ AdminResult run_admin_command(AdminBackend& backend, const Request& request, Adm
   return std::move(*result);
 }
 
-void add_admin_routes(httplib::Server& server, AdminBackend& backend) {
+void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   using Mode = RemoveCardsCommand::Mode;
-  const auto make_handler = [&backend](json (*handle)(AdminBackend&, const Request&)) {
-    return [&backend, handle](const Request& request, httplib::Response& response) {
-      set_json_content(response, handle(backend, request));
+  const auto make_handler = [&backend](json (*handle)(AdminBackend&, const HttpRequest&)) {
+    return [&backend, handle](const HttpRequest& request) {
+      return make_json_response(handle(backend, request));
     };
   };
-  server.Get("/v1/leader", make_handler(get_leadership));
-  server.Get("/v1/status", make_handler(get_status));
-  server.Get("/v1/members", make_handler(get_members));
-  server.Get("/v1/bootstrap", make_handler(get_bootstrap_files));
-  server.Get("/v1/policy", make_handler(get_policy));
-  server.Post("/v1/policy", make_handler(load_policy));
-  server.Get("/v1/settings", make_handler(get_settings));
-  server.Post("/v1/settings", make_handler(set_settings<false>));
-  server.Post("/v1/settings/raise", make_handler(set_settings<true>));
-  server.Post("/v1/bridges/report", make_handler(store_bridge_report));
-  server.Post("/v1/bridges/remove", make_handler(remove_bridge_report));
-  server.Post("/v1/cards/allocate", make_handler(allocate_card_ids));
-  server.Post("/v1/cards/wait", make_handler(wait_until_balanced));
-  server.Post("/v1/cards/remove", make_handler(remove_cards<Mode::kRemove>));
-  server.Post("/v1/cards/force-remove", make_handler(remove_cards<Mode::kForce>));
-  server.Post("/v1/cards/drain", make_handler(remove_cards<Mode::kDrain>));
-  server.Post("/v1/cards/prepare-restart", make_handler(remove_cards<Mode::kRestart>));
-  server.Post("/v1/cards/resume", make_handler(resume_cards));
-  server.Post("/v1/cards/weight", make_handler(set_weight));
+  routes["GET /v1/leader"] = make_handler(get_leadership);
+  routes["GET /v1/status"] = make_handler(get_status);
+  routes["GET /v1/members"] = make_handler(get_members);
+  routes["GET /v1/bootstrap"] = make_handler(get_bootstrap_files);
+  routes["GET /v1/policy"] = make_handler(get_policy);
+  routes["POST /v1/policy"] = make_handler(load_policy);
+  routes["GET /v1/settings"] = make_handler(get_settings);
+  routes["POST /v1/settings"] = make_handler(set_settings<false>);
+  routes["POST /v1/settings/raise"] = make_handler(set_settings<true>);
+  routes["POST /v1/bridges/report"] = make_handler(store_bridge_report);
+  routes["POST /v1/bridges/remove"] = make_handler(remove_bridge_report);
+  routes["POST /v1/cards/allocate"] = make_handler(allocate_card_ids);
+  routes["POST /v1/cards/wait"] = make_handler(wait_until_balanced);
+  routes["POST /v1/cards/remove"] = make_handler(remove_cards<Mode::kRemove>);
+  routes["POST /v1/cards/force-remove"] = make_handler(remove_cards<Mode::kForce>);
+  routes["POST /v1/cards/drain"] = make_handler(remove_cards<Mode::kDrain>);
+  routes["POST /v1/cards/prepare-restart"] = make_handler(remove_cards<Mode::kRestart>);
+  routes["POST /v1/cards/resume"] = make_handler(resume_cards);
+  routes["POST /v1/cards/weight"] = make_handler(set_weight);
 }
 
 }  // namespace flowring

@@ -1,30 +1,16 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
-#include <memory>
 
 #include "admin/admin_backend.h"
-#include "transport/cluster_key.h"
-
-namespace httplib {
-class Server;
-}
+#include "admin/http_server.h"
 
 namespace flowring {
 
-/// Serves the admin API on its own threads until it is destroyed. Every request needs the bearer
-/// token. Off loopback it uses TLS, with certificates that it writes to `tls_directory`.
-class AdminServer {
- public:
-  /// `backend` must outlive the server. Throws std::runtime_error if the TCP port is in use.
-  AdminServer(const NodeAddress& address, const ClusterKey& key,
-              const std::filesystem::path& tls_directory, AdminBackend& backend);
-  ~AdminServer();
-
- private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<void> listener_;
-};
+/// Serves the admin API, the metrics and the dashboard until the result is destroyed. Off loopback
+/// it uses TLS, with certificates that it writes to `tls_directory`. `backend` must outlive the
+/// result. Throws std::runtime_error if the TCP port is in use.
+HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
+                              const std::filesystem::path& tls_directory, AdminBackend& backend);
 
 }  // namespace flowring

@@ -85,12 +85,31 @@ void write_certificate(const std::filesystem::path& path, const Certificate& cer
   write_pem_file(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
+/// Returns whether `path` holds a certificate for `key`.
+bool has_certificate(const std::filesystem::path& path, const PrivateKey& key) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  const Certificate certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  const bool is_match = certificate && X509_check_private_key(certificate.get(), key.get()) == 1;
+  ERR_clear_error();
+  return is_match;
+}
+
 }  // namespace
 
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files) {
   const PrivateKey authority_key = derive_private_key(key, "tls authority");
   const PrivateKey host_key = derive_private_key(key, "tls host " + ip_address);
+  // A controller must also restart on a full disk. The host's certificate is written last.
+  if (has_certificate(files.authority, authority_key) &&
+      has_certificate(files.certificate, host_key) && std::filesystem::exists(files.private_key)) {
+    return;
+  }
   std::filesystem::create_directories(files.authority.parent_path());
+  std::filesystem::remove(files.certificate);
+  write_pem_file(files.private_key, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, host_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
   write_certificate(files.authority,
                     issue_certificate(kAuthorityName, authority_key.get(), authority_key.get(),
                                       {{NID_basic_constraints, "critical,CA:TRUE"},
@@ -99,9 +118,6 @@ void write_tls_files(const ClusterKey& key, const std::string& ip_address, const
                     issue_certificate("Flowring host", host_key.get(), authority_key.get(),
                                       {{NID_ext_key_usage, "serverAuth,clientAuth"},
                                        {NID_subject_alt_name, "IP:" + ip_address}}));
-  write_pem_file(files.private_key, [&](BIO* output) {
-    return PEM_write_bio_PrivateKey(output, host_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
 }
 
 bool is_loopback_address(const std::string& ip_address) {

@@ -20,8 +20,9 @@ struct TlsFiles {
 };
 
 /// Writes the cluster's certificate authority, and a server and client certificate for
-/// `ip_address`. The authority's private key is derived from `key`, so hosts that share the cluster
-/// key trust each other without exchanging certificates. Throws std::runtime_error.
+/// `ip_address`, unless the files have them. The authority's private key is derived from `key`, so
+/// hosts that share the cluster key trust each other without exchanging certificates. Throws
+/// std::runtime_error.
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files);
 
 /// Returns whether the numeric `ip_address` is a loopback address, where HTTP needs no TLS.

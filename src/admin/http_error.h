@@ -9,6 +9,7 @@ enum HttpStatus : int {
   kHttpOk = 200,
   kHttpBadRequest = 400,
   kHttpUnauthorized = 401,
+  kHttpNotFound = 404,
   kHttpConflict = 409,  ///< The controller refused the command.
   kHttpInternalError = 500,
   kHttpUnavailable = 503,  ///< This controller does not lead, or is stopping.

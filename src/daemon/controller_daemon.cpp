@@ -63,7 +63,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   void run_until_stopped() {
     const std::filesystem::path data_directory = config_.controller.data_directory;
-    const AdminServer server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
+    const HttpServer server =
+        start_admin_server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
     try {
       runtime_.run_polling_loop(controller_, [this] {
         run_polling_tasks();

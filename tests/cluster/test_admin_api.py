@@ -1,7 +1,11 @@
 """Authentication and input validation of the HTTP API and of etcd."""
 
+import contextlib
+import gzip
 import http.client
 import json
+import os
+import socket
 import ssl
 import subprocess
 import sys
@@ -72,6 +76,40 @@ def test_malformed_requests_are_rejected(cluster):
         status, content = call_controller(cluster, "POST", path, body, token)
         assert status == expected_status and content["error"], (path, content)
     assert len(cluster.get_status()["service_cards"]) == 4
+
+
+@pytest.mark.parametrize("request_start", [
+    b"", b"GET /v1/status HTTP/1.1\r\nX-Padding: a",
+    b"POST /v1/policy HTTP/1.1\r\nContent-Length: 1000\r\n\r\na"])
+def test_slow_clients_without_a_token_block_no_command(cluster, request_start):
+    controller = cluster.get_leader()
+    token = cluster.run("key", "token").stdout.strip()
+    upload = http.client.HTTPConnection(cluster.get_controller_endpoint())
+    upload.request("POST", "/v1/settings", headers={
+        "Authorization": f"Bearer {token}", "Content-Length": 2, "Expect": "100-continue"})
+    assert upload.sock.recv(100).startswith(b"HTTP/1.1 100")
+    with contextlib.ExitStack() as connections:
+        for _ in range(900):
+            connection = socket.create_connection(("127.0.0.1", controller["port"]))
+            connections.enter_context(connection).sendall(request_start)
+        cluster.run("settings", "set", "dns_timeout_ms=12000")
+        assert len(os.listdir(f"/proc/{controller['pid']}/fd")) < 700
+        upload.send(b"{}")
+        assert upload.getresponse().status == 200
+
+
+def test_server_compresses_and_reports_unknown_routes_and_oversized_bodies(cluster):
+    authorization = {"Authorization": "Bearer " + cluster.run("key", "token").stdout.strip()}
+
+    def get_response(method, path, headers):
+        connection = http.client.HTTPConnection(cluster.get_controller_endpoint())
+        connection.request(method, path, headers=authorization | headers)
+        return connection.getresponse()
+
+    response = get_response("GET", "/metrics", {"Accept-Encoding": "br, gzip;q=0.5"})
+    assert b"flowring_store_available 1" in gzip.decompress(response.read())
+    assert get_response("GET", "/v1/missing", {}).status == 404
+    assert get_response("POST", "/v1/policy", {"Content-Length": 1 << 40}).status == 413
 
 
 def test_etcd_needs_a_certificate_of_its_cluster(start_cluster):

@@ -12,9 +12,6 @@
 namespace flowring {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
-
 constexpr const char* kMetricsPath = "/metrics";
 constexpr const char* kDashboardDataPath = "/dashboard/data";
 
@@ -34,7 +31,7 @@ class SampleCollector {
   explicit SampleCollector(AdminBackend& backend) : backend_(backend) {}
 
   /// Polls every card. Returns nothing if this controller does not lead.
-  std::optional<ClusterSample> collect_sample(const Request& request) {
+  std::optional<ClusterSample> collect_sample(const HttpRequest& request) {
     std::optional<ClusterSample> sample;
     VersionedPolicy policy;
     backend_.read_controller([&](const Controller& controller) {
@@ -69,33 +66,23 @@ class SampleCollector {
   std::shared_ptr<const std::vector<RuleDescription>> cached_rules_;
 };
 
-/// The library prefers Brotli, at its slowest quality, to gzip. It leaves a content provider of
-/// known length uncompressed.
-void send_large_content(const Request& request, Response& response, const std::string& content,
-                        const char* content_type) {
-  response.set_header("Cache-Control", "no-store");
-  if (request.get_header_value("Accept-Encoding").find("br") == std::string::npos) {
-    response.set_content(content, content_type);
-    return;
-  }
-  response.set_content_provider(
-      content.size(), content_type,
-      [content](std::size_t offset, std::size_t length, httplib::DataSink& sink) {
-        return offset + length <= content.size() && sink.write(content.data() + offset, length);
-      });
+HttpResponse make_sample_response(std::string content, const char* content_type) {
+  return {.headers = {{"Content-Type", content_type}, {"Cache-Control", "no-store"}},
+          .body = std::move(content)};
 }
 
-void send_static_file(const StaticFile& file, Response& response) {
-  response.set_header("Content-Security-Policy",
-                      "default-src 'self'; base-uri 'none'; frame-ancestors 'none'");
-  response.set_header("X-Content-Type-Options", "nosniff");
-  response.set_header("Cache-Control", "no-cache");
-  response.set_content(file.content, file.content_type);
+HttpResponse make_file_response(const StaticFile& file) {
+  return {.headers = {{"Content-Type", file.content_type},
+                      {"Content-Security-Policy",
+                       "default-src 'self'; base-uri 'none'; frame-ancestors 'none'"},
+                      {"X-Content-Type-Options", "nosniff"},
+                      {"Cache-Control", "no-cache"}},
+          .body = file.content};
 }
 
 }  // namespace
 
-AccessLevel get_required_access_level(const Request& request) {
+AccessLevel get_required_access_level(const HttpRequest& request) {
   if (request.method != "GET") return AccessLevel::kAdmin;
   if (request.path == kMetricsPath || request.path == kDashboardDataPath) {
     return AccessLevel::kMonitoring;
@@ -106,21 +93,22 @@ AccessLevel get_required_access_level(const Request& request) {
   return is_static ? AccessLevel::kPublic : AccessLevel::kAdmin;
 }
 
-void add_monitoring_routes(httplib::Server& server, AdminBackend& backend) {
+void add_monitoring_routes(HttpRoutes& routes, AdminBackend& backend) {
   const auto collector = std::make_shared<SampleCollector>(backend);
-  server.Get(kMetricsPath, [collector](const Request& request, Response& response) {
-    send_large_content(request, response, format_metrics(collector->collect_sample(request)),
-                       "text/plain; version=0.0.4; charset=utf-8");
-  });
-  server.Get(kDashboardDataPath, [collector](const Request& request, Response& response) {
+  const std::string method = "GET ";
+  routes[method + kMetricsPath] = [collector](const HttpRequest& request) {
+    return make_sample_response(format_metrics(collector->collect_sample(request)),
+                                "text/plain; version=0.0.4; charset=utf-8");
+  };
+  routes[method + kDashboardDataPath] = [collector](const HttpRequest& request) {
     const std::optional<ClusterSample> sample = collector->collect_sample(request);
     if (!sample) throw HttpError(kHttpUnavailable, "this controller is not the leader");
-    send_large_content(request, response, format_dashboard_json(*sample), "application/json");
-  });
+    return make_sample_response(format_dashboard_json(*sample), "application/json");
+  };
   for (const StaticFile& file : kStaticFiles) {
-    server.Get(file.path, [&file](const Request& /*request*/, Response& response) {
-      send_static_file(file, response);
-    });
+    routes[method + file.path] = [&file](const HttpRequest& /*request*/) {
+      return make_file_response(file);
+    };
   }
 }
 

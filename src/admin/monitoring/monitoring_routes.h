@@ -1,8 +1,7 @@
 #pragma once
 
-#include <httplib.h>
-
 #include "admin/admin_backend.h"
+#include "admin/http_message.h"
 
 namespace flowring {
 
@@ -10,9 +9,9 @@ namespace flowring {
 enum class AccessLevel : std::uint8_t { kPublic, kMonitoring, kAdmin };
 
 /// Only the dashboard's static files, which hold no cluster data, are public.
-AccessLevel get_required_access_level(const httplib::Request& request);
+AccessLevel get_required_access_level(const HttpRequest& request);
 
-/// Adds /metrics and the dashboard. `backend` must outlive `server`.
-void add_monitoring_routes(httplib::Server& server, AdminBackend& backend);
+/// Adds /metrics and the dashboard. `backend` must outlive `routes`.
+void add_monitoring_routes(HttpRoutes& routes, AdminBackend& backend);
 
 }  // namespace flowring

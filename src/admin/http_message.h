@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "admin/http_error.h"
+
+namespace flowring {
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  /// Of the query, decoded.
+  std::map<std::string, std::string> parameters;
+  std::string authorization;
+  std::string body;
+
+  std::string get_parameter(const std::string& name, const std::string& default_value = {}) const {
+    return parameters.contains(name) ? parameters.at(name) : default_value;
+  }
+};
+
+struct HttpResponse {
+  int status = kHttpOk;
+  std::map<std::string, std::string> headers;
+  std::string body;
+};
+
+/// Handlers by method and path, such as "GET /v1/status". A handler reports an error by throwing.
+using HttpRoutes = std::map<std::string, std::function<HttpResponse(const HttpRequest&)>>;
+
+}  // namespace flowring

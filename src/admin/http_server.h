@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "admin/certificates.h"
+#include "admin/http_message.h"
+#include "wire/node.h"
+
+namespace flowring {
+
+struct HttpServerConfig {
+  NodeAddress address;
+  /// Plain HTTP without them.
+  std::optional<TlsFiles> tls_files;
+  std::size_t max_body_bytes = 0;
+  /// Gets the request before its body is read. It must not block or throw.
+  std::function<bool(const HttpRequest&)> is_trusted;
+  /// Must not throw. It may block for a trusted request. Any other request has no body.
+  std::function<HttpResponse(const HttpRequest&)> handle_request;
+};
+
+/// Serves one request per connection until it is destroyed. One thread does all I/O, so a slow
+/// client occupies no thread, and clients that are not trusted share a bounded number of
+/// connections.
+class HttpServer {
+ public:
+  /// Throws std::runtime_error if it cannot listen.
+  explicit HttpServer(HttpServerConfig config);
+  /// Waits for the running handlers.
+  ~HttpServer();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace flowring
