@@ -41,6 +41,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--packets", type=int, default=50_000_000)
     parser.add_argument("--concurrent-connections", type=int, default=10_000)
+    parser.add_argument("--hot-connections", type=int, default=0,
+                        help="long connections that share --hot-fraction of the packets")
+    parser.add_argument("--hot-fraction", type=float, default=0.5)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     random.seed(arguments.seed)
@@ -48,9 +51,11 @@ def main() -> None:
     output = sys.stdout.buffer
     output.write(struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 65535, 1))
     for _ in range(arguments.packets):
-        index = int(random.random() * len(connections))
+        is_hot = arguments.hot_connections > 0 and random.random() < arguments.hot_fraction
+        index = int(random.random() * (arguments.hot_connections if is_hot else len(connections)))
         while (record := next(connections[index], None)) is None:
-            connections[index] = build_connection(6 + int(random.expovariate(1 / 144)))
+            mean_length = 1_000_000 if index < arguments.hot_connections else 144
+            connections[index] = build_connection(6 + int(random.expovariate(1 / mean_length)))
         output.write(record)
 
 

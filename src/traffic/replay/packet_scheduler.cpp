@@ -3,12 +3,16 @@
 #include <immintrin.h>
 
 #include <bit>
+#include <tuple>
 #include <utility>
 
 #include "packet/ip_protocol.h"
 
 namespace flowring {
 namespace {
+
+/// The first run of a UDP flow may be denied, the second creates the record, and the third replies.
+constexpr std::uint8_t kOrderedRunCount = 3;
 
 template <typename Address>
 std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
@@ -18,6 +22,29 @@ std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
     hash = _mm_crc32_u32(hash, word);
   }
   return hash;
+}
+
+/// Returns true if both are unfragmented data packets of one connection.
+template <typename Address>
+bool is_data_pair(const ParsedPacket& left_packet, const ParsedPacket& right_packet) {
+  const auto find_data = [](const ParsedPacket& packet) {
+    const auto* steps = std::get_if<PacketSteps<Address>>(&packet);
+    return steps != nullptr && steps->get_descriptor().kind == PacketKind::kData &&
+                   !steps->is_fragment()
+               ? &steps->get_descriptor()
+               : nullptr;
+  };
+  const Descriptor<Address>* left = find_data(left_packet);
+  const Descriptor<Address>* right = find_data(right_packet);
+  if (left == nullptr || right == nullptr || left->protocol != right->protocol) {
+    return false;
+  }
+  const auto endpoints = std::tie(left->source_port, left->destination_port, left->source_address,
+                                  left->destination_address);
+  return endpoints == std::tie(right->source_port, right->destination_port, right->source_address,
+                               right->destination_address) ||
+         endpoints == std::tie(right->destination_port, right->source_port,
+                               right->destination_address, right->source_address);
 }
 
 }  // namespace
@@ -103,13 +130,29 @@ void PacketScheduler::complete_packet(SlotIndex slot_index) {
 void PacketScheduler::release_packets(Queue& queue) {
   while (queue.waiting_list.head != kNoSlot) {
     Slot& slot = slots_[queue.waiting_list.head];
-    if (slot.is_blocked || (queue.active_count > 0 && (queue.is_reversed != slot.is_reversed ||
-                                                       queue.is_exclusive || slot.is_exclusive))) {
+    const bool is_direction_change = queue.is_reversed != slot.is_reversed;
+    const bool can_overtake =
+        queue.active_count > 0 && (is_direction_change || queue.is_exclusive || slot.is_exclusive);
+    if (slot.is_blocked || (can_overtake && queue.direction_change_count < kOrderedRunCount)) {
       return;
     }
+    const bool precedes_data =
+        slot.next_slot != kNoSlot &&
+        (is_data_pair<Ipv4Address>(slot.packet, slots_[slot.next_slot].packet) ||
+         is_data_pair<Ipv6Address>(slot.packet, slots_[slot.next_slot].packet));
+    if (can_overtake && !precedes_data) {
+      return;
+    }
+    if (!precedes_data) {
+      queue.direction_change_count = 0;
+    } else if (queue.direction_change_count < kOrderedRunCount && queue.is_in_data_sequence &&
+               is_direction_change) {
+      ++queue.direction_change_count;
+    }
     slot.is_released = true;
+    queue.is_in_data_sequence = precedes_data;
     queue.is_reversed = slot.is_reversed;
-    queue.is_exclusive = slot.is_exclusive;
+    queue.is_exclusive = slot.is_exclusive || can_overtake;
     ++queue.active_count;
     ++active_count_;
     push_slot(ready_list_, pop_slot(queue.waiting_list));

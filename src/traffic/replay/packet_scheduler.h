@@ -18,6 +18,11 @@ namespace flowring {
 /// client keeps the order of packets that share an ingress, so a queue releases a whole run of
 /// packets of one direction, and the next run once all of them have their verdicts.
 ///
+/// That costs a round trip for each change of direction, so a busy connection falls behind. But
+/// once data has travelled both ways, further data packets leave a record's state as it is, and
+/// their order matters only within a direction. The queue then releases them together, except the
+/// last: an RST is judged by the direction of the packet before it.
+///
 /// A fragment is released only after every earlier packet of the capture. The client then gets the
 /// fragments of a datagram in order and together, however long the queue of its connection is.
 class PacketScheduler {
@@ -85,9 +90,14 @@ class PacketScheduler {
   struct Queue {
     SlotList waiting_list;
     std::uint32_t active_count = 0;
-    /// Both describe the active packets.
+    /// The direction of the last released packet.
     bool is_reversed = false;
+    /// The active packets are an exclusive one, or have both directions.
     bool is_exclusive = false;
+    /// Among the consecutive data packets of one connection that end with the next packet.
+    std::uint8_t direction_change_count = 0;
+    /// The last released packet is one of those.
+    bool is_in_data_sequence = false;
   };
 
   struct DelayedPacket {

@@ -38,7 +38,8 @@ class PacketSchedulerTest : public testing::Test {
     std::array<std::deque<PacketScheduler::SlotIndex>, 3> ingress_queues;
     std::size_t read_count = 0;
     for (std::size_t decided_count = 0; decided_count < packets_.size();) {
-      for (int count = 0; count < 2 && read_count < packets_.size(); ++count, ++read_count) {
+      for (int count = random_() % 8 == 0 ? 16 : 0; count > 0 && read_count < packets_.size();
+           --count, ++read_count) {
         scheduler_.stage_packet(packets_[read_count], read_count);
       }
       scheduler_.enqueue_staged_packets();
@@ -62,6 +63,15 @@ class PacketSchedulerTest : public testing::Test {
     return verdicts;
   }
 
+  void expect_sequential_verdicts() {
+    MapTracker tracker = make_tracker();
+    std::vector<Verdict> expected_verdicts;
+    for (const Ipv4PacketSteps& steps : packets_) {
+      expected_verdicts.push_back(decide_steps(tracker, steps));
+    }
+    EXPECT_EQ(replay_packets(), expected_verdicts);
+  }
+
   std::vector<Ipv4PacketSteps> packets_;
   PacketScheduler scheduler_;
   std::vector<std::uint64_t> submission_order_;
@@ -83,12 +93,35 @@ TEST_F(PacketSchedulerTest, parallel_replay_equals_sequential_replay) {
       append_packet({6, 2, 1}, make_tcp_segment(443, port, flags));
     }
   }
-  MapTracker tracker = make_tracker();
-  std::vector<Verdict> expected_verdicts;
-  for (const Ipv4PacketSteps& steps : packets_) {
-    expected_verdicts.push_back(decide_steps(tracker, steps));
+  expect_sequential_verdicts();
+  EXPECT_GT(max_active_count_, 100);
+}
+
+TEST_F(PacketSchedulerTest, busy_connection_sends_both_directions_at_once_with_the_same_verdicts) {
+  constexpr std::array<std::uint8_t, 5> kControlFlags = {0x02, 0x12, 0x11, 0x04, 0x04};
+  for (std::uint16_t port = 1000; port < 4000; ++port) {
+    const std::uint8_t protocol = port % 4 == 0 ? 17 : 6;
+    for (std::size_t index = 0; index < 60; ++index) {
+      const bool is_handshake = index < 2 && port % 4 > 1;
+      const bool is_reply = (is_handshake ? index : random_() % 2) != 0;
+      const std::size_t flags_index = is_handshake ? index : random_() % 100;
+      const std::uint8_t flags = flags_index < 5 ? kControlFlags.at(flags_index) : 0x10;
+      // Also a valid UDP header. An RST is slightly ahead of the acknowledgements.
+      Bytes segment = make_tcp_segment(is_reply ? 443 : port, is_reply ? port : 443, flags);
+      segment[5] = 20;
+      segment[9] = 19;
+      append_packet(is_reply ? IpFields{protocol, 2, 1} : IpFields{protocol, 1, 2}, segment);
+    }
   }
-  EXPECT_EQ(replay_packets(), expected_verdicts);
+  expect_sequential_verdicts();
+
+  packets_.clear();
+  max_active_count_ = 0;
+  for (int count = 0; count < 500; ++count) {
+    append_packet({17, 1, 2}, make_udp_header(1, 443));
+    append_packet({17, 2, 1}, make_udp_header(443, 1));
+  }
+  expect_sequential_verdicts();
   EXPECT_GT(max_active_count_, 100);
 }
 
