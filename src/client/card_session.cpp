@@ -27,7 +27,7 @@ bool CardSession::send_hello() {
 
 [[gnu::flatten]] std::size_t CardSession::send_batches(std::span<const std::uint32_t> batch_indexes,
                                                        std::span<PacketBatch> batches,
-                                                       TimePoint now) {
+                                                       Duration polling_time, TimePoint now) {
   std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
   const std::int64_t deadline_ns =
@@ -47,6 +47,7 @@ bool CardSession::send_hello() {
                        .device_path_id = *device_path_id,
                        .batch_id = batch_indexes[index]};
     headers_[index].header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
+    headers_[index].set_queueing_delay(polling_time - batch.submission_time);
   }
   const auto get_part = [&](std::size_t part_index) {
     const std::size_t index = part_index / 2;
@@ -84,7 +85,7 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
   // A card that is heard but does not hear this client acknowledges nothing, and counts as silent.
   if (header.next_batch_sequence != state_.acknowledged_sequence ||
       header.next_batch_sequence == state_.next_batch_sequence) {
-    state_.silent_tick_count = 0;
+    state_.liveness.record_progress();
     state_.silent_time = {};
   }
   state_.acknowledged_sequence = header.next_batch_sequence;
@@ -93,12 +94,14 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
 }
 
 void CardSession::process_tick(Duration elapsed) {
-  state_.opening_tick_count += is_open() || is_unresponsive() ? 0 : 1;
+  if (!is_open() && !is_unresponsive()) {
+    state_.opening_liveness.record_silent_tick();
+  }
   if (std::exchange(state_.is_blocked, false) || has_batches()) {
-    ++state_.silent_tick_count;
+    state_.liveness.record_silent_tick();
     state_.silent_time += elapsed;
   } else if (!is_overdue()) {
-    state_.silent_tick_count = 0;
+    state_.liveness.record_progress();
     state_.silent_time = {};
   }
   state_.deadline_extension -= std::min(state_.deadline_extension, elapsed / 16);

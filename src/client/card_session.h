@@ -3,8 +3,8 @@
 #include "client/packet_batch.h"
 #include "wire/client_messages.h"
 #include "wire/peer_clock.h"
+#include "wire/peer_liveness.h"
 #include "wire/session_fences.h"
-#include "wire/silence_timer.h"
 
 namespace flowring {
 
@@ -23,11 +23,9 @@ class CardSession {
   bool is_open() const { return state_.phase == Phase::kOpen; }
   bool has_exited() const { return state_.phase == Phase::kExited; }
   /// The card owes verdicts and has made no progress for a suspicion timeout.
-  bool is_overdue() const { return SilenceTimer::is_overdue(state_.silent_tick_count); }
+  bool is_overdue() const { return state_.liveness.is_overdue(); }
   /// The card has not answered a new session for a suspicion timeout.
-  bool is_unresponsive() const {
-    return !is_open() && SilenceTimer::is_overdue(state_.opening_tick_count);
-  }
+  bool is_unresponsive() const { return !is_open() && state_.opening_liveness.is_overdue(); }
   bool is_usable() const { return is_open() && !is_overdue(); }
   bool has_batches() const { return state_.batch_count != 0; }
   Duration get_silent_time() const { return state_.silent_time; }
@@ -50,8 +48,9 @@ class CardSession {
 
   /// Sends the first few of `batch_indexes` in one message. Returns their count, or 0 if the sink
   /// refused it or the first batch's device path has no id. A batch's index is its id.
+  /// `polling_time` is on the clock of their submission.
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,
-                           std::span<PacketBatch> batches, TimePoint now);
+                           std::span<PacketBatch> batches, Duration polling_time, TimePoint now);
 
   /// Notes that a sent batch got its last verdict, or was rejected.
   void end_batch() { --state_.batch_count; }
@@ -75,8 +74,8 @@ class CardSession {
     std::uint32_t next_batch_sequence = 0;
     std::uint32_t acknowledged_sequence = 0;
     std::uint32_t batch_count = 0;
-    std::uint32_t silent_tick_count = 0;
-    std::uint32_t opening_tick_count = 0;
+    PeerLiveness liveness{};
+    PeerLiveness opening_liveness{};
     Duration silent_time{};
     /// Grows with each rejection, so that a slow link still makes progress.
     Duration deadline_extension{};

@@ -184,7 +184,8 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
   while (!ingress.queued_batches.is_empty()) {
     const std::span batch_indexes = ingress.queued_batches.get_values();
     const std::size_t sent_count =
-        can_send ? session->send_batches(batch_indexes, pool_.get_batches(), now) : 0;
+        can_send ? session->send_batches(batch_indexes, pool_.get_batches(), polling_time_, now)
+                 : 0;
     if (sent_count == 0) {
       return false;
     }

@@ -1,11 +1,18 @@
 #include "cluster/member.h"
 
+#include <algorithm>
 #include <cmath>
 #include <stdexcept>
 
 #include <fmt/core.h>
 
 namespace flowring {
+
+std::size_t count_reachable_service_cards(std::span<const Member> members) {
+  return std::ranges::count_if(members, [](const Member& member) {
+    return member.role == MemberRole::kServiceCard && member.is_reachable();
+  });
+}
 
 void check_weight(double weight) {
   constexpr double kMinWeight = 0.001;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -45,6 +46,8 @@ struct Member {
 
   bool operator==(const Member&) const = default;
 };
+
+std::size_t count_reachable_service_cards(std::span<const Member> members);
 
 /// Throws std::invalid_argument unless `weight` is in the supported range.
 void check_weight(double weight);

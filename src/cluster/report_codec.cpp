@@ -60,7 +60,6 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   if (!statistics.is_detailed) {
     return message;
   }
-  message.mutable_slow_peers()->Add(statistics.slow_peers.begin(), statistics.slow_peers.end());
   message.set_cpu_seconds(statistics.cpu_seconds);
   message.set_resident_bytes(statistics.resident_bytes);
   *message.mutable_counters() = encode_named_counts(statistics.counters);
@@ -96,7 +95,6 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
     statistics.hottest_partitions.push_back(
         {load.partition(), load.packets_per_second(), load.connection()});
   }
-  statistics.slow_peers.assign(message.slow_peers().begin(), message.slow_peers().end());
   statistics.cpu_seconds = message.cpu_seconds();
   statistics.resident_bytes = message.resident_bytes();
   statistics.counters = decode_named_counts(message.counters());

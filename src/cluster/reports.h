@@ -51,8 +51,6 @@ struct PartitionLoad {
   std::string connection = {};
 };
 
-inline constexpr Duration kSlowLinkDelay = std::chrono::milliseconds(50);
-
 /// An interface card's report that packets wait `slow_delay` for `node`, which may be itself.
 struct Backlog {
   NodeId node = kNoNode;
@@ -98,8 +96,6 @@ struct CardStatistics {
   std::map<Verdict, std::uint64_t> verdict_counts;
   /// The verdict latency of an interface card, or the replication lag of a service card.
   DurationHistogram latency;
-  /// The service cards for which an interface card's packets keep waiting over kSlowLinkDelay.
-  std::vector<NodeId> slow_peers;
   /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().
   std::vector<std::uint64_t> rule_hit_counts;
 };

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/inspection_messages.h"
-#include "wire/silence_timer.h"
+#include "wire/peer_liveness.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -13,15 +13,17 @@ namespace flowring {
 /// Detects a lack of progress. A stall of this process, such as a blocked write, does not count.
 class ProgressTimer {
  public:
-  void record_progress() { silent_tick_count_ = 0; }
+  void record_progress() { liveness_.record_progress(); }
   bool has_expired(TimePoint now, Duration timeout) {
-    silent_tick_count_ += timer_.consume_tick(now, timeout) ? 1 : 0;
-    return SilenceTimer::is_overdue(silent_tick_count_);
+    if (timer_.consume_tick(now, timeout)) {
+      liveness_.record_silent_tick();
+    }
+    return liveness_.is_overdue();
   }
 
  private:
   SilenceTimer timer_;
-  std::uint32_t silent_tick_count_ = 0;
+  PeerLiveness liveness_;
 };
 
 /// The base of the state machines that read from service cards. It keeps the list of those cards

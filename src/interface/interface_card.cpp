@@ -93,6 +93,7 @@ bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoi
       return true;
     case MessageType::kClientPackets:
       return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
+        slow_link_monitor_.record_client_batch(batch.count, batch.get_queueing_delay());
         if (batch.device_path_id >= get_state().get_device_paths().size()) [[unlikely]] {
           ++malformed_message_count_;
         } else if (const auto session_index = sessions_.admit_batch(message.sender, batch, now)) {
@@ -137,12 +138,18 @@ void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
 }
 
 TimePoint InterfaceCard::process_timeouts(TimePoint now) {
+  cycle_time_ = now;
   if (silence_timer_.consume_tick(now, get_state().get_settings().suspicion_timeout)) {
     sessions_.process_tick();
     sessions_.close_idle_sessions(now);
     for (const NodeId service_card : router_.process_tick(now)) {
       agent_.report_overdue(service_card, now);
     }
+  }
+  if (now >= slow_link_monitor_.get_next_sample_time()) {
+    const Duration delay = get_state().get_settings().slow_delay;
+    agent_.report_backlogs(slow_link_monitor_.take_sample(
+        router_.list_delayed_cards(now - delay), reachable_service_card_count_, delay, now));
   }
   // The agent can deliver entries and held messages, so it runs before the output is sent.
   const TimePoint next_time = agent_.process_timeouts(now);
@@ -153,9 +160,9 @@ TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   router_.send_requests(now);
   const TimePoint flush_time = router_.flush_verdicts(now);
   sessions_.send_output(now);
-  return sessions_.is_busy()
-             ? std::min({next_time, flush_time, silence_timer_.get_next_tick_time()})
-             : next_time;
+  return sessions_.is_busy() ? std::min({next_time, flush_time, silence_timer_.get_next_tick_time(),
+                                         slow_link_monitor_.get_next_sample_time()})
+                             : next_time;
 }
 
 void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*now*/) {
@@ -165,6 +172,7 @@ void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*n
       state.get_version(), state.get_partition_count(), change.partitions,
       [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
   if (change.has_member_change) {
+    reachable_service_card_count_ = count_reachable_service_cards(state.get_members());
     router_.remove_links([&](NodeId node_id) { return state.find_member(node_id) == nullptr; });
   }
   if (change.has_member_change || change.has_settings_change) {
@@ -174,6 +182,7 @@ void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*n
 
 void InterfaceCard::fill_statistics(CardStatistics& statistics) {
   sessions_.fill_statistics(statistics);
+  statistics.clock_seconds = to_seconds(cycle_time_.time_since_epoch());
   if (statistics.is_detailed) {
     router_.fill_statistics(statistics);
     statistics.counters["malformed_data_messages"] = malformed_message_count_;

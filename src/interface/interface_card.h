@@ -5,6 +5,7 @@
 #include "interface/client_sessions.h"
 #include "packet/flow_hasher.h"
 #include "steering/packet_router.h"
+#include "steering/slow_link_monitor.h"
 #include "wire/silence_timer.h"
 #include "wire/state_machine.h"
 
@@ -51,6 +52,9 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   PacketRouter router_;
   CardListServer card_list_server_;
   SilenceTimer silence_timer_;
+  SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
+  TimePoint cycle_time_;
+  std::size_t reachable_service_card_count_ = 0;
   std::uint64_t malformed_message_count_ = 0;
 };
 

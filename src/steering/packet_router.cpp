@@ -329,23 +329,28 @@ void PacketRouter::fail_packet(PendingPacket packet, bool is_sent) {
 
 std::vector<NodeId> PacketRouter::process_tick(TimePoint now) {
   std::vector<NodeId> overdue_cards;
-  slow_link_monitor_.remove_ended_periods(now);
   has_congestion_ = false;
   for (ServiceLink& link : links_) {
     if (link.process_tick(context_, now)) {
       overdue_cards.push_back(link.get_node_id());
     }
     has_congestion_ |= link.get_congestion() != ServiceLink::Congestion::kNone;
-    if (const auto arrival_time = link.find_unanswered_arrival_time(context_.pool)) {
-      slow_link_monitor_.record_oldest_packet(link.get_node_id(), *arrival_time, now);
-    }
   }
   return overdue_cards;
 }
 
+std::vector<NodeId> PacketRouter::list_delayed_cards(TimePoint arrival_time) {
+  std::vector<NodeId> cards;
+  for (ServiceLink& link : links_) {
+    if (link.find_unanswered_arrival_time(context_.pool).value_or(arrival_time) < arrival_time) {
+      cards.push_back(link.get_node_id());
+    }
+  }
+  return cards;
+}
+
 void PacketRouter::fill_statistics(CardStatistics& statistics) const {
   statistics.latency = verdict_latency_;
-  statistics.slow_peers = slow_link_monitor_.list_slow_peers();
   statistics.counters["redirected_packets"] = redirected_count_;
   statistics.counters["resent_packets"] = resent_count_;
   statistics.gauges["pending_packets"] = get_pending_count();

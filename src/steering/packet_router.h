@@ -7,11 +7,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/assignment.h"
+#include "cluster/reports.h"
 #include "packet/flow_hasher.h"
 #include "steering/client_backlog_detector.h"
 #include "steering/coalescing_limit.h"
 #include "steering/service_link.h"
-#include "steering/slow_link_monitor.h"
 #include "steering/steering_table.h"
 #include "steering/verdict_sink.h"
 
@@ -68,6 +68,8 @@ class PacketRouter {
 
   /// Handles a SilenceTimer tick. Returns the overdue service cards.
   std::vector<NodeId> process_tick(TimePoint now);
+  /// Returns the service cards that have yet to answer or defer a packet older than `arrival_time`.
+  std::vector<NodeId> list_delayed_cards(TimePoint arrival_time);
 
   void send_requests(TimePoint now);
   /// Passes verdicts to a VerdictSink. Returns the latest time for the next call.
@@ -144,7 +146,6 @@ class PacketRouter {
   std::uint64_t redirected_count_ = 0;
   std::uint64_t resent_count_ = 0;
   DurationHistogram verdict_latency_;
-  SlowLinkMonitor slow_link_monitor_;
 };
 
 }  // namespace flowring

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "wire/silence_timer.h"
 
 namespace flowring {
 namespace {
@@ -164,25 +163,27 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
   update_congestion(context, now);
   max_sent_count_ = UINT32_MAX;
   if (get_pending_count() == 0) {
-    silent_tick_count_ = 0;
+    liveness_.record_progress();
     return false;
   }
+  liveness_.record_silent_tick();
   // Deferred replies have no time limit, so an empty batch tests whether the card still answers.
-  if (++silent_tick_count_ > 1 && batch_sizes_.is_empty() && !has_unsent_packets() &&
+  if (liveness_.get_silent_tick_count() > 1 && batch_sizes_.is_empty() && !has_unsent_packets() &&
       send_batch(context, now)) {
-    silent_tick_count_ = 1;
+    liveness_.record_progress();
+    liveness_.record_silent_tick();
   }
-  return SilenceTimer::is_overdue(silent_tick_count_);
+  return liveness_.is_overdue();
 }
 
 void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // The queue of a silent card waits for the failover, which must refuse nothing.
-  if (!has_unsent_packets() || silent_tick_count_ > SilenceTimer::kTicksPerTimeout / 2) {
+  if (!has_unsent_packets() || liveness_.is_overdue(2)) {
     backlog_start_time_ = TimePoint::max();
     congestion_ = Congestion::kNone;
     return;
   }
-  if (silent_tick_count_ != 0) {
+  if (liveness_.get_silent_tick_count() != 0) {
     return;
   }
   if (backlog_start_time_ == TimePoint::max()) {
@@ -207,8 +208,10 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
   // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.
+  // But the failover of a slow card ends its queue before any packet expires.
   if (queueing_delay > max_hold * 3 / 4 ||
-      (queueing_delay > max_hold / 4 && predict_queueing_delay(max_hold, now) > max_hold / 2)) {
+      (draining_duration_ > max_hold * 3 / 4 && queueing_delay > max_hold / 4 &&
+       predict_queueing_delay(max_hold, now) > max_hold / 2)) {
     congestion_ = Congestion::kRefuseAll;
   } else {
     // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long

@@ -9,6 +9,7 @@
 #include "steering/request_pool.h"
 #include "steering/round_trip_estimator.h"
 #include "wire/peer_clock.h"
+#include "wire/peer_liveness.h"
 #include "wire/request_messages.h"
 #include "wire/session_fences.h"
 
@@ -128,7 +129,7 @@ class alignas(64) ServiceLink {
       round_trip_.record_reply(header.batch_id, now);
     }
   }
-  void record_activity() { silent_tick_count_ = 0; }
+  void record_activity() { liveness_.record_progress(); }
 
   /// Handles a SilenceTimer tick. Returns whether the service card is overdue.
   bool process_tick(Context& context, TimePoint now);
@@ -143,7 +144,7 @@ class alignas(64) ServiceLink {
   bool has_unsent_packets() const { return get_unsent_count() != 0; }
   bool is_blocked() const {
     // Whatever a failed card is sent must be withdrawn and sent again during the failover.
-    const std::uint32_t max_count = silent_tick_count_ > 1 ? 0 : max_sent_count_;
+    const std::uint32_t max_count = liveness_.get_silent_tick_count() > 1 ? 0 : max_sent_count_;
     return sent_packets_.get_size() >= max_count && !batch_sizes_.is_empty();
   }
   bool send_batch(Context& context, TimePoint now);
@@ -162,7 +163,7 @@ class alignas(64) ServiceLink {
   /// The size of `sent_packets_` when the sink refused a batch. No attempt is made at this size
   /// until the next tick, because a refused message is assembled in vain.
   std::uint32_t max_sent_count_ = UINT32_MAX;
-  std::uint32_t silent_tick_count_ = 0;
+  PeerLiveness liveness_;
   std::uint16_t fence_number_ = 0;
   /// Replaces `fence_number_` when sending resumes.
   std::uint16_t next_fence_number_ = 0;

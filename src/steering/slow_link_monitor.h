@@ -7,42 +7,33 @@
 
 namespace flowring {
 
-/// Finds the service cards for whose replies packets keep waiting. Not thread-safe.
+/// Derives an interface card's Backlog reports from samples of its packets' waits. Not thread-safe.
 class SlowLinkMonitor {
  public:
-  /// Call periodically for each link whose oldest unanswered packet arrived at `arrival_time`.
-  void record_oldest_packet(NodeId service_card, TimePoint arrival_time, TimePoint now) {
-    if (now - arrival_time > kSlowLinkDelay) {
-      periods_.try_emplace(service_card, Period{now, now}).first->second.end_time = now;
-    }
+  explicit SlowLinkMonitor(NodeId self) : self_(self) {}
+
+  /// Records a batch that has waited `queueing_delay` in its client.
+  void record_client_batch(std::uint32_t packet_count, Duration queueing_delay) {
+    client_packet_count_ += packet_count;
+    client_delay_sum_ += packet_count * queueing_delay;
   }
 
-  /// Ends the periods that had no further delay for a second.
-  void remove_ended_periods(TimePoint now) {
-    std::erase_if(periods_,
-                  [&](const auto& item) { return now - item.second.end_time > kMinDuration; });
-  }
+  TimePoint get_next_sample_time() const { return next_sample_time_; }
 
-  /// Returns the cards whose delays have recurred for over a second, unlike those of a failover.
-  std::vector<NodeId> list_slow_peers() const {
-    std::vector<NodeId> nodes;
-    for (const auto& [node, period] : periods_) {
-      if (period.end_time - period.start_time > kMinDuration) {
-        nodes.push_back(node);
-      }
-    }
-    return nodes;
-  }
+  /// `delayed_nodes` are those of `service_card_count` cards for which a packet has waited
+  /// `slow_delay`. If they are the majority, or if the clients' packets have waited that long on
+  /// average, returns only the backlog of this card.
+  std::vector<Backlog> take_sample(std::vector<NodeId> delayed_nodes,
+                                   std::size_t service_card_count, Duration slow_delay,
+                                   TimePoint now);
 
  private:
-  static constexpr Duration kMinDuration = std::chrono::seconds(1);
-
-  struct Period {
-    TimePoint start_time;
-    TimePoint end_time;
-  };
-
-  std::map<NodeId, Period> periods_;
+  NodeId self_;
+  std::int64_t client_packet_count_ = 0;
+  Duration client_delay_sum_{};
+  TimePoint next_sample_time_ = TimePoint::min();
+  /// Of the backlogs in the last sample.
+  std::map<NodeId, TimePoint> start_times_;
 };
 
 }  // namespace flowring

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -26,6 +27,12 @@ struct ClientHeader {
   /// In `header.flags`: the descriptors are Ipv6Descriptor, not Ipv4Descriptor.
   static constexpr std::uint8_t kIpv6Flag = 1;
   static constexpr std::uint32_t kMaxCount = 64;
+
+  /// How long the batch has waited in the client. It uses a field that batches do not need.
+  Duration get_queueing_delay() const { return std::chrono::milliseconds(header.fence_number); }
+  void set_queueing_delay(Duration delay) {
+    header.fence_number = std::min<std::int64_t>(delay / std::chrono::milliseconds(1), UINT16_MAX);
+  }
 
   MessageHeader header;
   std::uint32_t session_id = 0;

@@ -6,16 +6,11 @@
 
 namespace flowring {
 
-/// Divides the suspicion timeout into ticks, in which its user measures the silence of each peer.
+/// Divides the suspicion timeout into ticks, in which PeerLiveness counts the silence of each peer.
 /// A stall of this process counts as one tick however long it lasts, so it implicates no peer.
 class SilenceTimer {
  public:
   static constexpr std::uint32_t kTicksPerTimeout = 8;
-
-  /// The first tick can follow the start of the silence immediately, so it does not count.
-  static constexpr bool is_overdue(std::uint32_t silent_tick_count) {
-    return silent_tick_count > kTicksPerTimeout;
-  }
 
   /// Returns whether a tick is due, and if so schedules the next one.
   bool consume_tick(TimePoint now, Duration suspicion_timeout) {

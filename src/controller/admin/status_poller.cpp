@@ -5,7 +5,6 @@
 
 #include "cluster/report_codec.h"
 #include "controller/admin/hot_connections.h"
-#include "controller/failure/slow_cards.h"
 
 namespace flowring {
 namespace {
@@ -133,7 +132,6 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.connection_count += member_status.statistics.owned_record_count;
     get_role_list(status, member.role).push_back(std::move(member_status));
   }
-  mark_slow_cards(status);
   status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
   return status;
 }

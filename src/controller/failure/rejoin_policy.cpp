@@ -32,11 +32,7 @@ void RejoinPolicy::raise_stall_allowance(const History& history) {
 
 void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
   std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
-  const std::vector<Member>& members = builder.get_members().get_members();
-  const bool lacks_replica =
-      std::count_if(members.begin(), members.end(), [](const Member& member) {
-        return member.role == MemberRole::kServiceCard && member.is_reachable();
-      }) < 2;
+  const bool lacks_replica = count_reachable_service_cards(builder.get_members().get_members()) < 2;
   has_returned_card_ = false;
   for (const Member& member : state_.get_members()) {
     if (member.state == MemberState::kDead) {

@@ -228,7 +228,7 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
                                           : kDeferredReply;
     }
     // The backlog of a silent replica waits for the failover, which must refuse nothing.
-    if (4 * peer.silence < state_.get_settings().suspicion_timeout) {
+    if (!peer.liveness.is_overdue(4)) {
       occupancy.replica_backlog =
           std::max(occupancy.replica_backlog, peer.sent_create_count - peer.credit.received_count);
     }

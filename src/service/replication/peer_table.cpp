@@ -116,7 +116,7 @@ void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
   if (const auto request_time = std::exchange(peer.lease_request_time, std::nullopt)) {
     peer.lease_expiry = *request_time + peer.lease_request_duration;
     fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;
-    peer.silence = {};
+    peer.liveness.record_progress();
     update_credit(peer, grant.credit);
   }
 }
@@ -131,7 +131,8 @@ void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& head
       replication_lag_.record_duration(peer.replication_lag);
       peer.sampled_write_number = 0;
     }
-    peer.silence = peer.stream_silence = {};
+    peer.liveness.record_progress();
+    peer.stream_liveness.record_progress();
   }
   update_credit(peer, header.credit);
   if (!new_items.empty()) {
@@ -223,39 +224,39 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     send_stream_message({}, 0, 0);
   }
 
-  if (!last_check_time_ && is_reply_awaited(peer)) {
-    last_check_time_ = now;
-  }
+  is_any_reply_awaited_ |= is_reply_awaited(peer);
   return !peer.needs_lease_request && !peer.pending_grant_duration && !peer.needs_acknowledgement &&
          !peer.stream.has_unsent_items();
 }
 
 TimePoint PeerTable::detect_overdue_peers(TimePoint now) {
-  if (!last_check_time_) {
-    return TimePoint::max();
-  }
-  const Duration timeout = agent_.get_state().get_settings().suspicion_timeout;
-  const Duration interval = timeout / 16;
-  if (now < *last_check_time_ + interval) {
-    return *last_check_time_ + interval;
-  }
-  // A longer gap means that this card was stalled, which is no evidence against a peer.
-  const Duration elapsed = std::min(now - *last_check_time_, timeout / 4);
-  const Duration stream_timeout = std::max(timeout, agent_.get_state().get_settings().max_hold / 4);
-  last_check_time_.reset();
-  for (const std::unique_ptr<ServicePeer>& peer : peers_) {
-    if (peer != nullptr && is_reply_awaited(*peer) && !is_dead(*peer)) {
-      last_check_time_ = now;
-      peer->silence += elapsed;
-      peer->stream_silence += peer->stream.is_drained() ? Duration() : elapsed;
-      if (peer->silence >= timeout || peer->stream_silence >= stream_timeout) {
-        agent_.report_overdue(peer->node_id, now);
-      } else if (peer->silence >= timeout / 4) {
-        request_lease(*peer, now);  // A grant shows that the peer is only busy.
+  const Settings& settings = agent_.get_state().get_settings();
+  if (is_any_reply_awaited_ && silence_timer_.consume_tick(now, settings.suspicion_timeout)) {
+    is_any_reply_awaited_ = false;
+    for (const std::unique_ptr<ServicePeer>& peer : peers_) {
+      if (peer != nullptr && is_reply_awaited(*peer) && !is_dead(*peer)) {
+        is_any_reply_awaited_ = true;
+        record_silent_tick(*peer, now);
       }
     }
   }
-  return last_check_time_ ? now + interval : TimePoint::max();
+  return is_any_reply_awaited_ ? silence_timer_.get_next_tick_time() : TimePoint::max();
+}
+
+void PeerTable::record_silent_tick(ServicePeer& peer, TimePoint now) {
+  const Settings& settings = agent_.get_state().get_settings();
+  peer.liveness.record_silent_tick();
+  if (!peer.stream.is_drained()) {
+    peer.stream_liveness.record_silent_tick();
+  }
+  const Duration stream_silence = peer.stream_liveness.get_silent_tick_count() *
+                                  settings.suspicion_timeout / SilenceTimer::kTicksPerTimeout;
+  if (peer.liveness.is_overdue() ||
+      stream_silence > settings.suspicion_timeout + settings.max_stall) {
+    agent_.report_overdue(peer.node_id, now);
+  } else if (peer.liveness.is_overdue(4)) {
+    request_lease(peer, now);  // A grant shows that the peer is only busy.
+  }
 }
 
 bool PeerTable::is_dead(const ServicePeer& peer) const {

@@ -10,6 +10,7 @@
 #include "cluster/member_agent.h"
 #include "service/replication/outbound_stream.h"
 #include "table/table_view.h"
+#include "wire/peer_liveness.h"
 #include "wire/session_fences.h"
 
 namespace flowring {
@@ -35,10 +36,9 @@ struct alignas(64) ServicePeer {
   std::uint32_t sent_create_count = 0;
   std::uint32_t received_create_count = 0;
 
-  /// How long this card has waited for the peer without hearing from it.
-  Duration silence{};
-  /// The same, counting only acknowledgements, which can queue behind the peer's backfills.
-  Duration stream_silence{};
+  PeerLiveness liveness;
+  /// Counts only acknowledgements, which can queue behind the peer's backfills.
+  PeerLiveness stream_liveness;
 
   /// The one write whose replication lag is being measured; 0 for none.
   WriteNumber sampled_write_number = 0;
@@ -157,6 +157,7 @@ class PeerTable {
     }
   }
   bool flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePoint now);
+  void record_silent_tick(ServicePeer& peer, TimePoint now);
   bool is_dead(const ServicePeer& peer) const;
 
   MessageSink& sink_;
@@ -173,8 +174,8 @@ class PeerTable {
   std::uint8_t refusal_state_ = 0;
   Duration min_lease_duration_{};
   TimePoint next_renewal_time_ = TimePoint::min();
-  /// The time of the last overdue check; empty while no reply is awaited.
-  std::optional<TimePoint> last_check_time_;
+  SilenceTimer silence_timer_;
+  bool is_any_reply_awaited_ = false;
   DurationHistogram replication_lag_;
 };
 
