@@ -115,5 +115,27 @@ TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_coun
   EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
 }
 
+class LongLeaseTest : public Scenario {
+ protected:
+  LongLeaseTest() : Scenario(make_long_lease_config()) {}
+
+  static ClusterConfig make_long_lease_config() {
+    ClusterConfig config = make_config();
+    config.settings.lease_duration = 80ms;
+    return config;
+  }
+};
+
+TEST_F(LongLeaseTest, packet_that_an_isolated_owner_accepted_counts_after_a_merge) {
+  open_connection();
+  isolate_with_ingress({&a_});
+  commit_repair(b_, c_);
+  commit_repair(a_, d_);
+  environment_.run_for(50ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  environment_.run_for(cluster_.config.settings.timeouts.tcp_established_ms * 1ms - 20ms);
+  EXPECT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+}
+
 }  // namespace
 }  // namespace flowring::simulation
