@@ -62,8 +62,12 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
   CLI::App* command =
       app.add_subcommand("bridge", "Forward the accepted packets between two Ethernet devices");
   command->footer("Requires CAP_NET_RAW. Prints each device's frame counts on SIGINT or SIGTERM.");
-  command->add_option("DEVICE", arguments->device_names[0], "One device")->required();
-  command->add_option("OTHER_DEVICE", arguments->device_names[1], "The other device")->required();
+  command->add_option("INSIDE", arguments->device_names[0], "The inside device")->required();
+  command->add_option("OUTSIDE", arguments->device_names[1], "The outside device")->required();
+  command
+      ->add_option("--device-groups", arguments->device_groups, "The iifgroup of each device [1,2]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command
       ->add_option("--threads", arguments->thread_count,
                    "Threads for each direction; with --dpdk, threads that serve both")

@@ -28,6 +28,19 @@ void print_summary(const ReplaySummary& summary) {
   fmt::print(stderr, "{}\n", line);
 }
 
+void add_device_options(CLI::App& command, ReplayDevices& devices) {
+  command.add_option("--iifname", devices.input_name, "The device on which packets arrive");
+  command.add_option("--iifgroup", devices.input_group, "The group of that device");
+  command.add_option("--oifname", devices.output_name, "The device on which packets would leave");
+  command.add_option("--oifgroup", devices.output_group, "The group of that device");
+  command
+      .add_option("--input-sources", devices.input_sources,
+                  "Swap the two devices for packets that are not from these prefixes")
+      ->type_name("PREFIX,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
 void run_replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_directory) {
   if (const double speed = arguments.options.speed.value_or(1); !(speed > 0)) {
     throw std::invalid_argument(fmt::format("--speed={} must be positive", speed));
@@ -55,6 +68,7 @@ void register_replay_command(CLI::App& app, GlobalOptions& options) {
       ->type_name("FACTOR");
   command->add_option("--zone", arguments->options.zone,
                       "The zone of every packet, from 0 to 65535");
+  add_device_options(*command, arguments->options.devices);
   command->add_flag("!--bridged", arguments->options.is_routed,
                     "Also track packets whose hop limit is 0 or 1");
   command->add_flag_callback(

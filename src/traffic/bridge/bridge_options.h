@@ -23,7 +23,10 @@ struct BridgeOptions {
   std::filesystem::path directory;
   /// If empty, it is made of the names of the host and the devices.
   std::string name;
+  /// The inside, then the outside.
   std::array<std::string, 2> device_names;
+  /// What `iifgroup` matches. The default policy takes 2 as the outside.
+  std::array<std::uint32_t, 2> device_groups = {1, 2};
   /// With packet sockets, for each direction. A DPDK thread serves both.
   std::size_t thread_count = 1;
   /// If not empty, each thread has one of these CPUs to itself, and never sleeps.

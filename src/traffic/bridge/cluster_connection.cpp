@@ -15,11 +15,14 @@ constexpr std::chrono::seconds kReconnectTimeout(1);
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(std::filesystem::path directory, const ClientOptions& options)
+ClusterConnection::ClusterConnection(std::filesystem::path directory, const ClientOptions& options,
+                                     std::function<void(Client&)> configure_client)
     : directory_(std::move(directory)),
       options_(options),
+      configure_client_(std::move(configure_client)),
       credentials_(load_credentials()),
       client_(directory_, options) {
+  configure_client_(client_);
   options_.connect_timeout = kReconnectTimeout;
 }
 
@@ -60,7 +63,9 @@ bool ClusterConnection::run_check(TimePoint now) {
 bool ClusterConnection::replace_client() {
   try {
     Credentials credentials = load_credentials();
-    client_ = Client(directory_, options_);
+    Client client(directory_, options_);
+    configure_client_(client);
+    client_ = std::move(client);
     credentials_ = std::move(credentials);
     has_answer_ = true;
     return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -17,8 +18,9 @@ class ClusterConnection {
   /// The packet id of the lookups that test an otherwise silent cluster.
   static constexpr std::uint64_t kProbeId = std::uint64_t{1} << 63U;
 
-  /// Throws as the constructor of Client.
-  ClusterConnection(std::filesystem::path directory, const ClientOptions& options);
+  /// `configure_client` prepares each new Client. Throws as it and the constructor of Client do.
+  ClusterConnection(std::filesystem::path directory, const ClientOptions& options,
+                    std::function<void(Client&)> configure_client);
 
   Client& get_client() { return client_; }
 
@@ -31,7 +33,7 @@ class ClusterConnection {
   /// call replace_client().
   bool check_cluster(TimePoint now) { return now >= next_check_time_ && run_check(now); }
 
-  /// Blocks for up to a second. Returns false, and keeps the client, if no interface card answers.
+  /// Blocks for up to a few seconds. Returns false, and keeps the client, if the new one fails.
   bool replace_client();
 
   /// Returns an empty string while the cluster answers.
@@ -47,6 +49,7 @@ class ClusterConnection {
 
   std::filesystem::path directory_;
   ClientOptions options_;
+  std::function<void(Client&)> configure_client_;
   Credentials credentials_;
   Client client_;
   /// Since the previous check.

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/device_path.h"
+
 namespace flowring::bridge {
 namespace {
 
@@ -53,17 +55,25 @@ Forwarder::Forwarder(const BridgeOptions& options, std::array<std::string, 2> de
       device_names_(std::move(device_names)),
       ingress_index_(ingress_index),
       queues_(queues.size()),
-      connection_(options.directory, {.has_dedicated_core = !options.cpus.empty()}),
+      connection_(options.directory, {.has_dedicated_core = !options.cpus.empty()},
+                  std::bind_front(&Forwarder::configure_client, this)),
       pending_frames_(options.buffer_bytes),
       // A cycle can take more results than frames, so a backlog shrinks under any load.
       results_(4 * kBurstSize * queues.size()) {
   for (std::size_t index = 0; index < queues.size(); ++index) {
     static_cast<QueueAssignment&>(queues_[index]) = queues[index];
   }
-  configure_client();
 }
 
-void Forwarder::configure_client() {}
+void Forwarder::configure_client(Client& client) {
+  const auto get_device = [&](std::size_t index) {
+    // The name of a virtual DPDK device can exceed the kernel's limit.
+    return DeviceIdentity{std::string_view(device_names_[index]).substr(0, kMaxDeviceNameLength),
+                          options_.device_groups[index]};
+  };
+  path_indexes_ = {client.register_device_path(get_device(0), get_device(1)),
+                   client.register_device_path(get_device(1), get_device(0))};
+}
 
 void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
   ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
@@ -89,9 +99,7 @@ void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
     pending_frame_count_.store(pending_frames_.get_count(), std::memory_order_relaxed);
     if (connection_.check_cluster(now)) {
       finish_pending_frames();
-      if (connection_.replace_client()) {
-        configure_client();
-      }
+      connection_.replace_client();
       now = Clock::now();
     }
   }
@@ -116,6 +124,7 @@ inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome)
 std::size_t Forwarder::submit_burst(std::uint16_t queue_index) {
   QueueState& state = queues_[queue_index];
   Client& client = connection_.get_client();
+  client.select_device_path(path_indexes_[state.device_index]);
   std::array<Frame, kBurstSize> frames;
   const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
   for (const Frame& frame : std::span(frames).first(frame_count)) {

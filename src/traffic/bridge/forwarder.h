@@ -32,7 +32,7 @@ class alignas(64) Forwarder {
   };
 
   /// Prepares a new Client.
-  void configure_client();
+  void configure_client(Client& client);
   /// Returns the number of frames received.
   std::size_t submit_burst(std::uint16_t queue_index);
   /// Returns false if there was no result and no frame to transmit.
@@ -44,6 +44,8 @@ class alignas(64) Forwarder {
   std::array<std::string, 2> device_names_;
   std::size_t ingress_index_;
   std::vector<QueueState> queues_;
+  /// By receiving device. See Client::select_device_path().
+  std::array<std::size_t, 2> path_indexes_{};
   ClusterConnection connection_;
   PendingFrames pending_frames_;
   std::vector<PacketResult> results_;

@@ -3,6 +3,7 @@
 #include <exception>
 #include <utility>
 
+#include "traffic/replay/device_selector.h"
 #include "traffic/replay/overload_throttle.h"
 #include "traffic/replay/packet_scheduler.h"
 #include "traffic/replay/result_writer.h"
@@ -117,6 +118,7 @@ class Replay {
          ++submitted_count_) {
       const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
       PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+      device_selector_.select_path(slot.packet);
       if (!client_.submit(slot.get_ingress_index() % ingress_count_, slot.packet, slot_index)) {
         return;
       }
@@ -163,6 +165,7 @@ class Replay {
   /// The client batches and orders packets by ingress index, so the indexes are few and never
   /// change.
   const std::size_t ingress_count_ = std::max<std::size_t>(client_.get_ingress_count(), 2);
+  DeviceSelector device_selector_{client_, options_.devices};
   ResultWriter writer_;
   PacketScheduler scheduler_;
   OverloadThrottle throttle_;

@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <functional>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "flowring/client.h"
@@ -18,12 +20,23 @@ struct ReplaySummary {
   Duration duration{};
 };
 
+/// See DeviceIdentity.
+struct ReplayDevices {
+  std::string input_name;
+  std::string output_name;
+  std::uint32_t input_group = DeviceIdentity::kNoGroup;
+  std::uint32_t output_group = DeviceIdentity::kNoGroup;
+  /// Address prefixes. If there are any, a packet from another source has the devices swapped.
+  std::vector<std::string> input_sources;
+};
+
 struct ReplayOptions {
   /// Paces packets at this multiple of the capture's own rate. nullopt means as fast as possible.
   std::optional<double> speed;
   std::uint16_t zone = 0;
   bool is_routed = true;  ///< See CapturedFrame.
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
+  ReplayDevices devices;
   /// Called every few seconds.
   std::function<void(const ReplaySummary&)> report_progress;
 };
