@@ -20,6 +20,23 @@ class BenchmarkError(Exception):
     """A peer has failed, or a flowring command, which has printed the cause on standard error."""
 
 
+def read_generator_report(command: Sequence[str],
+                          handle_measurement_start: Callable[[], object]) -> str:
+    with tempfile.TemporaryFile("w+") as report_file, subprocess.Popen(
+            command, stdout=report_file, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            for line in process.stderr or ():
+                sys.stderr.write(line)
+                if line == "measuring\n":
+                    handle_measurement_start()
+            if process.wait() not in REPORT_EXIT_CODES:
+                raise BenchmarkError(f"the generator exited with code {process.returncode}")
+        finally:
+            process.kill()
+        report_file.seek(0)
+        return report_file.read()
+
+
 @dataclass(frozen=True)
 class LocalCluster:
     executable: Path
@@ -49,20 +66,7 @@ class LocalCluster:
     def run_generator(self, handle_measurement_start: Callable[[], object], *arguments: str) -> str:
         """Returns the JSON report of `flowring generate ARGUMENTS`."""
         command = [str(self.executable), "--directory", str(self.directory), "generate", "--json"]
-        with tempfile.TemporaryFile("w+") as report_file, subprocess.Popen(
-                [*command, *arguments], stdout=report_file, stderr=subprocess.PIPE,
-                text=True) as process:
-            try:
-                for line in process.stderr or ():
-                    sys.stderr.write(line)
-                    if line == "measuring\n":
-                        handle_measurement_start()
-                if process.wait() not in REPORT_EXIT_CODES:
-                    raise BenchmarkError(f"flowring generate exited with code {process.returncode}")
-            finally:
-                process.kill()
-            report_file.seek(0)
-            return report_file.read()
+        return read_generator_report([*command, *arguments], handle_measurement_start)
 
 
 @contextmanager

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
+from .frames import measure_frames
 from .maintenance import measure_maintenance
 from .measurement import Measurement
 from .single_faults import measure_single_faults
@@ -90,6 +91,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T7": measure_failovers,
     "T6-T7": measure_all_events,
     "T9": flood.measure_floods,
+    "T13": measure_frames,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,

@@ -8,6 +8,7 @@
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
 #include "traffic/generator/overdue_packets.h"
+#include "traffic/generator/packet.h"
 #include "traffic/generator/statistics.h"
 
 namespace flowring::generator {
@@ -19,6 +20,9 @@ class Environment {
 
   virtual TimePoint get_time() = 0;
   virtual double get_cpu_seconds() = 0;
+
+  /// Precedes each submit() of packets of `batch`, for an environment that cannot observe reasons.
+  virtual void announce_batch(const PacketBatch& /*batch*/) {}
 
   /// These behave as the methods of Client.
   virtual std::size_t get_ingress_count() = 0;

@@ -71,7 +71,6 @@ class Supervisor {
         output_memory_(allocate_shared_values<WorkerOutput>(options.worker_count)),
         outputs_(output_memory_.get(), options.worker_count) {}
 
-  /// Divides `cpus` among the workers. If there are too few, no worker is pinned.
   void start_workers(WorkerConfig config, const std::vector<int>& cpus) {
     const auto cpus_per_worker = static_cast<std::ptrdiff_t>(cpus.size() / outputs_.size());
     for (WorkerOutput& output : outputs_) {
@@ -181,14 +180,19 @@ Report run_generator(GeneratorOptions options, const std::filesystem::path& clus
                                          options.duration_s / (Statistics::kMaxIntervalCount - 1));
   const FileDescriptor history_file =
       options.history_path.empty() ? FileDescriptor() : create_history_file(options.history_path);
+  return run_workers(options,
+                     {.cluster_directory = cluster_directory,
+                      .cpus = {},
+                      .history_descriptor = history_file.get()},
+                     client_config.client_cpus, callbacks);
+}
 
+Report run_workers(const GeneratorOptions& options, const WorkerConfig& config,
+                   const std::vector<int>& cpus, const RunCallbacks& callbacks) {
   fmt::print(stderr, "opening {} connections (--workers {} --seed {} --run-id {})\n",
              options.connection_count, options.worker_count, options.seed, options.run_id);
   Supervisor supervisor(options, callbacks);
-  supervisor.start_workers({.cluster_directory = cluster_directory,
-                            .cpus = {},
-                            .history_descriptor = history_file.get()},
-                           client_config.client_cpus);
+  supervisor.start_workers(config, cpus);
   Report report = supervisor.run_phases();
   if (report.statistics->has_exceeded_idle_limit) {
     fmt::print(stderr,

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "traffic/generator/report.h"
+#include "traffic/generator/worker_process.h"
 
 namespace flowring::generator {
 
@@ -20,5 +21,10 @@ struct RunCallbacks {
 /// invalid options or if a worker fails; wrong verdicts are part of the report.
 Report run_generator(GeneratorOptions options, const std::filesystem::path& cluster_directory,
                      const RunCallbacks& callbacks);
+
+/// As run_generator(), with any environment. `options` must be valid and have a worker count.
+/// Divides `cpus` among the workers. If there are too few, no worker is pinned.
+Report run_workers(const GeneratorOptions& options, const WorkerConfig& config,
+                   const std::vector<int>& cpus, const RunCallbacks& callbacks);
 
 }  // namespace flowring::generator

@@ -117,6 +117,7 @@ std::size_t Stream::submit_descriptors(const PendingBatch& batch) {
   tuples_.make_descriptors(batch.packets, storage.data());
   const std::span<const Descriptor<Address>> descriptors(storage.data(),
                                                          batch.packets.packet_count);
+  environment_.announce_batch(batch.packets);
   return environment_.submit(batch.ingress_index, descriptors.subspan(submitted_count_),
                              batch.first_packet_id + submitted_count_);
 }

@@ -7,12 +7,12 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <ctime>
 
 #include "base/heap_reserve.h"
 #include "base/session_priority.h"
 #include "flowring/client.h"
 #include "traffic/generator/packet.h"
+#include "traffic/generator/process_environment.h"
 #include "traffic/generator/worker.h"
 #include "transport/file_descriptor.h"
 
@@ -24,20 +24,17 @@ constexpr Duration kWakeUpMargin = std::chrono::microseconds(200);
 /// At a lower rate, and in a closed loop, a failover leaves few packets pending.
 constexpr double kMinRateForHeapReserve = 5e6;
 
-class ProcessEnvironment final : public Environment {
+class ClientEnvironment final : public ProcessEnvironment {
  public:
-  ProcessEnvironment(const GeneratorOptions& options, const WorkerConfig& config,
-                     const RunControl& control, WorkerOutput& output)
-      : config_(config),
-        control_(control),
-        output_(output),
-        client_(config.cluster_directory,
-                {.max_pending_packet_count = get_load_window_size(options) + PacketBatch::kCapacity,
-                 .has_dedicated_core = !config.cpus.empty(),
-                 .prefers_local_cards = options.prefers_local_cards}) {}
+  explicit ClientEnvironment(const WorkerContext& context)
+      : ProcessEnvironment(context),
+        is_pinned_(!context.config.cpus.empty()),
+        client_(context.config.cluster_directory,
+                {.max_pending_packet_count =
+                     get_load_window_size(context.options) + PacketBatch::kCapacity,
+                 .has_dedicated_core = is_pinned_,
+                 .prefers_local_cards = context.options.prefers_local_cards}) {}
 
-  TimePoint get_time() override { return Clock::now(); }
-  double get_cpu_seconds() override { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
   std::size_t get_ingress_count() override { return client_.get_ingress_count(); }
 
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
@@ -54,46 +51,14 @@ class ProcessEnvironment final : public Environment {
       return client_.wait(results, max_wait - kWakeUpMargin);
     }
     const std::size_t result_count = client_.poll(results);
-    if (result_count == 0 && config_.cpus.empty()) {
+    if (result_count == 0 && !is_pinned_) {
       sched_yield();
     }
     return result_count;
   }
 
-  std::optional<TimePoint> poll_load_start() override {
-    output_.has_opened_sessions = true;
-    const TimePoint start = control_.load_start;
-    return start == TimePoint() ? std::nullopt : std::optional(start);
-  }
-
-  OverduePackets* find_overdue_packets(bool is_ipv6) override {
-    return &control_.overdue_packets[is_ipv6 ? 1 : 0];
-  }
-
-  bool is_stop_requested() override { return control_.is_stop_requested; }
-
-  void publish_progress(Phase phase, const Counters& totals) override {
-    output_.phase = phase;
-    std::copy(totals.values.begin(), totals.values.end(), output_.totals.begin());
-    output_.timeout_count = totals.get_action_count(Action::kTimeout);
-  }
-
-  void report_wrong_verdict(std::string_view description) override {
-    fmt::print(stderr, "wrong verdict: {}\n", description);
-  }
-
-  void write_history(std::string_view lines) override {
-    while (!lines.empty()) {
-      const ssize_t byte_count = write(config_.history_descriptor, lines.data(), lines.size());
-      check_system_call(byte_count, "cannot write the --history file");
-      lines.remove_prefix(byte_count);
-    }
-  }
-
  private:
-  const WorkerConfig& config_;
-  const RunControl& control_;
-  WorkerOutput& output_;
+  bool is_pinned_;
   Client client_;
 };
 
@@ -119,6 +84,10 @@ void configure_process(const std::vector<int>& cpus, pid_t parent_pid) {
 
 }  // namespace
 
+std::unique_ptr<Environment> create_client_environment(const WorkerContext& context) {
+  return std::make_unique<ClientEnvironment>(context);
+}
+
 WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig& config,
                              const RunControl& control, WorkerOutput& output)
     : output_(output) {
@@ -134,8 +103,8 @@ WorkerProcess::WorkerProcess(const GeneratorOptions& options, const WorkerConfig
     if (options.packet_rate >= kMinRateForHeapReserve && options.packet_rate != kMaxRate) {
       prefault_heap(kMaxHeapReserveSize, /*uses_huge_pages=*/true);
     }
-    ProcessEnvironment environment(options, config, control, output);
-    run_worker(options, config.worker_index, environment, output.statistics);
+    const auto environment = config.create_environment({options, config, control, output});
+    run_worker(options, config.worker_index, *environment, output.statistics);
   } catch (const std::exception& error) {
     std::string_view(error.what())
         .copy(output.error_message.data(), output.error_message.size() - 1);

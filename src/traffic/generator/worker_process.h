@@ -3,12 +3,20 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <vector>
 
+#include "traffic/generator/environment.h"
 #include "traffic/generator/options.h"
 #include "traffic/generator/shared_state.h"
 
 namespace flowring::generator {
+
+struct WorkerContext;
+
+/// Returns an environment that submits descriptors to the cluster through a Client.
+std::unique_ptr<Environment> create_client_environment(const WorkerContext& context);
 
 struct WorkerConfig {
   std::filesystem::path cluster_directory;
@@ -17,9 +25,19 @@ struct WorkerConfig {
   std::vector<int> cpus;
   /// Open with O_APPEND, or -1.
   int history_descriptor = -1;
+  /// Runs in the worker process.
+  std::function<std::unique_ptr<Environment>(const WorkerContext&)> create_environment =
+      create_client_environment;
 };
 
-/// A child process that calls run_worker() on its own Client. It is killed if this object is
+struct WorkerContext {
+  const GeneratorOptions& options;
+  const WorkerConfig& config;
+  const RunControl& control;
+  WorkerOutput& output;
+};
+
+/// A child process that calls run_worker() on its own Environment. It is killed if this object is
 /// destroyed, or the parent exits, first. The parent must have no other threads when it forks.
 class WorkerProcess {
  public:
