@@ -2,10 +2,59 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/text_file.h"
 #include "policy/policy_file.h"
 #include "policy/policy_source.h"
 
 namespace flowring {
+namespace {
+
+/// Throws std::invalid_argument unless `assignment` is NAME=VALUE with a valid name and value.
+void add_setting_assignment(const std::string& assignment, SettingValues& values) {
+  const std::size_t separator = assignment.find('=');
+  if (separator == std::string::npos) {
+    throw std::invalid_argument(
+        fmt::format("setting '{:.100}' must have the form NAME=VALUE", assignment));
+  }
+  const std::string name = boost::trim_copy(assignment.substr(0, separator));
+  values[name] = boost::trim_copy(assignment.substr(separator + 1));
+  Settings settings;
+  set_setting_value(settings, name, values[name]);
+}
+
+SettingValues parse_settings_text(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  if (text.find('\0') != std::string_view::npos) {
+    throw std::invalid_argument("the file has NUL bytes: save it as UTF-8, not UTF-16");
+  }
+  SettingValues values;
+  std::istringstream input{std::string(text)};
+  if (boost::trim_copy(input.str()).starts_with('{')) {
+    const nlohmann::json object = nlohmann::json::parse(text);
+    for (const auto& [name, value] : object.items()) {
+      add_setting_assignment(name + "=" + (value.is_number() ? value.dump() : value.type_name()),
+                             values);
+    }
+    return values;
+  }
+  std::string line;
+  for (int line_number = 1; std::getline(input, line); ++line_number) {
+    const std::string assignment = boost::trim_copy(line.substr(0, line.find('#')));
+    try {
+      if (!assignment.empty()) add_setting_assignment(assignment, values);
+    } catch (const std::invalid_argument& error) {
+      throw std::invalid_argument(fmt::format("line {}: {}", line_number, error.what()));
+    }
+  }
+  return values;
+}
+
+}  // namespace
 
 PolicyFile read_policy_file(const std::string& path) {
   try {
@@ -22,15 +71,19 @@ PolicyFile read_policy_file(const std::string& path) {
 
 SettingValues parse_setting_assignments(const std::vector<std::string>& assignments) {
   SettingValues values;
-  for (const std::string& assignment : assignments) {
-    const std::size_t separator = assignment.find('=');
-    if (separator == std::string::npos) {
-      throw std::invalid_argument(
-          fmt::format("setting '{}' must have the form NAME=VALUE", assignment));
-    }
-    values[assignment.substr(0, separator)] = assignment.substr(separator + 1);
-  }
+  for (const std::string& assignment : assignments) add_setting_assignment(assignment, values);
   return values;
+}
+
+SettingValues read_settings_file(const std::string& path) {
+  const std::string text = read_text_file(path == "-" ? "/dev/stdin" : path);
+  try {
+    SettingValues values = parse_settings_text(text);
+    if (values.empty()) throw std::invalid_argument("the file has no setting");
+    return values;
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
+  }
 }
 
 }  // namespace flowring

@@ -21,4 +21,7 @@ PolicyFile read_policy_file(const std::string& path);
 /// Parses arguments of the form NAME=VALUE.
 SettingValues parse_setting_assignments(const std::vector<std::string>& assignments);
 
+/// Reads the output of `settings show`, with or without --json. The path "-" is standard input.
+SettingValues read_settings_file(const std::string& path);
+
 }  // namespace flowring

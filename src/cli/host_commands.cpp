@@ -17,6 +17,7 @@ namespace {
 struct UpArguments {
   ClusterOptions cluster;
   std::string policy_path;
+  std::string settings_path;
   std::string virtual_node_count;
   std::vector<std::string> setting_assignments;
 };
@@ -63,6 +64,8 @@ void run_up_command(UpArguments& arguments, const GlobalOptions& options) {
   if (!arguments.policy_path.empty())
     cluster.policy_text = read_policy_file(arguments.policy_path).text;
   cluster.settings = parse_setting_assignments(arguments.setting_assignments);
+  if (!arguments.settings_path.empty())
+    cluster.settings.merge(read_settings_file(arguments.settings_path));
   if (!arguments.virtual_node_count.empty())
     cluster.settings["virtual_node_count"] = arguments.virtual_node_count;
   start_cluster(ClusterDirectory(options.directory), cluster);
@@ -107,6 +110,10 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       ->type_name("UINT");
   command.add_option("--set", arguments->setting_assignments, "Settings to change")
       ->type_name("NAME=VALUE");
+  command
+      .add_option("--settings", arguments->settings_path,
+                  "The output of `settings show`, which --set overrides")
+      ->type_name("FILE");
   add_host_options(command, cluster.host);
   command
       .add_option("--total-service-cards", cluster.total_service_card_count,

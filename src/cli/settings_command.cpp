@@ -27,6 +27,20 @@ void set_settings(const ClusterDirectory& directory, const std::vector<std::stri
   for (const auto& [name, value] : values) fmt::print("{}={}\n", name, value);
 }
 
+void load_settings(const ClusterDirectory& directory, const std::string& path) {
+  SettingValues values = read_settings_file(path);
+  const std::size_t setting_count = values.size();
+  AdminClient client = directory.connect();
+  const nlohmann::json current_values = client.get("/v1/settings");
+  const SettingValues default_values = get_setting_values({});
+  for (const auto& [name, value] : current_values.items()) {
+    if (!default_values.contains(name))
+      values.try_emplace(name, "0");  // Removes a per-port timeout.
+  }
+  client.post("/v1/settings", values);
+  fmt::print("loaded {} settings\n", setting_count);
+}
+
 }  // namespace
 
 void register_settings_command(CLI::App& app, GlobalOptions& options) {
@@ -46,6 +60,11 @@ void register_settings_command(CLI::App& app, GlobalOptions& options) {
       ->required();
   set->callback(
       [assignments, &options] { set_settings(ClusterDirectory(options.directory), *assignments); });
+
+  const auto path = std::make_shared<std::string>();
+  CLI::App* load = settings->add_subcommand("load", "Restore the output of `settings show`");
+  load->add_option("file", *path, "A file, or - for standard input")->type_name("FILE")->required();
+  load->callback([path, &options] { load_settings(ClusterDirectory(options.directory), *path); });
 }
 
 }  // namespace flowring

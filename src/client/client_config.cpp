@@ -10,6 +10,7 @@
 #include <toml++/toml.h>
 
 #include "base/text_file.h"
+#include "base/toml_text.h"
 #include "transport/transport_config.h"
 
 namespace flowring {
@@ -107,7 +108,7 @@ ClientConfig load_client_config(const std::filesystem::path& cluster_directory) 
         "{} does not exist: start a cluster in that directory with `flowring up`", path));
   }
   try {
-    return read_config(toml::parse_file(path));
+    return read_config(parse_toml_text(read_text_file(path)));
   } catch (const toml::parse_error& error) {
     throw std::runtime_error(
         fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));

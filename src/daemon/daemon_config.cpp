@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/text_file.h"
+#include "base/toml_text.h"
 #include "daemon/config_table.h"
 #include "transport/transport_config.h"
 
@@ -87,7 +88,7 @@ void visit_config(Table& table, DaemonConfig& config) {
 
 toml::table parse_table(std::string_view text, const std::string& source_name) {
   try {
-    return toml::parse(text);
+    return parse_toml_text(text);
   } catch (const toml::parse_error& error) {
     throw std::runtime_error(fmt::format("{}: line {}: {}", source_name, error.source().begin.line,
                                          error.description()));

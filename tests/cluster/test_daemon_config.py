@@ -56,6 +56,16 @@ def test_errors_name_the_line_and_key(cluster):
     assert "'id' is required" in cluster.run_failing("controller", "--config", path)
 
 
+def test_deeply_dotted_keys_are_errors(cluster):
+    for part_count, message in ((8_000, "unknown key"), (50_000, "more than 8192 dots")):
+        key = ".".join("a" * part_count)
+        for line in (f"{key} = 1", f"x = {{ {key} = 1 }}", f"[{key}]"):
+            path = write_config(cluster, line)
+            assert message in cluster.run_failing("service-card", "--config", path)
+            (cluster.directory / "client.toml").write_text(line)
+            assert message in cluster.run_failing("conntrack", "-L")
+
+
 def test_cpu_load_file_in_a_full_file_system_is_an_error(cluster, tmp_path):
     mount_point = tmp_path / "full"
     mount_point.mkdir()

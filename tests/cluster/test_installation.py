@@ -162,6 +162,16 @@ def test_systemd_accepts_the_units(package_prefix, tmp_path):
     assert "flowring" not in run_command(*command, stderr=subprocess.STDOUT)
 
 
+def test_units_outlast_a_drain_and_permit_the_controllers_priority(package_prefix):
+    def get_directive(unit_name, name):
+        text = (package_prefix.parent / f"lib/systemd/system/{unit_name}.service").read_text()
+        return int(text.split(f"\n{name}=")[1].split()[0])
+
+    assert get_directive("flowring", "TimeoutStopSec") > 600
+    for unit_name in ("flowring", "flowring-controller"):
+        assert get_directive(unit_name, "LimitNICE") == -10
+
+
 def test_man_page_renders_nested_commands(package_prefix):
     source = run_command("zcat", package_prefix / "share/man/man1/flowring.1.gz")
     command = ["groff", "-man", "-Tascii", "-P-cbu", "-ww"]
