@@ -18,24 +18,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES, Topology, create_topology
+from driver.bridge_topology import (
+    FIREWALL_DEVICES, SERVER_ADDRESSES, Topology, create_topology, run_kernel_bridge,
+)
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
-
-
-@contextmanager
-def run_kernel_bridge(topology: Topology) -> Iterator[None]:
-    firewall = topology.firewall
-    firewall.configure("link add br0 up type bridge",
-                       *(f"link set {device} master br0" for device in FIREWALL_DEVICES))
-    # br_netfilter passes bridged packets to the `inet` table, so the policy needs no change.
-    firewall.run("tee", "/proc/sys/net/bridge/bridge-nf-call-iptables", input_text="1")
-    firewall.run("nft", "-f", REPOSITORY_DIRECTORY / "examples/mobile_core.nft")
-    yield
-    if "related counter packets 0 " in firewall.run("nft", "list", "ruleset").stdout:
-        raise RuntimeError("the kernel bridge did not apply the policy")
-    firewall.run("nft", "flush", "ruleset")
-    firewall.configure("link delete br0")
 
 
 @contextmanager

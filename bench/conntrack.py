@@ -47,13 +47,31 @@ def measure_operation(flowring: list[str], operation: str, packet_rate: str) -> 
           f", {report['wrong_verdict_count']} wrong verdicts; {summary}", flush=True)
 
 
+def measure_loads(flowring: list[str], repeat_count: int) -> None:
+    """Lists the table into a file, and loads that into the emptied table."""
+    for output_options in ([], ["-o", "save"]):
+        with tempfile.NamedTemporaryFile() as listing:
+            errors = subprocess.run([*flowring, "conntrack", "-L", *output_options], stdout=listing,
+                                    stderr=subprocess.PIPE, text=True, check=True).stderr
+            record_count = int(re.findall(r"(\d+) flow entries", errors)[0])
+            for _ in range(repeat_count):
+                print("-F", run_operation(flowring, "-F"))
+                start_time = time.monotonic()
+                summary = run_operation(flowring, f"--load-file {listing.name}")
+                rate = record_count / (time.monotonic() - start_time)
+                if not summary.endswith(f", {record_count} created"):
+                    raise RuntimeError(f"loading record_count={record_count} gave: {summary}")
+                print("--load-file", *output_options, f"{summary}, {rate / 1e6:.2f} M records/s",
+                      flush=True)
+
+
 def measure_operations(flowring: list[str], arguments: argparse.Namespace) -> None:
     subprocess.run([*flowring, "settings", "set", "udp_replied_timeout_ms=3600000"], check=True)
     subprocess.run([*flowring, "generate", f"--connections={arguments.connections}",
                     "--duration=0.1"], stdout=subprocess.DEVNULL, check=True)
-    for operation in OPERATIONS * arguments.repeats:
+    for operation in [] if arguments.only_loads else OPERATIONS * arguments.repeats:
         measure_operation(flowring, operation, arguments.packet_rate)
-    print("-F", run_operation(flowring, "-F"))
+    measure_loads(flowring, arguments.repeats)
 
 
 def main() -> None:
@@ -63,6 +81,7 @@ def main() -> None:
     parser.add_argument("--capacity", default="24M")
     parser.add_argument("--packet-rate", default="2M")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--only-loads", action="store_true", help="time only -F and --load-file")
     arguments, up_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
         flowring = [arguments.executable, f"--directory={directory}"]

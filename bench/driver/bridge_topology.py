@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 # By IP version. The example policy admits what a subscriber opens, and nothing that a server opens.
 SUBSCRIBER_ADDRESSES = {4: "100.64.0.1", 6: "2001:db8:1000::1"}
@@ -44,7 +45,7 @@ class Namespace:
     def configure(self, *ip_commands: str) -> None:
         self.run("ip", "-batch", "-", input_text="\n".join(ip_commands))
 
-    def start_server(self, port: int, *command: object) -> None:
+    def start_server(self, port: int, *command: object) -> subprocess.Popen[str]:
         """Returns once `command` listens on `port`."""
         process = self.start(*command)
         deadline = time.monotonic() + COMMAND_TIMEOUT_S
@@ -52,6 +53,7 @@ class Namespace:
             if process.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"{command} does not listen on port={port}")
             time.sleep(0.02)
+        return process
 
     def add_addresses(self, device: str, addresses: dict[int, str]) -> None:
         self.configure(
@@ -87,3 +89,18 @@ def create_topology() -> Iterator[Topology]:
                 f"link set {device} addrgenmode none", f"link set {device} up")
             host.configure("link set eth0 up")
         yield topology
+
+
+@contextmanager
+def run_kernel_bridge(topology: Topology) -> Iterator[None]:
+    firewall = topology.firewall
+    firewall.configure("link add br0 up type bridge",
+                       *(f"link set {device} master br0" for device in FIREWALL_DEVICES))
+    # br_netfilter passes bridged packets to the `inet` table, so the policy needs no change.
+    firewall.run("tee", "/proc/sys/net/bridge/bridge-nf-call-iptables", input_text="1")
+    firewall.run("nft", "-f", Path(__file__).resolve().parents[2] / "examples/mobile_core.nft")
+    yield
+    if "related counter packets 0 " in firewall.run("nft", "list", "ruleset").stdout:
+        raise RuntimeError("the kernel bridge did not apply the policy")
+    firewall.run("nft", "flush", "ruleset")
+    firewall.configure("link delete br0")

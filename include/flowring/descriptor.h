@@ -41,6 +41,9 @@ enum class PacketKind : std::uint8_t {
   kSctpShutdownComplete,
   kSctpReflectedShutdownComplete,
   kSctpTagLookup,  ///< Step 1 of an INIT ACK: is `sequence` the verification tag of its record?
+  /// Not a packet: creates the record that `sequence` encodes, if the policy admits its tuple. The
+  /// verdict is (accept, new), or (accept, established) if the record existed.
+  kLoadRecord,
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,

@@ -11,6 +11,8 @@
 #include "daemon/process_resources.h"
 #include "inspect/filter_parser.h"
 #include "inspect/operations.h"
+#include "inspect/record_loader.h"
+#include "inspect/record_parser.h"
 
 namespace flowring {
 namespace {
@@ -20,7 +22,9 @@ using nlohmann::json;
 struct ConntrackArguments {
   /// The short option of the operation, such as 'L'.
   char operation = 0;
+  /// The filters, or the record of -I and -A.
   FilterArguments filter;
+  std::filesystem::path load_path;
   std::set<std::string> output_formats;
   std::string event_mask = "ALL";
   std::size_t buffer_bytes = 16'000'000;
@@ -68,13 +72,31 @@ bool print_summary(std::uint64_t count, std::string_view noun, std::string_view 
   return count != 0;
 }
 
-/// Returns false if the operation needs a matching record and found none.
+/// Returns false if a record was rejected.
+bool print_load_summary(const LoadCounts& counts) {
+  print_summary(counts.created_count, "entries", "created");
+  if (counts.existing_count != 0) {
+    print_summary(counts.existing_count, "entries", "found in the table");
+  }
+  return counts.rejected_count == 0 || !print_summary(counts.rejected_count, "entries", "rejected");
+}
+
+/// Returns false if the operation needs a matching record and found none, or has rejected one.
 bool run_operation(const ConntrackArguments& arguments, const Query& query,
                    std::uint8_t event_mask) {
   const auto fetch_status = [&] {
     return ClusterDirectory(query.directory).connect().get("/v1/status");
   };
+  const auto connect_client = [&] { return Client(query.directory); };
   switch (arguments.operation) {
+    case 'I':
+    case 'A': {
+      Client client = connect_client();
+      return print_load_summary(load_record(client, query.filter.value));
+    }
+    case 'R':
+      return print_load_summary(
+          load_record_file(arguments.load_path, query.filter, connect_client));
     case 'G':
       return print_summary(show_record_details(query), "entries", "shown");
     case 'D':
@@ -105,8 +127,14 @@ bool run_operation(const ConntrackArguments& arguments, const Query& query,
 
 bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::path& directory) {
   const char operation = arguments.operation;
+  const bool creates_record = operation == 'I' || operation == 'A';
   for (const auto& [name, value] : arguments.filter) {
-    if (operation == 'C' || operation == 'S' || (operation == 'F' && name != "--family")) {
+    const auto record_options = get_record_options();
+    const bool is_record_option =
+        std::any_of(record_options.begin(), record_options.end(),
+                    [&name = name](const FilterOption& option) { return option.name == name; });
+    if (operation == 'C' || operation == 'S' || (operation == 'F' && name != "--family") ||
+        (is_record_option && !creates_record)) {
       throw CLI::ValidationError(fmt::format("{} is not valid with -{}", name, operation));
     }
   }
@@ -114,11 +142,15 @@ bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::p
   Query query{directory,
               {},
               {formats.contains("json"), formats.contains("extended"),
-               formats.contains("timestamp") && operation == 'E'}};
+               formats.contains("timestamp") && operation == 'E', formats.contains("save")}};
   std::uint8_t event_mask = 0;
   try {
-    query.filter =
-        operation == 'G' ? parse_tuple_filter(arguments.filter) : parse_filter(arguments.filter);
+    if (creates_record) {
+      query.filter.value = parse_record_arguments(arguments.filter, operation == 'I');
+    } else {
+      query.filter =
+          operation == 'G' ? parse_tuple_filter(arguments.filter) : parse_filter(arguments.filter);
+    }
     event_mask = parse_event_mask(arguments.event_mask);
   } catch (const std::invalid_argument& error) {
     throw CLI::ValidationError(error.what());
@@ -135,6 +167,17 @@ void add_operations(CLI::App& command, ConntrackArguments& arguments) {
   };
   add_operation("-L,--dump", "List the matching records");
   add_operation("-G,--get", "Show one tuple's record, with its owner, replica and rule");
+  add_operation("-I,--create", "Create a record, if the policy admits it and it does not exist");
+  add_operation("-A,--add", "The same as -I, but an existing record is no error");
+  group
+      ->add_option_function<std::string>(
+          "-R,--load-file",
+          [&arguments](const std::string& path) {
+            arguments.operation = 'R';
+            arguments.load_path = path;
+          },
+          "Create the matching records of a listing or of -o save; - is standard input")
+      ->type_name("FILE");
   add_operation("-D,--delete", "Delete and print the matching records");
   add_operation("-F,--flush", "Delete every record");
   add_operation("-C,--count,--counter", "Print the number of records");
@@ -156,24 +199,28 @@ void add_operations(CLI::App& command, ConntrackArguments& arguments) {
 void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
   const auto arguments = std::make_shared<ConntrackArguments>();
   CLI::App* command = app.add_subcommand(
-      "conntrack", "List, delete and follow connections, with the options of conntrack(8)");
+      "conntrack", "List, load, delete and follow connections, with the options of conntrack(8)");
   add_operations(*command, *arguments);
   command->add_option("TABLE")->check(CLI::IsMember({"conntrack"}));
   command->add_option("-o,--output", arguments->output_formats, "List of output formats")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"extended", "timestamp", "json"}));
+      ->check(CLI::IsMember({"extended", "timestamp", "json", "save"}));
   command->add_flag_callback(
       "--json", [arguments] { arguments->output_formats.insert("json"); },
       "Print one JSON value per line");
-  for (const FilterOption& option : get_filter_options()) {
-    const std::string name(option.name);
-    command
-        ->add_option_function<std::string>(
-            std::string(option.aliases) + name,
-            [arguments, name](const std::string& value) { arguments->filter[name] = value; },
-            std::string(option.description))
-        ->group("Filters");
+  for (const auto& [group, group_options] :
+       {std::pair("Filters", get_filter_options()),
+        std::pair("Only with -I and -A", get_record_options())}) {
+    for (const FilterOption& option : group_options) {
+      const std::string name(option.name);
+      command
+          ->add_option_function<std::string>(
+              std::string(option.aliases) + name,
+              [arguments, name](const std::string& value) { arguments->filter[name] = value; },
+              std::string(option.description))
+          ->group(group);
+    }
   }
   command->callback([arguments, &options] {
     options.exit_code = run_conntrack(*arguments, options.directory) ? EXIT_SUCCESS : EXIT_FAILURE;

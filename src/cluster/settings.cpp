@@ -69,6 +69,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      "Open transfers of one old owner, per 2,048 partitions that it owns"},
     {"max_open_backfills", &Settings::max_open_backfills, 65536,
      "Planned backfills of one owner, per 2,048 partitions that it owns"},
+    {"tcp_pickup_duration_ms", &Settings::tcp_pickup_duration, kMaxIdleTimeoutMs,
+     "For this long, TCP connections are picked up in mid-stream; it then returns to 0", 0},
     {"tcp_half_open_timeout_ms", &Timeouts::tcp_half_open_ms, kMaxIdleTimeoutMs,
      "Idle timeout of TCP during the handshake"},
     {"tcp_established_timeout_ms", &Timeouts::tcp_established_ms, kMaxIdleTimeoutMs,

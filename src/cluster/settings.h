@@ -25,6 +25,9 @@ struct Settings {
   Duration slow_delay = std::chrono::milliseconds(50);
   Duration slow_rejoin_delay = std::chrono::seconds(5);
   Duration dead_member_retention = std::chrono::minutes(10);
+  /// Off by default, because any segment that the policy would admit as new then opens a record.
+  /// Set it for a cutover without a listing of the connections (journal/cutover.md).
+  Duration tcp_pickup_duration{};
   Timeouts timeouts;
   std::uint32_t unconfirmed_quota_percent = 33;
   std::uint32_t overload_queue_length = 64;

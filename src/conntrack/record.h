@@ -14,7 +14,7 @@ enum class RecordState : std::uint8_t {
   kEmpty = 0,  ///< An unused table slot.
   kTombstone,  ///< A deleted record.
   kFragment,
-  kUnreplied,
+  kUnreplied,  ///< Also a TCP connection that was picked up in mid-stream, until its first reply.
   kReplied,
   kSynSent,
   kSynSent2,

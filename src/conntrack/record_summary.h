@@ -97,6 +97,8 @@ RecordSummary summarize_record(const Entry<Address>& entry) {
   }
   if (is_sctp_state(value.state)) {
     summary.state = make_record_state(get_sctp_state(value.state));
+  } else if (value.state == RecordState::kUnreplied && key.protocol == ip_protocol::kTcp) {
+    summary.state = RecordState::kEstablished;
   }
   return summary;
 }

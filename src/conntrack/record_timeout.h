@@ -44,6 +44,9 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
   if (value.state == RecordState::kFragment) {
     return timeouts.fragment_record_ms;
   }
+  if (key.protocol == ip_protocol::kTcp) {
+    return timeouts.tcp_half_closed_ms;  // Picked up: only one side is known to send.
+  }
   if (key.protocol == ip_protocol::kUdp) {
     const std::uint32_t udp_ms =
         value.state == RecordState::kReplied ? timeouts.udp_replied_ms : timeouts.udp_unreplied_ms;

@@ -6,12 +6,8 @@ namespace {
 
 using enum PacketKind;
 using enum SctpState;
-
-// SCTP's bits of `shared_flags`. A pair has one bit for each value of Request::is_reversed().
-/// An INIT in this direction has announced a new tag, and no COOKIE ACK has followed.
-constexpr std::uint8_t kInitPendingPair = 0x0C;
-/// The last heartbeat was a HEARTBEAT in this direction with a different tag.
-constexpr std::uint8_t kHeartbeatMismatchPair = 0x30;
+using sctp_flags::kHeartbeatMismatchPair;
+using sctp_flags::kInitPendingPair;
 
 /// Returns the state after a chunk that is valid in `state`.
 SctpState get_next_state(SctpState state, PacketKind chunk, bool is_reply) {
@@ -120,12 +116,23 @@ class SctpTransition {
       case kSctpReflected:
       case kSctpReflectedShutdownComplete:
         return verify_tag(peer_tag_);
+      case kSctpPayload:
+        own_tag_ = is_missing_after_load(own_tag_) ? event_.sequence : own_tag_;
+        [[fallthrough]];
       default:
         return verify_tag(own_tag_);
     }
   }
 
+  bool is_missing_after_load(std::uint32_t tag) const {
+    return tag == 0 && has_flags(sctp_flags::kLoaded);
+  }
+
+  /// A chunk that cannot be verified may complete a handshake, but it ends no association.
   TransitionResult verify_tag(std::uint32_t expected_tag) const {
+    if (is_missing_after_load(expected_tag)) {
+      return state_ < kEstablished ? TransitionResult::kValid : TransitionResult::kIgnored;
+    }
     return event_.sequence == expected_tag ? TransitionResult::kValid : TransitionResult::kInvalid;
   }
 

@@ -16,4 +16,15 @@ enum class SctpState : std::uint8_t {
 };
 inline constexpr unsigned kSctpStateCount = 8;
 
+/// SCTP's bits of `shared_flags`. A pair has one bit for each value of Request::is_reversed().
+namespace sctp_flags {
+
+/// An INIT in this direction has announced a new tag, and no COOKIE ACK has followed.
+inline constexpr std::uint8_t kInitPendingPair = 0x0C;
+/// The last heartbeat was a HEARTBEAT in this direction with a different tag.
+inline constexpr std::uint8_t kHeartbeatMismatchPair = 0x30;
+/// The record was loaded without tags. The first payload in each direction supplies its tag.
+inline constexpr std::uint8_t kLoaded = 0x40;
+
+}  // namespace sctp_flags
 }  // namespace flowring

@@ -241,11 +241,34 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
   }
 }
 
+/// Only a reply confirms a record that was picked up, so a flood stays within the unconfirmed
+/// quota.
+TransitionResult apply_packet_after_pickup(RecordValue& value, const PacketEvent& event) {
+  if (event.kind == PacketKind::kTcpSyn) {
+    return is_reply(value, event) ? TransitionResult::kInvalid : TransitionResult::kReopen;
+  }
+  if (!is_reply(value, event)) {
+    if (event.kind == PacketKind::kData) {
+      record_acknowledgement(value, event);  // Verifies the RST of a peer without the connection.
+    }
+    return TransitionResult::kValid;
+  }
+  RecordValue confirmed_value = value;
+  confirmed_value.state = RecordState::kEstablished;
+  confirmed_value.shared_flags |= RecordValue::kReplySeenFlag;
+  const TransitionResult result = apply_linux_transition(confirmed_value, event, true);
+  value = result == TransitionResult::kInvalid ? value : confirmed_value;
+  return result;
+}
+
 }  // namespace
 
 // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
 // handshake. No ACK follows those, so the half-open timeout would end an idle connection.
 TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) {
+  if (value.state == RecordState::kUnreplied) [[unlikely]] {
+    return apply_packet_after_pickup(value, event);
+  }
   const bool was_open = is_open(value);
   if (value.state == RecordState::kEstablished && has_shared_flag(value, tcp_flags::kRestarted)) {
     value.state = RecordState::kSynReceived;

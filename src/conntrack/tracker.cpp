@@ -1,5 +1,6 @@
 #include "conntrack/tracker.h"
 
+#include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
 #include "packet/ip_protocol.h"
 #include "policy/policy.h"
@@ -92,9 +93,12 @@ bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
 }
 
 /// Returns the state of the record that a packet creates, or kEmpty if it cannot create one.
-RecordState get_initial_state(PacketKind kind, std::uint8_t protocol) {
+RecordState get_initial_state(PacketKind kind, std::uint8_t protocol, bool is_pickup_enabled) {
   switch (protocol) {
     case ip_protocol::kTcp:
+      if (kind == PacketKind::kData && is_pickup_enabled) {
+        return RecordState::kUnreplied;
+      }
       return kind == PacketKind::kTcpSyn ? RecordState::kSynSent : RecordState::kEmpty;
     case ip_protocol::kSctp: {
       const std::optional<SctpState> state = get_initial_sctp_state(kind);
@@ -136,6 +140,9 @@ class PacketDecider {
                                   ? kFoundVerdict
                                   : make_verdict(Action::kDrop, Reason::kInvalid);
         }
+        break;
+      case PacketKind::kLoadRecord:
+        store_loaded_record(existing);
         break;
       case PacketKind::kDeleteRecord:
       case PacketKind::kDeleteFragmentRecord:
@@ -202,13 +209,16 @@ class PacketDecider {
   }
 
   void open_connection(const RecordValue* existing) {
-    const RecordState state = get_initial_state(event_.kind, key_.protocol);
+    const RecordState state =
+        get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled);
     if (state == RecordState::kEmpty) {
       apply_policy(TrackingState::kInvalid, Reason::kUnknown);
     } else if (apply_policy(TrackingState::kNew, Reason::kNew)) {
       create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
       if (is_sctp_state(state)) {
         apply_first_sctp_packet(decision_.value, event_);
+      } else if (state == RecordState::kUnreplied && key_.protocol == ip_protocol::kTcp) {
+        apply_tcp_packet(decision_.value, event_);
       }
     }
   }
@@ -291,6 +301,37 @@ class PacketDecider {
     } else {
       apply_policy(TrackingState::kInvalid, Reason::kUnknown);
     }
+  }
+
+  /// The listing may be older or newer than an existing record, so it only confirms or prolongs
+  /// one.
+  void store_loaded_record(const RecordValue* existing) {
+    const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
+    const std::optional<RecordValue> loaded =
+        make_loaded_value(record, key_.protocol, event_.is_reversed);
+    if (!loaded || !find_rule(TrackingState::kNew, event_.is_reversed).is_accepted) {
+      decision_.verdict = make_verdict(Action::kDrop, loaded ? Reason::kPolicy : Reason::kInvalid);
+      return;
+    }
+    const std::uint32_t timeout_ms = get_timeout_ms(key_, *loaded, *rules_.timeouts);
+    const std::uint32_t remaining_ms =
+        std::min(std::max<std::uint32_t>(record.timeout_s, 1) * 1000, timeout_ms);
+    const std::uint32_t last_seen_ms = now_ms_ - (timeout_ms - remaining_ms);
+
+    RecordValue& value = decision_.value;
+    const bool may_update = record.is_exclusive == 0;
+    const bool is_new = !load_record(existing) || (may_update && is_unconfirmed(value.state) &&
+                                                   !is_unconfirmed(loaded->state));
+    if (is_new) {
+      create_record(existing, loaded->state, loaded->shared_flags);
+      value.last_seen_ms = last_seen_ms;
+    } else if (may_update && value.state == loaded->state &&
+               static_cast<std::int32_t>(last_seen_ms - value.last_seen_ms) > 0) {
+      value.last_seen_ms = last_seen_ms;
+      decision_.change = RecordChange::kWrite;
+    }
+    decision_.verdict =
+        is_new || event_.is_resent ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
   void store_fragment_verdict(const RecordValue* existing) {

@@ -33,6 +33,8 @@ struct TrackerRules {
   std::uint16_t staged_policy_generation = kNoGeneration;
   /// See Policy::filters_established().
   bool staged_policy_filters_established = false;
+  /// A TCP data segment without a record is `ct state new`.
+  bool is_pickup_enabled = false;
 };
 
 /// What the caller must do with Decision::value before it releases the verdict.

@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/pickup_timer.h"
 #include "controller/admin/admin_queue.h"
 #include "controller/admin/event_reporter.h"
 #include "controller/admin/policy_rollout.h"
@@ -324,10 +325,21 @@ class Controller::Implementation {
     builder.update_member(std::move(member));
   }
 
+  void add_pickup_end(EntryBuilder& builder, TimePoint now) {
+    const Settings& settings = state_.get_settings();
+    if (now >= pickup_timer_.update_end_time(settings, now) &&
+        settings.tcp_pickup_duration != Duration::zero() && builder.is_empty()) {
+      Settings new_settings = settings;
+      new_settings.tcp_pickup_duration = {};
+      builder.set_settings(new_settings);
+    }
+  }
+
   void add_paced_changes(EntryBuilder& builder, TimePoint now) {
     admin_queue_.add_changes(builder, now);
     const bool awaits_sweeps = policy_activator_.add_activation(builder, now);
     device_path_requests_.add_changes(builder);
+    add_pickup_end(builder, now);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
     // The sweep of a degraded partition can wait for a card that never returns. And
@@ -359,6 +371,7 @@ class Controller::Implementation {
   std::optional<FailureDetector> failure_detector_;
   const ControllerContext context_{config_, state_, peers_, membership_, rebalancer_};
   PolicyActivator policy_activator_{context_};
+  PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};
   StatusPoller status_poller_{context_, failure_detector_, session_, store_, channel_, listener_};
   EventReporter event_reporter_{state_, listener_};

@@ -1,17 +1,12 @@
 #include "inspect/filter_parser.h"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
-#include <charconv>
 #include <stdexcept>
 #include <vector>
 
-#include <fmt/format.h>
-#include <boost/algorithm/string/predicate.hpp>
-#include <boost/algorithm/string/split.hpp>
+#include <fmt/core.h>
 
-#include "inspect/names.h"
+#include "inspect/argument.h"
 
 namespace flowring {
 namespace {
@@ -42,51 +37,6 @@ constexpr NamedValue kStatusNames[] = {{"ASSURED", RecordSummary::kAssuredFlag},
                                        {"SEEN_REPLY", RecordSummary::kReplySeenFlag},
                                        {"UNREPLIED", 0},
                                        {"UNSET", 0}};
-
-/// One option with its value, or with a part of its value.
-struct Argument {
-  std::string_view name;
-  std::string text;
-
-  void check_condition(bool condition, std::string_view requirement) const {
-    if (!condition) {
-      throw std::invalid_argument(fmt::format("{} '{}' {}", name, text, requirement));
-    }
-  }
-
-  std::vector<Argument> split_text(char separator) const {
-    std::vector<std::string> parts;
-    boost::split(parts, text, [&](char character) { return character == separator; });
-    std::vector<Argument> arguments;
-    for (const std::string& part : parts) {
-      arguments.push_back({name, part});
-    }
-    return arguments;
-  }
-
-  std::uint32_t parse_number(std::uint32_t maximum) const {
-    const bool is_hexadecimal = text.starts_with("0x");
-    std::uint32_t number = 0;
-    const char* end = text.data() + text.size();
-    const auto result = std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), end, number,
-                                        is_hexadecimal ? 16 : 10);
-    check_condition(result.ec == std::errc{} && result.ptr == end && number <= maximum,
-                    fmt::format("must be an integer from 0 to {}", maximum));
-    return number;
-  }
-
-  std::uint8_t parse_name(std::span<const NamedValue> names) const {
-    std::vector<std::string_view> choices;
-    for (const NamedValue& named : names) {
-      if (boost::iequals(named.name, text)) {
-        return named.value;
-      }
-      choices.push_back(named.name);
-    }
-    throw std::invalid_argument(
-        fmt::format("{} '{}' must be one of {}", name, text, fmt::join(choices, ", ")));
-  }
-};
 
 class FilterBuilder {
  public:
@@ -147,12 +97,8 @@ class FilterBuilder {
   }
 
   Ipv6Address parse_address(const Argument& argument) {
-    Ipv6Address address{};
-    const bool is_ipv6 = argument.text.find(':') != std::string::npos;
-    argument.check_condition(
-        ::inet_pton(is_ipv6 ? AF_INET6 : AF_INET, argument.text.c_str(), address.data()) == 1,
-        "must be an IPv4 or IPv6 address");
-    set_ip_version(argument, is_ipv6 ? 6 : 4);
+    const Ipv6Address address = argument.parse_address();
+    set_ip_version(argument, argument.get_ip_version());
     return address;
   }
 
@@ -179,9 +125,7 @@ class FilterBuilder {
 
   void add_protocol_fields() {
     visit_argument("--proto", [&](const Argument& protocol) {
-      const bool is_number = protocol.text.find_first_of("0123456789") == 0;
-      add_integer(&RecordSummary::protocol, is_number ? protocol.parse_number(UINT8_MAX)
-                                                      : protocol.parse_name(kProtocolNames));
+      add_integer(&RecordSummary::protocol, protocol.parse_protocol());
     });
     const std::uint8_t protocol = filter_.value.protocol;
     const auto add_port_bits = [&](std::string_view name, std::uint16_t RecordSummary::*field,

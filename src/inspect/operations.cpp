@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/client_transport.h"
-#include "inspect/record_deleter.h"
+#include "inspect/record_commands.h"
 #include "inspect/table_scan.h"
 #include "packet/flow_hasher.h"
 #include "transport/duty_cycle.h"
@@ -13,6 +13,8 @@ namespace {
 
 constexpr PositionRange kWholeRing{0, kPartitionCount* kPositionsPerPartition};
 constexpr Duration kLastEventsTimeout = std::chrono::seconds(2);
+/// Deletions queue with packets, so few are outstanding.
+constexpr std::size_t kMaxPendingDeletionCount = 512;
 
 /// A reader's transport, and the addresses from which it learns the cluster.
 struct ReaderEndpoint {
@@ -77,7 +79,8 @@ std::uint64_t delete_matching_records(const Query& query, bool is_printed) {
   RecordFormatter formatter(query.format);
   return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter},
                   [&](const TableScan& scan) {
-                    delete_records(client, scan.get_records());
+                    run_record_commands(client, PacketKind::kDeleteRecord, scan.get_records(),
+                                        kMaxPendingDeletionCount);
                     if (is_printed) {
                       write_standard_output(formatter.format_records(scan.get_records()));
                     }

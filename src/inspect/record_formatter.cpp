@@ -79,6 +79,58 @@ void append_transport_text(LineWriter& line, const RecordSummary& record, bool i
   return line;
 }
 
+void append_transport_options(LineWriter& line, const RecordSummary& record,
+                              std::string_view protocol_name) {
+  const std::uint16_t source_port = record.source_port;
+  const std::uint16_t destination_port = record.destination_port;
+  if (has_ports(record.protocol)) {
+    line.append_parts(" --sport ", source_port, " --dport ", destination_port);
+    line.append_parts(" --reply-port-src ", destination_port, " --reply-port-dst ", source_port);
+  } else if (is_icmp(record.protocol)) {
+    line.append_parts(" --", protocol_name, "-type ", destination_port / 256U);
+    line.append_parts(" --", protocol_name, "-code ", destination_port % 256U);
+    line.append_parts(" --", protocol_name, "-id ", source_port);
+  } else if (record.protocol == ip_protocol::kGre) {
+    line.append_parts(" --srckey ", source_port, " --dstkey ", destination_port);
+    line.append_parts(" --reply-key-src ", destination_port, " --reply-key-dst ", source_port);
+  }
+  if (const auto state_names = get_state_names(record.protocol); !state_names.empty()) {
+    line.append_parts(" --state ", find_name(state_names, record.state));
+  }
+  if (record.protocol == ip_protocol::kSctp) {
+    line.append_parts(" --orig-vtag 0 --reply-vtag 0");  // Linux requires them. 0 is unknown.
+  }
+}
+
+[[gnu::flatten]] LineWriter append_command_line(LineWriter line, const RecordSummary& record) {
+  if (record.event == RecordEvent::kDestroy) {
+    line.append_parts("-D");
+  } else {
+    line.append_parts(record.event == RecordEvent::kUpdate ? "-U" : "-A", " -t ", record.timeout_s);
+  }
+  line.append_parts((record.status & RecordSummary::kReplySeenFlag) != 0 ? " -u SEEN_REPLY"
+                                                                         : " -u UNSET");
+  if ((record.status & RecordSummary::kAssuredFlag) != 0) {
+    line.append_parts(",ASSURED");
+  }
+  if (record.zone != 0) {
+    line.append_parts(" -w ", record.zone);
+  }
+  const AddressText source(record.source_address, record.ip_version);
+  const AddressText destination(record.destination_address, record.ip_version);
+  line.append_parts(" -s ", source, " -d ", destination, " -r ", destination, " -q ", source,
+                    " -p ");
+  const std::string_view protocol_name = find_name(kProtocolNames, record.protocol);
+  if (protocol_name == "unknown") {
+    line.append_parts(record.protocol);
+  } else {
+    line.append_parts(protocol_name);
+    append_transport_options(line, record, protocol_name);
+  }
+  line.append_parts("\n");
+  return line;
+}
+
 /// Appends all but the opening brace. No value needs escaping.
 [[gnu::flatten]] LineWriter append_json_line(LineWriter line, const RecordSummary& record) {
   if (record.event != RecordEvent::kNone) {
@@ -130,8 +182,12 @@ std::string_view RecordFormatter::format_records(
   LineWriter line(buffer_.data());
   for (const RecordSummary& record : records) {
     line.append_parts(prefix);
-    line = format_.is_json ? append_json_line(line, record)
-                           : append_text_line(line, record, format_.is_extended);
+    if (format_.is_json) {
+      line = append_json_line(line, record);
+    } else {
+      line = format_.is_command ? append_command_line(line, record)
+                                : append_text_line(line, record, format_.is_extended);
+    }
   }
   return {buffer_.data(), line.get_end()};
 }

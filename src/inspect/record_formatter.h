@@ -17,6 +17,8 @@ struct OutputFormat {
   bool is_extended = false;
   /// An event has the time at which the reader received it.
   bool has_timestamp = false;
+  /// A text line holds the options of the command that recreates the record or repeats the event.
+  bool is_command = false;
 };
 
 /// Formats records and events, one per line. Not thread-safe.

@@ -12,7 +12,8 @@ constexpr bool is_lookup(PacketKind kind) {
 /// Returns false for the auxiliary steps of a packet and for commands, so each packet counts once.
 constexpr bool is_counted_packet(PacketKind kind) {
   return !is_lookup(kind) && kind != PacketKind::kFragmentVerdict &&
-         kind != PacketKind::kDeleteFragmentRecord && kind != PacketKind::kDeleteRecord;
+         kind != PacketKind::kDeleteFragmentRecord && kind != PacketKind::kDeleteRecord &&
+         kind != PacketKind::kLoadRecord;
 }
 
 /// Returns true if the policy alone decides the packet, without a record.

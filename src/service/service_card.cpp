@@ -69,6 +69,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   void handle_state_change(const StateChange& change, TimePoint now) override {
     store_.set_partition_count(state_.get_partition_count());
     policy_.handle_state_change(now);
+    policy_.poll_pickup(now);
     assignment_applier_.apply_change(change, now);
     if (!change.partitions.empty()) {
       output_commit_.handle_assignment_change(state_);
@@ -260,6 +261,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         inspection_server_.serve_readers(cycle_request_count_ != 0, now),
         sweeper_.sweep_tables(cycle_request_count_, now),
         policy_.poll_compilation(now),
+        policy_.poll_pickup(now),
         policy_sweeper_.sweep_partitions(
             assignment_applier_.get_latest_term(),
             {std::exchange(cycle_request_count_, 0),

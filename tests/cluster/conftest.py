@@ -12,6 +12,9 @@ def pytest_addoption(parser):
     parser.addoption(
         "--conformance-directory", type=Path, help="captures with the Linux kernel's verdicts"
     )
+    parser.addoption(
+        "--old-executable", type=Path, help="the flowring from which a running transfer is upgraded"
+    )
 
 
 def delete_unless_failed(directory, session):

@@ -17,9 +17,10 @@ import pytest
 from cluster import wait_until
 from random_flows import (
     FLOW_GENERATORS, generate_flow, generate_lossy_sctp, generate_lossy_tcp, generate_sctp_chunks,
+    generate_tcp_flags,
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
-from synthetic_packets import pack_capture
+from synthetic_packets import RST, pack_capture
 
 requires_kernel = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/net/tun"),
@@ -91,6 +92,10 @@ def run_kernel(conformance_directory, tmp_path):
     return run
 
 
+def generate_flows(random, generators):
+    return [generate_flow(random, generator, index) for index, generator in enumerate(generators)]
+
+
 def disable_expiry(cluster):
     """The kernel's entries do not expire either."""
     names = [name for name in cluster.run_json("settings", "show") if re.match("tcp_|sctp_", name)]
@@ -104,8 +109,7 @@ def test_random_flows_get_the_kernel_verdicts(conformance_directory, start_clust
         cluster = start_cluster("--policy", policy)
         disable_expiry(cluster)
         for zone, generator in enumerate(FLOW_GENERATORS):
-            flows = [generate_flow(random, generator, index) for index in range(200)]
-            packets = [packet for flow in flows for packet in flow]
+            packets = list(chain(*generate_flows(random, [generator] * 200)))
             verdicts = replay_packets(cluster, packets, "--zone", zone)
             differences = find_differences(run_kernel(packets, policy)[0], verdicts)
             # Lossy tuple reuse is a known difference: see docs/connections.md.
@@ -126,7 +130,10 @@ def kill_every_owner(cluster):
 
 
 def replay_with_owner_change(cluster, random, flows, change_owners):
-    """Calls change_owners() after a random packet of each flow. Returns each flow's verdicts."""
+    """Calls change_owners() after a random packet of each flow.
+
+    Returns each flow's verdicts, and the index of its first packet after the change.
+    """
     split_indexes = [random.randint(1, len(flow)) for flow in flows]
     verdicts = [[] for _ in flows]
 
@@ -138,7 +145,16 @@ def replay_with_owner_change(cluster, random, flows, change_owners):
     replay_parts([flow[:index] for flow, index in zip(flows, split_indexes)])
     change_owners(cluster)
     replay_parts([flow[index:] for flow, index in zip(flows, split_indexes)])
-    return verdicts
+    return verdicts, split_indexes
+
+
+@pytest.fixture
+def permissive_cluster(conformance_directory, start_cluster):
+    """Returns a cluster that admits every new connection, and its policy."""
+    policy = conformance_directory / "allow_all_new.nft"
+    cluster = start_cluster("--policy", policy, "--service-cards", 3)
+    disable_expiry(cluster)
+    return cluster, policy
 
 
 def parse_sctp_listing(output):
@@ -149,15 +165,12 @@ def parse_sctp_listing(output):
 @requires_kernel
 @pytest.mark.parametrize("change_owners", [move_every_record, kill_every_owner])
 def test_sctp_has_the_kernel_verdicts_and_states_across_an_owner_change(
-    conformance_directory, start_cluster, run_kernel, change_owners
+    permissive_cluster, run_kernel, change_owners
 ):
-    policy = conformance_directory / "allow_all_new.nft"
-    cluster = start_cluster("--policy", policy, "--service-cards", 3)
-    disable_expiry(cluster)
+    cluster, policy = permissive_cluster
     random = Random(2)
-    generators = [generate_sctp_chunks, generate_lossy_sctp] * 1500
-    flows = [generate_flow(random, generator, index) for index, generator in enumerate(generators)]
-    verdicts = replay_with_owner_change(cluster, random, flows, change_owners)
+    flows = generate_flows(random, [generate_sctp_chunks, generate_lossy_sctp] * 1500)
+    verdicts, _ = replay_with_owner_change(cluster, random, flows, change_owners)
     kernel_output, kernel_listing = run_kernel(list(chain(*flows)), policy)
     assert not find_differences(kernel_output, chain(*verdicts))
     records = parse_sctp_listing(cluster.run("conntrack", "-L").stdout)
@@ -167,3 +180,31 @@ def test_sctp_has_the_kernel_verdicts_and_states_across_an_owner_change(
     for state in states:
         output = cluster.run("conntrack", "-L", "-p", "sctp", "--state", state).stdout
         assert parse_sctp_listing(output) == {line for line in records if line.split()[0] == state}
+
+
+def is_reset(packet):
+    ip_header_length = 40 if packet[0] >> 4 == 6 else 20
+    return packet[ip_header_length + 13] & RST
+
+
+@requires_kernel
+@pytest.mark.parametrize("change_owners", [move_every_record, kill_every_owner])
+def test_tcp_has_the_kernel_verdicts_across_an_owner_change(
+    permissive_cluster, run_kernel, change_owners
+):
+    cluster, policy = permissive_cluster
+    random = Random(3)
+    flows = generate_flows(random, [generate_tcp_flags, generate_lossy_tcp] * 1500)
+    packets = list(chain(*flows))
+    verdicts, split_indexes = replay_with_owner_change(cluster, random, flows, change_owners)
+    differences = find_differences(run_kernel(packets, policy)[0], chain(*verdicts))
+    assert len(differences) <= len(packets) // 1000, differences  # See docs/connections.md.
+
+    # A move causes none of those differences, and a failover only from the next RST on.
+    undisturbed_verdicts = iter(replay_packets(cluster, packets, "--zone", 1))
+    for flow, flow_verdicts, split_index in zip(flows, verdicts, split_indexes):
+        may_differ = False
+        for index, (packet, verdict) in enumerate(zip(flow, flow_verdicts)):
+            if change_owners is kill_every_owner and index >= split_index and is_reset(packet):
+                may_differ = True
+            assert verdict == next(undisturbed_verdicts) or may_differ, (flow, index)

@@ -29,7 +29,12 @@ class MapTracker {
     ++policy_generation_;
   }
 
-  TrackerRules get_rules() const { return {policy_.get(), &timeouts, policy_generation_}; }
+  TrackerRules get_rules() const {
+    return {.policy = policy_.get(),
+            .timeouts = &timeouts,
+            .policy_generation = policy_generation_,
+            .is_pickup_enabled = is_pickup_enabled};
+  }
 
   template <typename Address>
   Decision apply_descriptor(const Descriptor<Address>& descriptor) {
@@ -70,6 +75,7 @@ class MapTracker {
   FlowHasher hasher{HashKey{}};
   std::map<std::string, RecordValue> records;
   Timeouts timeouts;
+  bool is_pickup_enabled = false;
   std::uint32_t now_ms = UINT32_MAX - 5000;  ///< Wraps around during most tests.
   int replicated_change_count = 0;
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_state.h"
+#include "cluster/pickup_timer.h"
 #include "conntrack/tracker.h"
 #include "policy/policy.h"
 #include "service/partition/partition_store.h"
@@ -25,6 +26,13 @@ class ActivePolicy {
 
   /// Call after every change of the cluster state.
   void handle_state_change(TimePoint now);
+
+  /// Starts or ends mid-stream pickup. Returns the latest time for the next call.
+  TimePoint poll_pickup(TimePoint now) {
+    const TimePoint end_time = pickup_timer_.update_end_time(state_.get_settings(), now);
+    rules_.is_pickup_enabled = now < end_time;
+    return rules_.is_pickup_enabled ? end_time : TimePoint::max();
+  }
 
   /// Starts or finishes the compilation of the staged policy. Returns the latest time for the next
   /// call.
@@ -79,6 +87,7 @@ class ActivePolicy {
   CardId card_id_;
   bool uses_background_threads_;
   TrackerRules rules_;
+  PickupTimer pickup_timer_;
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;
   std::vector<std::uint64_t> rule_hit_counts_;

@@ -1,0 +1,37 @@
+#include "conntrack/loaded_record.h"
+
+#include "conntrack/tcp_sequence.h"
+
+namespace flowring {
+
+std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
+                                             bool is_reversed) {
+  using enum RecordState;
+  RecordValue value{};
+  value.state = static_cast<RecordState>(record.state);
+  bool is_reply_seen = record.is_reply_seen != 0;
+  if (protocol == ip_protocol::kTcp) {
+    if (value.state < kSynSent || value.state > kClosed) {
+      return std::nullopt;
+    }
+    // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.
+    is_reply_seen |= value.state != kSynSent && value.state != kClosed;
+    value.shared_flags = value.state == kSynSent2 ? tcp_flags::kSimultaneousOpen : 0;
+  } else if (protocol == ip_protocol::kSctp) {
+    const SctpState state = get_sctp_state(value.state);
+    if (value.state != make_record_state(state)) {
+      return std::nullopt;
+    }
+    value.state = make_record_state(state, is_reply_seen && state >= SctpState::kEstablished &&
+                                               state != SctpState::kHeartbeatSent);
+    value.shared_flags = sctp_flags::kLoaded;
+  } else {
+    value.state = is_reply_seen ? kReplied : kUnreplied;
+  }
+  value.shared_flags |= RecordValue::kExactAgeFlag |
+                        (is_reversed ? RecordValue::kOriginReversedFlag : 0) |
+                        (is_reply_seen ? RecordValue::kReplySeenFlag : 0);
+  return value;
+}
+
+}  // namespace flowring

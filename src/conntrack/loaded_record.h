@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <optional>
+
+#include "conntrack/record_summary.h"
+
+namespace flowring {
+
+/// The `sequence` of a kLoadRecord descriptor, whose tuple is the original direction.
+struct LoadedRecord {
+  /// Exceeds every idle timeout.
+  static constexpr std::uint32_t kMaxTimeoutS = (1U << 22U) - 1;
+
+  std::uint32_t state : 8;  ///< RecordSummary::state
+  std::uint32_t is_reply_seen : 1;
+  /// An existing record must stay unchanged.
+  std::uint32_t is_exclusive : 1;
+  std::uint32_t timeout_s : 22;
+};
+
+/// The load is exclusive if `record.event` is kNew.
+inline std::uint32_t encode_loaded_record(const RecordSummary& record) {
+  return std::bit_cast<std::uint32_t>(
+      LoadedRecord{static_cast<std::uint32_t>(record.state),
+                   (record.status & RecordSummary::kReplySeenFlag) != 0 ? 1U : 0U,
+                   record.event == RecordEvent::kNew ? 1U : 0U,
+                   std::min(record.timeout_s, LoadedRecord::kMaxTimeoutS)});
+}
+
+/// Returns the `state` and `shared_flags` of a loaded record, or nullopt if `protocol` has no such
+/// state.
+std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
+                                             bool is_reversed);
+
+}  // namespace flowring

@@ -1,0 +1,77 @@
+#include "inspect/argument.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <charconv>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+namespace flowring {
+
+void Argument::throw_error(std::string_view requirement) const {
+  // `text` can come from any file.
+  constexpr std::size_t kMaxQuotedLength = 100;
+  std::string quoted_text(text.substr(0, kMaxQuotedLength));
+  std::replace_if(
+      quoted_text.begin(), quoted_text.end(),
+      [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+  throw std::invalid_argument(fmt::format("{} '{}' {}", name, quoted_text, requirement));
+}
+
+std::vector<Argument> Argument::split_text(char separator) const {
+  std::vector<Argument> arguments;
+  for (std::size_t begin = 0; begin <= text.size();) {
+    const std::size_t end = std::min(text.find(separator, begin), text.size());
+    arguments.push_back({name, text.substr(begin, end - begin)});
+    begin = end + 1;
+  }
+  return arguments;
+}
+
+std::uint32_t Argument::parse_number(std::uint32_t maximum) const {
+  std::uint32_t number = 0;
+  const auto result = text.starts_with("0x")
+                          ? std::from_chars(text.begin() + 2, text.end(), number, 16)
+                          : std::from_chars(text.begin(), text.end(), number);
+  if (result.ec != std::errc{} || result.ptr != text.end() || number > maximum) {
+    throw_error(fmt::format("must be an integer from 0 to {}", maximum));
+  }
+  return number;
+}
+
+std::uint8_t Argument::parse_name(std::span<const NamedValue> names) const {
+  for (const NamedValue& named : names) {
+    if (named.name.size() == text.size() &&
+        ::strncasecmp(named.name.data(), text.data(), text.size()) == 0) {
+      return named.value;
+    }
+  }
+  std::string choices;
+  for (const NamedValue& named : names) {
+    choices.append(choices.empty() ? "" : ", ").append(named.name);
+  }
+  throw_error("must be one of " + choices);
+}
+
+std::uint8_t Argument::parse_protocol() const {
+  const bool is_number = !text.empty() && text[0] >= '0' && text[0] <= '9';
+  // Tracked by their addresses alone, and listed as "unknown".
+  if (text == "udplite" || text == "dccp") {
+    return text == "dccp" ? IPPROTO_DCCP : IPPROTO_UDPLITE;
+  }
+  return is_number ? parse_number(UINT8_MAX) : parse_name(kProtocolNames);
+}
+
+Ipv6Address Argument::parse_address() const {
+  std::array<char, INET6_ADDRSTRLEN> terminated_text{};
+  const bool fits = text.copy(terminated_text.data(), terminated_text.size() - 1) == text.size();
+  Ipv6Address address{};
+  check_condition(fits && ::inet_pton(get_ip_version() == 6 ? AF_INET6 : AF_INET,
+                                      terminated_text.data(), address.data()) == 1,
+                  "must be an IPv4 or IPv6 address");
+  return address;
+}
+
+}  // namespace flowring

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "conntrack/loaded_record.h"
+#include "flowring/client.h"
+
+namespace flowring {
+
+/// Calls `visit(const Descriptor<Address>&)` with the record's tuple, and returns its result.
+template <typename Visitor>
+auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& visit) {
+  const auto make_descriptor = [&]<typename Address>(Address empty_address) {
+    Descriptor<Address> descriptor{
+        empty_address,
+        empty_address,
+        record.source_port,
+        record.destination_port,
+        record.zone,
+        record.protocol,
+        kind,
+        kind == PacketKind::kLoadRecord ? encode_loaded_record(record) : 0,
+        0};
+    std::memcpy(&descriptor.source_address, &record.source_address, sizeof(Address));
+    std::memcpy(&descriptor.destination_address, &record.destination_address, sizeof(Address));
+    return descriptor;
+  };
+  return record.ip_version == 4 ? visit(make_descriptor(Ipv4Address{}))
+                                : visit(make_descriptor(Ipv6Address{}));
+}
+
+/// Sends a kDeleteRecord or kLoadRecord for each of `records`, and returns their verdicts, which
+/// follow replication. A command is repeated if it times out, or is refused for another reason than
+/// lack of room. Throws std::runtime_error if that keeps happening.
+std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
+                                         std::span<const RecordSummary> records,
+                                         std::size_t max_pending_count);
+
+}  // namespace flowring

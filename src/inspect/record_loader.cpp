@@ -1,0 +1,195 @@
+#include "inspect/record_loader.h"
+
+#include <fcntl.h>
+
+#include <atomic>
+#include <future>
+#include <mutex>
+
+#include <fmt/core.h>
+
+#include "inspect/record_commands.h"
+#include "inspect/record_parser.h"
+#include "transport/file_descriptor.h"
+
+namespace flowring {
+namespace {
+
+// See journal/cutover.md for the measurements of these three.
+constexpr unsigned kMaxThreadCount = 4;
+constexpr std::size_t kBlockSize = 1U << 20U;
+constexpr std::size_t kMaxPendingCount = 4096;
+constexpr std::uint64_t kMaxReportedLineCount = 10;
+
+constexpr Verdict kCreatedVerdict = make_verdict(Action::kAccept, Reason::kNew);
+
+/// Returns an empty string if `record` is in the table as requested.
+std::string describe_rejection(const RecordSummary& record, Verdict verdict) {
+  if (get_action(verdict) == Action::kAccept) {
+    return verdict != kCreatedVerdict && record.event == RecordEvent::kNew
+               ? "the record already exists"
+               : "";
+  }
+  return get_reason(verdict) == Reason::kPolicy
+             ? "the policy denies the record's original direction"
+             : fmt::format("the record was refused: {}", to_string(get_reason(verdict)));
+}
+
+/// Divides a file into blocks of whole lines. Thread-safe.
+class BlockReader {
+ public:
+  explicit BlockReader(const std::filesystem::path& path)
+      : name_(path == "-" ? "standard input" : path.string()),
+        file_(check_system_call(
+            path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC),
+            "cannot read " + name_)) {}
+
+  const std::string& get_name() const { return name_; }
+
+  /// Replaces `block`, which is empty at the end of the file, and `lines`, which point into it.
+  /// Returns the number of the first line.
+  std::uint64_t read_lines(std::string& block, std::vector<std::string_view>& lines) {
+    const std::lock_guard lock(mutex_);
+    block = partial_line_;
+    std::size_t size = block.size();
+    block.resize(kBlockSize);
+    while (size < kBlockSize && !is_finished_) {
+      const ssize_t read_size = check_system_call(
+          ::read(file_.get(), &block[size], kBlockSize - size), "cannot read " + name_);
+      size += static_cast<std::size_t>(read_size);
+      is_finished_ = read_size == 0;
+    }
+    split_lines(std::string_view(block).substr(0, size), lines);
+    return std::exchange(line_count_, line_count_ + lines.size()) + 1;
+  }
+
+  /// Discards the rest of the file.
+  void stop_reading() {
+    const std::lock_guard lock(mutex_);
+    is_finished_ = true;
+    partial_line_.clear();
+  }
+
+ private:
+  void split_lines(std::string_view text, std::vector<std::string_view>& lines) {
+    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+    if (text.find('\0') != std::string_view::npos) {
+      throw std::runtime_error(name_ + " is not UTF-8 text; it may be compressed or UTF-16");
+    }
+    text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+    lines.clear();
+    for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;
+         text.remove_prefix(end + 1)) {
+      lines.push_back(text.substr(0, end));
+    }
+    if (is_finished_ && !text.empty()) {
+      lines.push_back(std::exchange(text, {}));
+    } else if (!is_finished_ && lines.empty()) {
+      throw std::runtime_error(
+          fmt::format("{}:{}: the line exceeds {} bytes", name_, line_count_ + 1, kBlockSize));
+    }
+    partial_line_ = text;
+  }
+
+  const std::string name_;
+  const FileDescriptor file_;
+  std::mutex mutex_;
+  std::string partial_line_;
+  std::uint64_t line_count_ = 0;
+  bool is_finished_ = false;
+};
+
+/// Several threads call load_blocks(), so one parses while another waits for the cards.
+class FileLoader {
+ public:
+  FileLoader(const std::filesystem::path& path, const RecordFilter& filter)
+      : reader_(path), filter_(filter) {}
+
+  void load_blocks(const std::function<Client()>& connect_client) try {
+    Client client = connect_client();
+    std::string block;
+    std::vector<std::string_view> lines;
+    do {
+      const std::uint64_t first_line_number = reader_.read_lines(block, lines);
+      load_lines(client, lines, first_line_number);
+    } while (!lines.empty());
+  } catch (...) {
+    reader_.stop_reading();
+    throw;
+  }
+
+  LoadCounts get_counts() const { return {created_count_, existing_count_, rejected_count_}; }
+
+ private:
+  void load_lines(Client& client, std::span<const std::string_view> lines,
+                  std::uint64_t line_number) {
+    std::vector<RecordSummary> records;
+    std::vector<std::uint64_t> line_numbers;
+    records.reserve(lines.size());
+    for (const std::string_view line : lines) {
+      try {
+        const std::optional<RecordSummary> record = parse_record_line(line);
+        if (record && filter_.matches_record(*record)) {
+          records.push_back(*record);
+          line_numbers.push_back(line_number);
+        }
+      } catch (const std::invalid_argument& error) {
+        reject_line(line_number, error.what());
+      }
+      ++line_number;
+    }
+
+    const std::vector<Verdict> verdicts =
+        run_record_commands(client, PacketKind::kLoadRecord, records, kMaxPendingCount);
+    LoadCounts counts;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      const std::string rejection = describe_rejection(records[index], verdicts[index]);
+      if (rejection.empty()) {
+        ++(verdicts[index] == kCreatedVerdict ? counts.created_count : counts.existing_count);
+      } else {
+        reject_line(line_numbers[index], rejection);
+      }
+    }
+    created_count_ += counts.created_count;
+    existing_count_ += counts.existing_count;
+  }
+
+  void reject_line(std::uint64_t line_number, std::string_view reason) {
+    if (rejected_count_++ < kMaxReportedLineCount) {
+      fmt::print(stderr, "{}:{}: {}\n", reader_.get_name(), line_number, reason);
+    }
+  }
+
+  BlockReader reader_;
+  const RecordFilter filter_;
+  std::atomic<std::uint64_t> created_count_ = 0;
+  std::atomic<std::uint64_t> existing_count_ = 0;
+  std::atomic<std::uint64_t> rejected_count_ = 0;
+};
+
+}  // namespace
+
+LoadCounts load_record(Client& client, const RecordSummary& record) {
+  const Verdict verdict = run_record_commands(client, PacketKind::kLoadRecord, {&record, 1}, 1)[0];
+  if (const std::string rejection = describe_rejection(record, verdict); !rejection.empty()) {
+    throw std::runtime_error(rejection);
+  }
+  return verdict == kCreatedVerdict ? LoadCounts{.created_count = 1}
+                                    : LoadCounts{.existing_count = 1};
+}
+
+LoadCounts load_record_file(const std::filesystem::path& path, const RecordFilter& filter,
+                            const std::function<Client()>& connect_client) {
+  FileLoader loader(path, filter);
+  std::vector<std::future<void>> threads(
+      std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxThreadCount));
+  for (std::future<void>& thread : threads) {
+    thread = std::async(std::launch::async, [&] { loader.load_blocks(connect_client); });
+  }
+  for (std::future<void>& thread : threads) {
+    thread.get();
+  }
+  return loader.get_counts();
+}
+
+}  // namespace flowring

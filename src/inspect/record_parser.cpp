@@ -1,0 +1,293 @@
+#include "inspect/record_parser.h"
+
+#include <stdexcept>
+
+#include <fmt/core.h>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "inspect/argument.h"
+
+namespace flowring {
+namespace {
+
+/// A field of the reply direction follows that of the original direction.
+enum Field : std::uint8_t {
+  kSource,
+  kReplySource,
+  kDestination,
+  kReplyDestination,
+  kSourcePort,
+  kReplySourcePort,
+  kDestinationPort,
+  kReplyDestinationPort,
+  kIcmpId,
+  kReplyIcmpId,
+  kIcmpType,
+  kIcmpCode,
+  kProtocol,
+  kState,
+  kStatus,
+  kZone,
+  kTimeout,
+  kIgnored,
+};
+
+constexpr FilterOption kRecordOptions[] = {
+    {"--timeout", "-t,", "Seconds until the record expires, at most its state's timeout"},
+    {"--srckey", "", "GRE source key of the original direction"},
+    {"--dstkey", "", "GRE destination key of the original direction"},
+    {"--reply-key-src", "", "GRE source key of the reply direction"},
+    {"--reply-key-dst", "", "GRE destination key of the reply direction"},
+    {"--orig-vtag", "", "Ignored: SCTP tags are learned from packets"},
+    {"--reply-vtag", "", "Ignored"},
+};
+
+constexpr NamedValue kOptionFields[] = {
+    {"--src", kSource},
+    {"--reply-src", kReplySource},
+    {"--dst", kDestination},
+    {"--reply-dst", kReplyDestination},
+    {"--sport", kSourcePort},
+    {"--reply-port-src", kReplySourcePort},
+    {"--dport", kDestinationPort},
+    {"--reply-port-dst", kReplyDestinationPort},
+    {"--srckey", kSourcePort},
+    {"--reply-key-src", kReplySourcePort},
+    {"--dstkey", kDestinationPort},
+    {"--reply-key-dst", kReplyDestinationPort},
+    {"--icmp-id", kIcmpId},
+    {"--icmp-type", kIcmpType},
+    {"--icmp-code", kIcmpCode},
+    {"--proto", kProtocol},
+    {"--state", kState},
+    {"--status", kStatus},
+    {"--zone", kZone},
+    {"--timeout", kTimeout},
+    {"--family", kIgnored},
+    {"--mark", kIgnored},
+    {"--orig-vtag", kIgnored},
+    {"--reply-vtag", kIgnored},
+    {"--role", kIgnored},
+    {"--label", kIgnored},
+    {"-l", kIgnored},
+};
+
+constexpr NamedValue kListingFields[] = {
+    {"src=", kSource},        {"dst=", kDestination},
+    {"sport=", kSourcePort},  {"dport=", kDestinationPort},
+    {"srckey=", kSourcePort}, {"dstkey=", kDestinationPort},
+    {"id=", kIcmpId},         {"type=", kIcmpType},
+    {"code=", kIcmpCode},     {"zone=", kZone},
+    {"zone-orig=", kZone},    {"zone-reply=", kZone},
+};
+
+constexpr NamedValue kCommandNames[] = {{"-A", RecordEvent::kNone},
+                                        {"--add", RecordEvent::kNone},
+                                        {"-I", RecordEvent::kNew},
+                                        {"--create", RecordEvent::kNew}};
+
+/// Whether each status implies that a reply has been seen.
+constexpr NamedValue kReplyStatusNames[] = {
+    {"SEEN_REPLY", true}, {"ASSURED", true},    {"OFFLOAD", true},   {"HW_OFFLOAD", true},
+    {"UNSET", false},     {"UNREPLIED", false}, {"EXPECTED", false}, {"FIXED_TIMEOUT", false}};
+
+Field find_option_field(std::string_view name) {
+  static const auto fields = [] {
+    boost::unordered_flat_map<std::string_view, Field> result;
+    for (const NamedValue& option : kOptionFields) {
+      result[option.name] = Field{option.value};
+    }
+    for (const auto options : {get_filter_options(), get_record_options()}) {
+      for (const FilterOption& option : options) {
+        for (const Argument& alias : Argument{{}, option.aliases}.split_text(',')) {
+          if (const auto found = result.find(option.name); found != result.end()) {
+            result.emplace(alias.text, Field{found->second});
+          }
+        }
+      }
+    }
+    return result;
+  }();
+  const auto found = fields.find(name);
+  Argument{"option", name}.check_condition(found != fields.end(), "cannot describe a record");
+  return found->second;
+}
+
+/// Removes the first word from `line` and returns it. It is empty at the end of the line.
+std::string_view take_word(std::string_view& line) {
+  const auto is_space = [](char character) { return static_cast<unsigned char>(character) <= ' '; };
+  const auto* const begin = std::find_if_not(line.begin(), line.end(), is_space);
+  const auto* const end = std::find_if(begin, line.end(), is_space);
+  line = {end, line.end()};
+  return {begin, end};
+}
+
+/// Collects the text of a record's fields from either syntax, and then converts it.
+class RecordBuilder {
+ public:
+  void add_option(std::string_view name, std::string_view text) {
+    texts_[find_option_field(name)] = text;
+    Argument{"option", name}.check_condition(!text.empty(), "requires a value");
+  }
+
+  /// `line` is what follows the protocol's name.
+  void add_listing(std::string_view line) {
+    is_listing_ = true;
+    is_reply_seen_ = true;
+    texts_[kProtocol] = take_word(line);
+    for (std::string_view word = take_word(line); !word.empty(); word = take_word(line)) {
+      add_listing_word(word);
+    }
+  }
+
+  RecordSummary build_record(RecordEvent event) const {
+    RecordSummary record{.event = event};
+    const Argument source = get_endpoint(kSource, kReplyDestination);
+    const Argument destination = get_endpoint(kDestination, kReplySource);
+    record.source_address = source.parse_address();
+    record.destination_address = destination.parse_address();
+    record.ip_version = source.get_ip_version();
+    destination.check_condition(destination.get_ip_version() == record.ip_version,
+                                "must have the same address family as the source");
+    record.protocol = get_argument(kProtocol).parse_protocol();
+    parse_ports(record);
+    record.zone = has_field(kZone) ? get_argument(kZone).parse_number(UINT16_MAX) : 0;
+    record.status = parse_reply_status() ? RecordSummary::kReplySeenFlag : 0;
+    // Linux lists neither a timeout nor a state for an offloaded flow.
+    record.timeout_s = is_listing_ && !has_field(kTimeout)
+                           ? UINT32_MAX
+                           : get_argument(kTimeout).parse_number(UINT32_MAX);
+    if (const auto state_names = get_state_names(record.protocol); !state_names.empty()) {
+      record.state = RecordState{get_state(record).parse_name(state_names)};
+      get_state(record).check_condition(record.state != RecordState::kEmpty,
+                                        "is not the state of a connection");
+    }
+    return record;
+  }
+
+ private:
+  bool has_field(unsigned field) const { return !texts_[field].empty(); }
+
+  Argument get_argument(Field field) const {
+    const std::string_view name = find_name(kOptionFields, field).substr(is_listing_ ? 2 : 0);
+    if (!has_field(field)) {
+      throw std::invalid_argument(fmt::format("{} is missing", name));
+    }
+    return {name, texts_[field]};
+  }
+
+  /// Other words, such as counters and marks, have no equivalent in a record.
+  void add_listing_word(std::string_view word) {
+    for (const auto& [prefix, field] : kListingFields) {
+      if (word.starts_with(prefix)) {
+        // `-o id` prints a third `id=`.
+        const unsigned index = field + (field <= kIcmpId && has_field(field) ? 1 : 0);
+        texts_[index] = has_field(index) ? texts_[index] : word.substr(prefix.size());
+        return;
+      }
+    }
+    if (word == "[UNREPLIED]") {
+      is_reply_seen_ = false;
+    } else if (!has_field(kSource)) {
+      texts_[word[0] <= '9' ? kTimeout : kState] = word;
+    }
+  }
+
+  /// Options may give an address or port in either direction. A listing must have both, or it has
+  /// been truncated.
+  Argument get_endpoint(Field field, Field reply_field) const {
+    if (!is_listing_ && !(has_field(field) && has_field(reply_field))) {
+      return get_argument(has_field(reply_field) ? reply_field : field);
+    }
+    const Argument original = get_argument(field);
+    const Argument reply = get_argument(reply_field);
+    reply.check_condition(
+        reply.text == original.text ||
+            (field < kSourcePort
+                 ? reply.parse_address() == original.parse_address()
+                 : reply.parse_number(UINT16_MAX) == original.parse_number(UINT16_MAX)),
+        "must mirror the original direction, because there is no NAT");
+    return original;
+  }
+
+  void parse_ports(RecordSummary& record) const {
+    const auto parse_port = [&](Field field, Field reply_field) {
+      return get_endpoint(field, reply_field).parse_number(UINT16_MAX);
+    };
+    if (is_icmp(record.protocol)) {
+      get_argument(kProtocol).check_condition(
+          (record.protocol == ip_protocol::kIcmp) == (record.ip_version == 4),
+          "must be the ICMP version of the addresses");
+      record.source_port = parse_port(kIcmpId, kReplyIcmpId);
+      record.destination_port = make_icmp_port(
+          get_argument(kIcmpType).parse_number(UINT8_MAX),
+          has_field(kIcmpCode) ? get_argument(kIcmpCode).parse_number(UINT8_MAX) : 0);
+    } else if (has_ports(record.protocol) ||
+               (record.protocol == ip_protocol::kGre && has_field(kDestinationPort))) {
+      record.source_port = parse_port(kSourcePort, kReplyDestinationPort);
+      record.destination_port = parse_port(kDestinationPort, kReplySourcePort);
+    }
+  }
+
+  bool parse_reply_status() const {
+    bool is_reply_seen = is_reply_seen_;
+    if (has_field(kStatus)) {
+      for (const Argument& status : get_argument(kStatus).split_text(',')) {
+        is_reply_seen |= status.parse_name(kReplyStatusNames) != 0;
+      }
+    }
+    return is_reply_seen;
+  }
+
+  /// Earlier releases list SCTP without a state.
+  Argument get_state(const RecordSummary& record) const {
+    const bool is_optional =
+        is_listing_ && (record.protocol == ip_protocol::kSctp || !has_field(kTimeout));
+    return is_optional && !has_field(kState) ? Argument{"state", "ESTABLISHED"}
+                                             : get_argument(kState);
+  }
+
+  std::array<std::string_view, kIgnored + 1> texts_;
+  bool is_listing_ = false;
+  bool is_reply_seen_ = false;
+};
+
+}  // namespace
+
+std::span<const FilterOption> get_record_options() { return kRecordOptions; }
+
+RecordSummary parse_record_arguments(const FilterArguments& arguments, bool is_exclusive) {
+  RecordBuilder builder;
+  for (const auto& [name, text] : arguments) {
+    builder.add_option(name, text);
+  }
+  return builder.build_record(is_exclusive ? RecordEvent::kNew : RecordEvent::kNone);
+}
+
+std::optional<RecordSummary> parse_record_line(std::string_view line) {
+  const std::string_view first_word = take_word(line);
+  if (first_word.empty() || first_word[0] == '#' ||
+      ((first_word == "conntrack" || first_word == "flowring") &&
+       line.find(" have been shown.") != std::string_view::npos)) {
+    return std::nullopt;
+  }
+  RecordBuilder builder;
+  if (first_word[0] == '-') {
+    const RecordEvent event{Argument{"operation", first_word}.parse_name(kCommandNames)};
+    for (std::string_view name = take_word(line); !name.empty() && name[0] != '#';
+         name = take_word(line)) {
+      builder.add_option(name, take_word(line));
+    }
+    return builder.build_record(event);
+  }
+  Argument{"word", first_word}.check_condition(first_word[0] >= 'a' && first_word[0] <= 'z',
+                                               "starts no line of a text listing or of -o save");
+  if (first_word == "ipv4" || first_word == "ipv6") {
+    take_word(line);  // The family's number.
+    take_word(line);  // The protocol's name.
+  }
+  builder.add_listing(line);
+  return builder.build_record(RecordEvent::kNone);
+}
+
+}  // namespace flowring

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "inspect/filter_parser.h"
+
+// Records as conntrack(8) writes them. The functions throw std::invalid_argument. A result's
+// `event` is kNew for `-I`, whose record must not exist yet.
+
+namespace flowring {
+
+/// Returns the options that describe a record but are no filters.
+std::span<const FilterOption> get_record_options();
+
+/// Parses the options of `-I`, if `is_exclusive`, or of `-A`.
+RecordSummary parse_record_arguments(const FilterArguments& arguments, bool is_exclusive);
+
+/// Parses a line of `-o save`, of a listing or of /proc/net/nf_conntrack. Returns nullopt for an
+/// empty line, a comment or a listing's summary.
+std::optional<RecordSummary> parse_record_line(std::string_view line);
+
+}  // namespace flowring
