@@ -98,7 +98,8 @@ def generate_flows(random, generators):
 
 def disable_expiry(cluster):
     """The kernel's entries do not expire either."""
-    names = [name for name in cluster.run_json("settings", "show") if re.match("tcp_|sctp_", name)]
+    settings = cluster.run_json("settings", "show")
+    names = [name for name in settings if re.match("(tcp|sctp)_.*_timeout_ms", name)]
     cluster.run("settings", "set", *(f"{name}=3600000" for name in names))
 
 

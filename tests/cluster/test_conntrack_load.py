@@ -1,0 +1,120 @@
+"""`flowring conntrack -I`, `-A`, `-o save` and `--load-file`."""
+
+import gzip
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+
+from replay_client import ESTABLISHED, UNKNOWN, replay_packets
+from synthetic_packets import ACK, Direction
+
+WEB = "-t 900 -p tcp -s 100.64.0.1 -d 203.0.113.1 --sport 40000 --dport 443 --state ESTABLISHED"
+ADDRESSES = "-s 2001:db8:1000::1 -d 2001:db8::2"
+
+
+def list_records(cluster, *options):
+    return remove_timeouts(cluster.run("conntrack", "-L", *options).stdout)
+
+
+def remove_timeouts(listing):
+    return sorted(re.sub(r"(?m)^(\w+ +\d+) \d+", r"\1", listing).splitlines())
+
+
+def build_listing(record_count):
+    lines = []
+    for index in range(record_count):
+        host, port = divmod(index, 1000)
+        source, destination = [
+            (f"100.64.1.{host % 256}", "203.0.113.1"), (f"2001:db8:1000::1:{host}", "2001:db8::2")
+        ][index % 2]
+        lines.append(
+            f"tcp      6 7000 ESTABLISHED src={source} dst={destination} sport={port} dport=443 "
+            f"src={destination} dst={source} sport=443 dport={port} [ASSURED] mark=0 use=1\n"
+        )
+    return "".join(lines)
+
+
+def load_content(cluster, content, *options):
+    path = cluster.directory / "listing"
+    path.write_bytes(content)
+    return cluster.run("conntrack", "--load-file", path, *options, check=False)
+
+
+def test_created_record_admits_replies_and_passes_the_policy(cluster):
+    reply = [Direction("100.64.0.1", "203.0.113.1").get_reverse().build_tcp(ACK, 1, 1)]
+    assert replay_packets(cluster, reply) == [UNKNOWN]
+    assert "1 flow entries have been created" in cluster.run("conntrack", "-I", *WEB.split()).stderr
+    assert replay_packets(cluster, reply) == [ESTABLISHED]
+    assert "already exists" in cluster.run_failing("conntrack", "-I", *WEB.split())
+    assert "1 flow entries have been found" in cluster.run("conntrack", "-A", *WEB.split()).stderr
+    denied_record = WEB.replace("443", "23").split()
+    assert "the policy denies" in cluster.run_failing("conntrack", "-I", *denied_record)
+    for arguments in (["-I", *WEB.split()[2:]], ["-L", "-t", 5]):
+        assert cluster.run("conntrack", *arguments, check=False).returncode == 2
+    assert len(list_records(cluster)) == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")
+def test_saved_table_survives_a_round_trip_through_linux(cluster):
+    records = [
+        WEB,
+        f"-t 99 {ADDRESSES} -p udp --sport 1 --dport 2 -w 7",
+        f"-t 99 {ADDRESSES} -p sctp --sport 1 --dport 2 --state ESTABLISHED -u SEEN_REPLY",
+        f"-t 99 {ADDRESSES} -p icmpv6 --icmpv6-type 128 --icmpv6-id 5",
+        f"-t 99 {ADDRESSES} -p gre --srckey 0 --dstkey 26",
+        f"-t 99 {ADDRESSES} -p 50 -u SEEN_REPLY",
+    ]
+    assert load_content(cluster, "".join(f"-I {line}\n" for line in records).encode()).returncode == 0
+    expected_records = list_records(cluster)
+    assert len(expected_records) == len(records)
+    kernel_listing = subprocess.check_output(
+        ["unshare", "--net", "sh", "-c", "conntrack --load-file - && conntrack -L"],
+        input=cluster.run("conntrack", "-L", "-o", "save").stdout, text=True,
+    )
+    assert remove_timeouts(kernel_listing) == expected_records
+    cluster.run("conntrack", "-F")
+    assert load_content(cluster, kernel_listing.encode()).returncode == 0
+    assert list_records(cluster) == expected_records
+
+
+def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
+    text = f"\ufeff# Saved\r\n\r\n-A {WEB.replace('443', '23')}\r\n-A -t x\r\n-A {WEB}"
+    result = load_content(cluster, text.encode())
+    assert result.returncode == 1
+    for message in ("listing:3: the policy denies", "listing:4: --src is missing",
+                    "1 flow entries have been created", "2 flow entries have been rejected"):
+        assert message in result.stderr
+    for content, message in [(text.encode("utf-16"), "UTF-16"), (gzip.compress(b"-A"), "compressed"),
+                             (b"x" * 3_000_000, "listing:1: the line exceeds")]:
+        result = load_content(cluster, content)
+        assert result.returncode == 1 and message in result.stderr
+    assert "cannot read" in cluster.run_failing("conntrack", "-R", cluster.directory / "absent")
+    assert load_content(cluster, b"").returncode == 0
+    assert load_content(cluster, build_listing(10).encode(), "-f", "ipv6").returncode == 0
+    assert len(list_records(cluster)) == 6
+
+
+def test_full_table_rejects_the_remaining_records(start_cluster):
+    cluster = start_cluster("--capacity", "10k")
+    result = load_content(cluster, build_listing(50_000).encode())
+    assert result.returncode == 1 and re.search("refused: (table|replica)_full", result.stderr)
+    assert f" {len(list_records(cluster))} flow entries have been created" in result.stderr
+
+
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_no_record_is_lost_if_cards_fail_during_and_after_a_load(start_cluster, transport):
+    cluster = start_cluster("--transport", transport)
+    listing = build_listing(200_000)
+    pids = [card["pid"] for card in cluster.get_status()["service_cards"]]
+    loader = cluster.start("conntrack", "--load-file", "-", stdin=subprocess.PIPE)
+    middle = len(listing) // 2
+    loader.stdin.write(listing[:middle])
+    os.kill(pids[0], signal.SIGKILL)
+    errors = loader.communicate(listing[middle:])[1]
+    assert loader.returncode == 0 and " 200000 flow entries have been created" in errors, errors
+    cluster.wait_until_balanced()
+    os.kill(pids[1], signal.SIGKILL)
+    assert list_records(cluster) == remove_timeouts(listing)
