@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/count.h"
+#include "cli/device_options.h"
 #include "cli/launcher/cluster_directory.h"
 #include "cli/stop_signal.h"
 #include "daemon/process_resources.h"
@@ -25,6 +26,7 @@ struct ConntrackArguments {
   /// The filters, or the record of -I and -A.
   FilterArguments filter;
   std::filesystem::path load_path;
+  DevicePair devices;
   std::set<std::string> output_formats;
   std::string event_mask = "ALL";
   std::size_t buffer_bytes = 16'000'000;
@@ -87,7 +89,13 @@ bool run_operation(const ConntrackArguments& arguments, const Query& query,
   const auto fetch_status = [&] {
     return ClusterDirectory(query.directory).connect().get("/v1/status");
   };
-  const auto connect_client = [&] { return Client(query.directory); };
+  const auto connect_client = [&] {
+    const DevicePair& devices = arguments.devices;
+    Client client(query.directory);
+    client.select_device_path(client.register_device_path(
+        {devices.input_name, devices.input_group}, {devices.output_name, devices.output_group}));
+    return client;
+  };
   switch (arguments.operation) {
     case 'I':
     case 'A': {
@@ -222,6 +230,8 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
           ->group(group);
     }
   }
+  add_device_pair_options(*command->add_option_group("Original direction of created records"),
+                          arguments->devices);
   command->callback([arguments, &options] {
     options.exit_code = run_conntrack(*arguments, options.directory) ? EXIT_SUCCESS : EXIT_FAILURE;
   });

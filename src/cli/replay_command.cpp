@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cli/commands.h"
+#include "cli/device_options.h"
 #include "traffic/replay/replay.h"
 
 namespace flowring {
@@ -29,10 +30,7 @@ void print_summary(const ReplaySummary& summary) {
 }
 
 void add_device_options(CLI::App& command, ReplayDevices& devices) {
-  command.add_option("--iifname", devices.input_name, "The device on which packets arrive");
-  command.add_option("--iifgroup", devices.input_group, "The group of that device");
-  command.add_option("--oifname", devices.output_name, "The device on which packets would leave");
-  command.add_option("--oifgroup", devices.output_group, "The group of that device");
+  add_device_pair_options(command, devices);
   command
       .add_option("--input-sources", devices.input_sources,
                   "Swap the two devices for packets that are not from these prefixes")

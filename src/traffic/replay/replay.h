@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "client/device_pair.h"
 #include "flowring/client.h"
 #include "traffic/replay/capture_reader.h"
 
@@ -21,11 +22,7 @@ struct ReplaySummary {
 };
 
 /// See DeviceIdentity.
-struct ReplayDevices {
-  std::string input_name;
-  std::string output_name;
-  std::uint32_t input_group = DeviceIdentity::kNoGroup;
-  std::uint32_t output_group = DeviceIdentity::kNoGroup;
+struct ReplayDevices : DevicePair {
   /// Address prefixes. If there are any, a packet from another source has the devices swapped.
   std::vector<std::string> input_sources;
 };
