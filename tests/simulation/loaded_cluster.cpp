@@ -5,7 +5,7 @@
 namespace flowring::simulation {
 
 ClusterConfig LoadedCluster::make_config(std::uint32_t host_count) {
-  ClusterConfig config{.partition_count = 256,
+  ClusterConfig config{.partition_count = 2048,
                        .host_count = host_count,
                        .service_card_count = 12,
                        .interface_card_count = 6,

@@ -92,7 +92,11 @@ SettingValues choose_timeouts(const Machine& machine, CardCounts counts, Duratio
     return {{"suspicion_timeout_ms", std::to_string(kSingleHostSuspicionTimeoutMs)}};
   }
   const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
+  // A healthy packet waits for the other cards of two cores, and for the network.
+  const Duration slow_delay =
+      Settings{}.slow_delay * std::max(cards_per_core, 2U) / 2 + 2 * min_round_trip;
   return {{"suspicion_timeout_ms", std::to_string(suspicion_ms)},
+          {"slow_delay_ms", std::to_string(slow_delay / std::chrono::milliseconds(1))},
           {"lease_duration_ms", std::to_string(suspicion_ms * 4 / 5)},
           {"max_hold_ms", std::to_string(hold_ms)},
           {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},

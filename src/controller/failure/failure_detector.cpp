@@ -54,13 +54,12 @@ void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {
   if (stall_duration > state_.get_settings().heartbeat_timeout / 4) {
     observation_time_ = now;
   }
-  verifier_.handle_own_stall(stall_duration, now);
+  verifier_.handle_own_stall(stall_duration);
 }
 
 void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebalancing) {
   if (!is_degraded) {
-    rejoin_policy_.limit_stall_allowance(is_rebalancing);
-    verifier_.reset_link_backoff();
+    timeouts_.limit_backoff(!is_rebalancing && rejoin_policy_.get_refuted_suspicion_version() == 0);
   }
 }
 
@@ -83,6 +82,7 @@ void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
     builder.update_member(std::move(member));
   }
   rejoin_policy_.add_rejoins(builder, now);
+  timeouts_.raise_backoff(rejoin_policy_.get_refuted_suspicion_version());
 }
 
 void FailureDetector::add_deaths(EntryBuilder& builder) const {
@@ -118,19 +118,12 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   if (has_reports) {
     verifier_.find_unanswered_probes(members, now, suspicions);
   }
-  const Suspicions silent_members = suspicions;
   find_one_way_members(members, now, suspicions);
   if (has_reports) {
     verifier_.find_failed_links(members, now, suspicions);
-    if (suspicions.size() > silent_members.size()) {
-      verifier_.raise_link_backoff();
-    }
   }
   if (suspicions.empty() && members.get_members() == state_.get_members()) {
     suspicions = select_slow_part(state_, slow_card_monitor_, now);
-  }
-  for (const auto& [node, reason] : suspicions) {
-    rejoin_policy_.record_suspicion(node, silent_members.contains(node));
   }
   return suspicions;
 }
@@ -159,7 +152,7 @@ void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePo
     const Duration silence =
         now - std::max({peers_.get_record(member.node_id).last_message_time,
                         histories_.at(member.node_id).first_seen_time, observation_time_});
-    if (silence >= state_.get_settings().heartbeat_timeout + rejoin_policy_.get_stall_allowance()) {
+    if (silence >= timeouts_.get_heartbeat_timeout()) {
       suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
     }
   }
@@ -185,8 +178,7 @@ void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint
       continue;
     }
     loss_time = std::max(loss_time.value_or(now), observation_time_);
-    if (now - *loss_time >=
-        state_.get_settings().heartbeat_timeout + rejoin_policy_.get_stall_allowance()) {
+    if (now - *loss_time >= timeouts_.get_heartbeat_timeout()) {
       suspicions.emplace(member.node_id, fmt::format("it has not heard the leader for {} ms",
                                                      to_milliseconds(now - *loss_time)));
     }

@@ -23,7 +23,7 @@ class FailureDetector {
         peers_(peers),
         slow_card_monitor_(self, state, channel),
         rejoin_policy_(state, peers, slow_card_monitor_),
-        verifier_(self, state, peers, rejoin_policy_, channel, std::move(read_process_state)),
+        verifier_(self, state, peers, timeouts_, channel, std::move(read_process_state)),
         host_monitor_(self, state, peers, channel),
         observation_time_(now) {}
 
@@ -31,7 +31,7 @@ class FailureDetector {
   void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
   /// Discounts the silence during `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration, TimePoint now);
-  /// Lowers the stall allowance as the cluster recovers. Call before update_members().
+  /// Lowers the timeouts' back-off as the cluster recovers. Call before update_members().
   void handle_rebalance_progress(bool is_degraded, bool is_rebalancing);
 
   /// Adds the member updates that are due. Until the log has them, each call adds them again.
@@ -59,6 +59,7 @@ class FailureDetector {
   NodeId self_;
   const ClusterState& state_;
   const PeerRecordTable& peers_;
+  DetectionTimeouts timeouts_{state_};
   SlowCardMonitor slow_card_monitor_;
   RejoinPolicy rejoin_policy_;
   ReportVerifier verifier_;

@@ -13,27 +13,10 @@ constexpr int kBackoffResetFactor = 20;
 
 }  // namespace
 
-void RejoinPolicy::limit_stall_allowance(bool is_rebalancing) {
-  // The next failure is a single one, whose failover must end before packets time out.
-  const Duration limit =
-      is_rebalancing || has_returned_card_ ? state_.get_settings().max_hold / 4 : Duration{};
-  stall_allowance_ = std::min(stall_allowance_, limit);
-}
-
-void RejoinPolicy::raise_stall_allowance(const History& history) {
-  has_returned_card_ = true;
-  if (history.transition_version > allowance_version_) {
-    allowance_version_ = state_.get_version();
-    const Settings& settings = state_.get_settings();
-    stall_allowance_ = std::min(2 * (stall_allowance_ + settings.suspicion_timeout),
-                                kMaxStallAllowanceFactor * settings.heartbeat_timeout);
-  }
-}
-
 void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
   std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
   const bool lacks_replica = count_reachable_service_cards(builder.get_members().get_members()) < 2;
-  has_returned_card_ = false;
+  refuted_suspicion_version_ = 0;
   for (const Member& member : state_.get_members()) {
     if (member.state == MemberState::kDead) {
       continue;
@@ -43,8 +26,8 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
         peers_.get_record(member.node_id).heartbeat_version < history.transition_version) {
       continue;
     }
-    if (member.role == MemberRole::kServiceCard && history.was_silent) {
-      raise_stall_allowance(history);
+    if (member.role == MemberRole::kServiceCard && !is_suspected_for_slowness(member)) {
+      refuted_suspicion_version_ = std::max(refuted_suspicion_version_, history.transition_version);
     }
     // A back-off is not worth refusing every new connection.
     const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;

@@ -8,12 +8,6 @@
 #include "controller/failure/link_cover.h"
 
 namespace flowring {
-namespace {
-
-/// A controller that always runs late must still finish a failover.
-constexpr int kMaxProbeExtensionCount = 2;
-
-}  // namespace
 
 void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
   OverdueLink& link = links_.try_emplace({reporter, peer}, OverdueLink{now}).first->second;
@@ -22,23 +16,22 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoi
   }
   link.last_report_time = now;
 
-  // The reporter has already waited one timeout, so a short probe suffices, unless the report comes
-  // from a suspected card or is contradicted by a recent reply.
-  const Duration timeout = state_.get_settings().suspicion_timeout;
-  const bool is_credible =
-      state_.is_reachable(reporter) && replies_[peer].last_time < now - timeout;
-  start_probe(peer, is_credible ? timeout / 4 : timeout, now);
-  if (Probe& probe = probes_.at(peer); !std::exchange(probe.is_reported, true)) {
-    // The probe wakes a sleeping card.
-    probe.was_runnable = read_process_state_(*state_.find_member(peer)) != ProcessState::kUnknown;
+  start_probe(reporter, now);
+  Probe& probe = start_probe(peer, now);
+  const bool is_credible = state_.is_reachable(reporter) &&
+                           replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
+  if (!is_credible || probe.report_time) {
+    return;
   }
-  if (is_credible && probes_.at(peer).send_time == now && !reports_many_hosts(reporter) &&
-      !std::exchange(probes_.at(peer).includes_siblings, true)) {
+  probe.report_time = now;
+  // The probe wakes a sleeping card.
+  probe.has_seen_stall |= read_process_state_(*state_.find_member(peer)) != ProcessState::kUnknown;
+  probe.includes_siblings = probe.send_time == now && !reports_many_hosts(reporter);
+  if (probe.includes_siblings) {
     proto::ControlMessage message;
     message.mutable_probe();  // Any reply shows that the host is up.
     channel_.send_message(list_remote_siblings(peer), message);
   }
-  start_probe(reporter, timeout, now);
 }
 
 std::vector<NodeId> ReportVerifier::list_remote_siblings(NodeId node) const {
@@ -69,16 +62,14 @@ bool ReportVerifier::reports_many_hosts(NodeId reporter) const {
   return hosts.size() > kMaxCredibleHostCount;
 }
 
-void ReportVerifier::start_probe(NodeId node, Duration timeout, TimePoint now) {
-  const TimePoint deadline = now + rejoin_policy_.get_stall_allowance() + timeout;
-  const auto [position, is_new] =
-      probes_.try_emplace(node, Probe{last_probe_id_ + 1, now, deadline});
-  position->second.deadline = std::min(position->second.deadline, deadline);
+ReportVerifier::Probe& ReportVerifier::start_probe(NodeId node, TimePoint now) {
+  const auto [position, is_new] = probes_.try_emplace(node, Probe{last_probe_id_ + 1, now});
   if (is_new) {
     proto::ControlMessage message;
     message.mutable_probe()->set_id(++last_probe_id_);
     channel_.send_message(node, message);
   }
+  return position->second;
 }
 
 void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
@@ -86,20 +77,17 @@ void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, T
   if (probe == probes_.end() || probe->second.id != probe_id) {
     return;
   }
-  if (now - probe->second.send_time > state_.get_settings().suspicion_timeout / 4) {
+  if (now - probe->second.send_time > timeouts_.get_response_limit()) {
     replies_[sender].last_late_time = now;
   }
   probes_.erase(probe);
   replies_[sender].last_time = now;
 }
 
-void ReportVerifier::handle_own_stall(Duration stall_duration, TimePoint now) {
-  const Settings& settings = state_.get_settings();
-  if (stall_duration > settings.suspicion_timeout / 8) {
+void ReportVerifier::handle_own_stall(Duration stall_duration) {
+  if (stall_duration > timeouts_.get_response_limit() / 2) {
     for (auto& [node, probe] : probes_) {
-      if (probe.extension_count++ < kMaxProbeExtensionCount) {
-        probe.deadline = std::max(probe.deadline, now + settings.suspicion_timeout / 4);
-      }
+      probe.has_seen_stall = true;
     }
   }
 }
@@ -117,13 +105,13 @@ TimePoint ReportVerifier::get_next_deadline(TimePoint now) const {
 void ReportVerifier::update_evidence(TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times();
-  extend_expired_probes(now);
+  for (auto& [node, probe] : probes_) {
+    update_deadline(node, probe, now);
+  }
 }
 
 bool ReportVerifier::is_stale(const OverdueLink& link, TimePoint now) const {
-  // A card repeats a report four times per timeout, and after any progress waits a whole timeout.
-  // Two stalls of a peer with one answer between them must not look like one failed link.
-  return now - link.last_report_time > state_.get_settings().suspicion_timeout * 3 / 4;
+  return now - link.last_report_time > timeouts_.get_report_lifetime();
 }
 
 void ReportVerifier::remove_stale_evidence(TimePoint now) {
@@ -149,26 +137,18 @@ void ReportVerifier::update_answer_times() {
   }
 }
 
-void ReportVerifier::extend_expired_probes(TimePoint now) {
-  const Settings& settings = state_.get_settings();
-  for (auto& [node, probe] : probes_) {
-    if (now >= probe.deadline) {
-      const Duration delay =
-          std::min(channel_.get_queueing_delay(node), settings.suspicion_timeout);
-      probe.deadline =
-          std::max(probe.deadline, probe.send_time + settings.suspicion_timeout / 4 + delay);
-    }
-    if (now < probe.deadline || probe.runnable_extension >= settings.max_hold / 4 ||
-        !state_.is_reachable(node)) {
-      continue;
-    }
-    // A card that has only just begun to sleep may have sent a reply that is still unread.
-    const bool is_runnable =
-        read_process_state_(*state_.find_member(node)) == ProcessState::kRunnable;
-    if (std::exchange(probe.was_runnable, is_runnable) || is_runnable) {
-      probe.deadline = now + settings.suspicion_timeout / 4;
-      probe.runnable_extension += settings.suspicion_timeout / 4;
-    }
+void ReportVerifier::update_deadline(NodeId node, Probe& probe, TimePoint now) {
+  const TimePoint due_time = timeouts_.get_probe_deadline(probe.send_time, probe.report_time,
+                                                          channel_.get_queueing_delay(node));
+  probe.deadline = std::max(due_time, probe.stall_end_time);
+  if (now < probe.deadline || now >= due_time + state_.get_settings().max_stall ||
+      !state_.is_reachable(node)) {
+    return;
+  }
+  const bool is_runnable =
+      read_process_state_(*state_.find_member(node)) == ProcessState::kRunnable;
+  if (std::exchange(probe.has_seen_stall, is_runnable) || is_runnable) {
+    probe.deadline = probe.stall_end_time = now + timeouts_.get_response_limit();
   }
 }
 
@@ -223,16 +203,7 @@ bool ReportVerifier::has_stalled(NodeId node, TimePoint now) {
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const auto probe = probes_.find(node);
   return replies_[node].last_late_time > now - 2 * timeout ||
-         (probe != probes_.end() && now - probe->second.send_time > timeout / 4);
-}
-
-// The copies of a repair congest links, which then look failed and cause further repairs.
-Duration ReportVerifier::compute_congestion_allowance() const {
-  constexpr int kMaxExponent = 8;
-  const Settings& settings = state_.get_settings();
-  const int factor = (1 << 2 * std::clamp(link_suspicion_round_count_ - 1, 0, kMaxExponent)) - 1;
-  return std::min(factor * settings.suspicion_timeout,
-                  kMaxStallAllowanceFactor * settings.heartbeat_timeout);
+         (probe != probes_.end() && now - probe->second.send_time > timeouts_.get_response_limit());
 }
 
 void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now,
@@ -240,18 +211,16 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
   };
-  const Duration confirmation_delay =
-      state_.get_settings().suspicion_timeout / 2 +
-      std::max(rejoin_policy_.get_stall_allowance(), compute_congestion_allowance());
   std::vector<FailedLink> failed_links;
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
       // A card that is short of CPU time explains its overdue links, but only for a while.
-      const bool is_explained = now - link.first_report_time < state_.get_settings().max_hold / 4 &&
+      const bool is_explained = now - link.first_report_time < state_.get_settings().max_stall &&
                                 (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
-      failed_links.push_back({nodes.first, nodes.second,
-                              !is_explained && link.answer_time &&
-                                  link.last_report_time >= *link.answer_time + confirmation_delay});
+      failed_links.push_back(
+          {nodes.first, nodes.second,
+           !is_explained && link.answer_time &&
+               link.last_report_time >= *link.answer_time + timeouts_.get_link_timeout()});
     }
   }
   for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {

@@ -7,8 +7,10 @@
 #include <utility>
 
 #include "cluster/control_channel.h"
+#include "controller/failure/detection_timeouts.h"
 #include "controller/failure/process_state.h"
-#include "controller/failure/rejoin_policy.h"
+#include "controller/failure/suspicions.h"
+#include "controller/membership/peer_record_table.h"
 
 namespace flowring {
 
@@ -18,12 +20,12 @@ class ReportVerifier {
  public:
   /// The references must outlive the verifier.
   ReportVerifier(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
-                 const RejoinPolicy& rejoin_policy, ControlChannel& channel,
+                 const DetectionTimeouts& timeouts, ControlChannel& channel,
                  ProcessStateReader read_process_state)
       : self_(self),
         state_(state),
         peers_(peers),
-        rejoin_policy_(rejoin_policy),
+        timeouts_(timeouts),
         channel_(channel),
         read_process_state_(std::move(read_process_state)) {}
 
@@ -31,10 +33,7 @@ class ReportVerifier {
   void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
   void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
   /// Extends the probes after `stall_duration`, in which the controller did not run.
-  void handle_own_stall(Duration stall_duration, TimePoint now);
-  /// Makes further suspicions for failed links take longer, until reset_link_backoff().
-  void raise_link_backoff() { ++link_suspicion_round_count_; }
-  void reset_link_backoff() { link_suspicion_round_count_ = 0; }
+  void handle_own_stall(Duration stall_duration);
 
   /// Call before the methods below.
   void update_evidence(TimePoint now);
@@ -51,12 +50,12 @@ class ReportVerifier {
   struct Probe {
     std::uint64_t id = 0;
     TimePoint send_time;
-    TimePoint deadline;
-    int extension_count = 0;
-    Duration runnable_extension{};
-    /// Another card has reported it. The probe may be older, if the card was itself a reporter.
-    bool is_reported = false;
-    bool was_runnable = false;
+    TimePoint deadline = send_time;
+    /// Of the first credible report. The probe may be older, if the card was itself a reporter.
+    std::optional<TimePoint> report_time = std::nullopt;
+    /// The card or the controller was seen waiting for a CPU, so a reply may be on its way.
+    bool has_seen_stall = false;
+    TimePoint stall_end_time = TimePoint::min();
     /// The other cards of its host were probed at the same time.
     bool includes_siblings = false;
   };
@@ -72,7 +71,7 @@ class ReportVerifier {
     TimePoint last_late_time = TimePoint::min();
   };
 
-  void start_probe(NodeId node, Duration timeout, TimePoint now);
+  Probe& start_probe(NodeId node, TimePoint now);
   /// Returns the other unsuspected cards of the host of `node`, unless this controller is there.
   std::vector<NodeId> list_remote_siblings(NodeId node) const;
   /// Returns whether `reporter` has overdue links to so many hosts that its own is the likely
@@ -81,19 +80,16 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
-  void extend_expired_probes(TimePoint now);
+  void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
-  Duration compute_congestion_allowance() const;
 
   NodeId self_;
   const ClusterState& state_;
   const PeerRecordTable& peers_;
-  const RejoinPolicy& rejoin_policy_;
+  const DetectionTimeouts& timeouts_;
   ControlChannel& channel_;
   ProcessStateReader read_process_state_;
-  /// How often failed links caused suspicions since no partition was degraded.
-  int link_suspicion_round_count_ = 0;
   std::map<NodeId, Replies> replies_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;

@@ -17,6 +17,8 @@ constexpr double kMinRateFraction = 2.0 / 3;
 /// The limits of the interval over which that is measured, as multiples of `slow_delay`.
 constexpr int kMinMeasurementFactor = 2;
 constexpr int kMaxMeasurementFactor = 10;
+/// Likewise for the shortest response time. A regulated queue gets short within it, unlike a path.
+constexpr int kResponseIntervalFactor = 6;
 constexpr double kPeakHalfLifeSeconds = 5;
 constexpr Duration kRecurrenceInterval = 1s;
 
@@ -83,18 +85,25 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   record.backlog_start_time = start_time;
 }
 
-void SlowCardMonitor::record_reply(NodeId sender, const LoadSample& sample) {
+void SlowCardMonitor::record_reply(NodeId sender, LoadSample sample) {
   CardRecord& record = records_[sender];
   if (!std::exchange(record.is_reply_awaited, false)) {
     return;
   }
-  const Duration response_time = sample.time - record.probe_time;
-  record.response_time =
-      std::min(response_time, std::exchange(record.last_response_time, response_time));
+  const Duration slow_delay = state_.get_settings().slow_delay;
+  Duration minimum = record.last_response_time = sample.response_time =
+      sample.time - record.probe_time;
+  record.response_time = {};
+  for (auto reply = record.replies.rbegin(); reply != record.replies.rend(); ++reply) {
+    minimum = std::min(minimum, reply->response_time);
+    if (reply->time - reply->response_time <= sample.time - kResponseIntervalFactor * slow_delay) {
+      record.response_time = minimum;
+      break;
+    }
+  }
   record.replies.push_back(sample);
-  const TimePoint start_time =
-      sample.time - kMaxMeasurementFactor * state_.get_settings().slow_delay;
-  while (record.replies.size() > 2 && record.replies[1].time <= start_time) {
+  while (record.replies.size() > 2 &&
+         record.replies[1].time <= sample.time - kMaxMeasurementFactor * slow_delay) {
     record.replies.pop_front();
   }
 }
@@ -164,6 +173,7 @@ void SlowCardMonitor::send_probe(NodeId node, TimePoint now) {
   if (record.probe_time < now - settings.heartbeat_timeout) {
     record.is_reply_awaited = false;
     record.response_time = record.last_response_time = {};
+    record.replies.clear();
   }
   if (!record.is_reply_awaited && record.probe_time <= now - settings.slow_delay / 4) {
     record.probe_time = now;

@@ -45,6 +45,8 @@ class SlowCardMonitor {
     double clock_seconds = 0;
     double busy_seconds = 0;
     double packet_count = 0;
+    /// Of a probe.
+    Duration response_time{};
   };
 
   struct CardRecord {
@@ -67,7 +69,7 @@ class SlowCardMonitor {
     TimePoint probe_time = TimePoint::min();
     bool is_reply_awaited = false;
     Duration last_response_time{};
-    /// The shorter of the last two, which one stall cannot lengthen.
+    /// The shortest of the recent ones, or 0 while they are too few.
     Duration response_time{};
     std::deque<LoadSample> replies;
   };
@@ -75,7 +77,7 @@ class SlowCardMonitor {
   static LoadSample make_sample(const proto::CardStatistics& statistics, TimePoint now);
   void record_heartbeat(const Member& card, const LoadSample& sample);
   void record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now);
-  void record_reply(NodeId sender, const LoadSample& sample);
+  void record_reply(NodeId sender, LoadSample sample);
   bool is_backlogged(NodeId node, TimePoint now) const;
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);

@@ -21,8 +21,8 @@ constexpr int kMaxHoldDivisor = 10;
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
-/// A failover waits for the lease, so it is extended only to `max_hold` over this divisor.
-constexpr int kExtendedLeaseDivisor = 8;
+/// A failover waits for the lease, so it is extended only to `max_stall` over this divisor.
+constexpr int kExtendedLeaseDivisor = 2;
 
 }  // namespace
 
@@ -66,7 +66,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const bool is_starved = window.cycle_count != 0 && delay > settings_.lease_duration;
   starved_window_count_ = is_starved ? starved_window_count_ + 1 : 0;
   min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
-                            ? settings_.max_hold / kExtendedLeaseDivisor
+                            ? settings_.max_stall / kExtendedLeaseDivisor
                             : Duration{};
   const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
                           delay > settings_.max_hold / kMaxHoldDivisor;

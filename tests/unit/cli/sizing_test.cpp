@@ -60,6 +60,13 @@ TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
   EXPECT_EQ(choose_timeouts(make_machine(8), {14, 2}, {}).at("heartbeat_timeout_ms"), "1000");
 }
 
+TEST(SizingTest, slow_delay_covers_shared_cores_and_the_network) {
+  EXPECT_EQ(
+      choose_timeouts(make_machine(4), {2, 1}, std::chrono::milliseconds(3)).at("slow_delay_ms"),
+      "56");
+  EXPECT_EQ(choose_timeouts(make_machine(8), {60, 4}, {}).at("slow_delay_ms"), "200");
+}
+
 TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
   const auto choose_timeout = [](int round_trip_us) {
     return choose_timeouts(make_machine(32), {8, 4}, std::chrono::microseconds(round_trip_us))

@@ -34,7 +34,7 @@ TEST_F(FailoverTest, paused_card_is_repaired_and_gets_its_partitions_back) {
   EXPECT_EQ(get_status().service_cards[1].statistics.owned_record_count, owned_count);
 }
 
-TEST_F(FailoverTest, runnable_card_is_suspected_only_after_a_quarter_of_max_hold) {
+TEST_F(FailoverTest, runnable_card_is_suspected_only_after_max_stall) {
   config_.read_process_state = [](const Member&) { return ProcessState::kRunnable; };
   start_cluster(6);
   const RingVersion version = get_state().get_version();
@@ -201,6 +201,7 @@ TEST_F(FailoverTest, link_suspicions_back_off_during_a_repair) {
             NodeId sender, NodeId receiver) { return sender == first && receiver == second; });
     const Duration duration = measure_failover({card_id});
     EXPECT_EQ(duration > 100ms, card_id > 4) << card_id << ": " << duration / 1ms << " ms";
+    network_.run_for(get_state().get_settings().heartbeat_interval);
   }
 }
 

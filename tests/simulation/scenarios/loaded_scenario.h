@@ -1,0 +1,44 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "simulation/loaded_cluster.h"
+
+namespace flowring::simulation {
+
+/// A LoadedCluster whose seed is --gtest_random_seed, by default 0. FLOWRING_TRACE in the
+/// environment prints the faults and the controllers' events.
+class LoadedScenario : public testing::Test {
+ protected:
+  /// Offers `load_fraction` of the peak rate, which it measures first.
+  Cluster& start_load(const ClusterConfig& config, double load_fraction = 0.7) {
+    peak_rate_ = loaded_.emplace(environment_, config).measure_peak_rate();
+    loaded_->set_packet_rate(load_fraction * peak_rate_);
+    return loaded_->cluster;
+  }
+
+  /// Expects that no saved packet has failed since the last call, except on `excluded_host`.
+  LoadReport check_saved_packets(Duration max_delay, const std::string& excluded_host = {}) {
+    const LoadReport report = loaded_->take_report(excluded_host);
+    fmt::print("max_saved_delay={} ms, suspicion_count={}\n", report.max_saved_delay / 1ms,
+               get_suspected_ids().size());
+    EXPECT_EQ(report.failed_saved_packet_count, 0);
+    EXPECT_LE(report.max_saved_delay, max_delay);
+    return report;
+  }
+
+  void check_suspected_host(const std::string& expected_host) const {
+    for (const CardId card_id : get_suspected_ids()) {
+      EXPECT_EQ(loaded_->cluster.get_member(card_id).address.host, expected_host);
+    }
+  }
+
+  const std::vector<CardId>& get_suspected_ids() const { return loaded_->suspected_card_ids; }
+
+  Environment environment_{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
+                           std::getenv("FLOWRING_TRACE") != nullptr ? 1 : 0};
+  std::optional<LoadedCluster> loaded_;
+  double peak_rate_ = 0;
+};
+
+}  // namespace flowring::simulation

@@ -1,0 +1,138 @@
+// Cards and hosts that answer, but slowly, at 70% of the peak rate.
+
+#include "simulation/scenarios/loaded_scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SlowPartTest : public LoadedScenario {
+ protected:
+  bool is_suspected(CardId card_id) const {
+    return loaded_->cluster.get_state().find_card(card_id)->is_suspected;
+  }
+
+  /// Returns the time until the card's suspicion starts or ends.
+  Duration wait_for_suspicion(CardId card_id, bool is_expected = true, Duration timeout = 1s) {
+    const TimePoint start_time = environment_.get_time();
+    EXPECT_TRUE(
+        environment_.run_until([&] { return is_suspected(card_id) == is_expected; }, timeout));
+    return environment_.get_time() - start_time;
+  }
+};
+
+class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<CardId> {
+ protected:
+  void check_failover() {
+    EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
+    environment_.run_for(1500ms);
+    check_saved_packets(750ms);
+    environment_.run_for(100ms);
+    check_saved_packets(25ms);
+    EXPECT_THAT(get_suspected_ids(), ElementsAre(GetParam()));
+  }
+};
+
+TEST_P(SlowCardTest, card_with_a_slow_cpu_loses_its_load) {
+  start_load(LoadedCluster::make_config(1)).get_member(GetParam()).slowdown_factor = 4;
+  check_failover();
+}
+
+TEST_P(SlowCardTest, card_that_runs_a_twentieth_of_the_time_loses_its_load) {
+  ClusterConfig config = LoadedCluster::make_config(1);
+  config.settings = LoadedCluster::make_config(6).settings;
+  Process& card = start_load(config).get_member(GetParam());
+  for (Duration delay{}; delay < 2s; delay += 21ms) {
+    environment_.schedule_event(delay, [&] { card.stall_process(20ms); });
+  }
+  check_failover();
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, SlowCardTest,
+                         testing::Values(kFirstServiceCardId, kFirstInterfaceCardId));
+
+/// The parameter is a service card of the slow host.
+class SlowHostTest : public SlowPartTest, public testing::WithParamInterface<CardId> {
+ protected:
+  void check_failover() {
+    EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
+    environment_.run_for(2500ms);
+    check_saved_packets(1s, card_.address.host);
+    environment_.run_for(200ms);
+    check_saved_packets(50ms, card_.address.host);
+    check_suspected_host(card_.address.host);
+  }
+
+  Process& card_ = start_load(LoadedCluster::make_config(6)).get_member(GetParam());
+};
+
+TEST_P(SlowHostTest, host_with_added_delay_loses_its_load) {
+  card_.host.outbound.added_latency = 100ms;
+  check_failover();
+}
+
+TEST_P(SlowHostTest, host_with_capped_bandwidth_loses_its_load) {
+  card_.host.outbound.bytes_per_second = card_.host.inbound.bytes_per_second =
+      200e6 / 8 / LoadedCluster::kScale;
+  check_failover();
+}
+
+// Card 1 shares its host with the controller.
+INSTANTIATE_TEST_SUITE_P(Hosts, SlowHostTest, testing::Values(1, 2));
+
+TEST_F(SlowPartTest, distant_host_returns_only_when_its_delay_has_ended) {
+  HostPort& port = start_load(LoadedCluster::make_config(6), 0.01).get_member(2).host.outbound;
+  port.added_latency = 100ms;
+  wait_for_suspicion(2);
+  environment_.run_for(1s);
+  const RingVersion version = loaded_->cluster.get_state().get_version();
+  environment_.run_for(7s);
+  EXPECT_EQ(loaded_->cluster.get_state().get_version(), version);
+  port.added_latency = {};
+  wait_for_suspicion(2, false);
+}
+
+TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {
+  ClusterConfig config = LoadedCluster::make_config(6);
+  config.settings.slow_rejoin_delay = 700ms;
+  start_load(config, 0.3).get_member(2).slowdown_factor = 10;
+  for (const Duration expected_delay : {700ms, 1400ms}) {
+    wait_for_suspicion(2, true, 10s);
+    EXPECT_NEAR(to_seconds(wait_for_suspicion(2, false, 5s)), to_seconds(expected_delay), 0.2);
+  }
+  check_saved_packets(500ms);
+}
+
+TEST_F(SlowPartTest, only_one_of_two_slow_cards_is_failed_over) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6));
+  cluster.get_member(2).slowdown_factor = cluster.get_member(3).slowdown_factor = 4;
+  environment_.run_for(3s);
+  EXPECT_THAT(get_suspected_ids(), ElementsAre(testing::AnyOf(2, 3)));
+}
+
+TEST_F(SlowPartTest, overload_of_the_cpus_fails_over_no_card) {
+  start_load(LoadedCluster::make_config(1), 3);
+  environment_.run_for(500ms);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(SlowPartTest, slowdown_of_every_card_fails_over_none) {
+  for (Process* card : start_load(LoadedCluster::make_config(6)).list_live_members()) {
+    card->slowdown_factor = 3;
+  }
+  environment_.run_for(2s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(SlowPartTest, overload_of_the_network_fails_over_no_card) {
+  ClusterConfig config = LoadedCluster::make_config(6);
+  config.network.host_bytes_per_second = 2e6;
+  start_load(config, 3);
+  environment_.run_for(2s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flowring::simulation
