@@ -15,8 +15,9 @@ constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstabli
 constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
 template <typename Address>
-PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, bool is_reversed,
-                            TrackingState state, PacketKind kind = PacketKind::kData) {
+PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
+                                const DevicePath& path, TrackingState state,
+                                PacketKind kind = PacketKind::kData) {
   // The direction is unpredictable, so it selects by index and not by branch.
   const std::array addresses = {&key.low_address, &key.high_address};
   const std::array ports = {key.low_port, key.high_port};
@@ -24,25 +25,33 @@ PolicyMatch evaluate_policy(const Policy& policy, const FlowKey<Address>& key, b
   const std::uint16_t destination_port = ports[1 - source_index];
   const std::uint16_t icmp_port =
       kind == PacketKind::kIcmpReply ? get_icmp_reply_port(ports[source_index]) : destination_port;
-  return policy.evaluate(
-      PolicyQuery<Address>{.source_address = *addresses[source_index],
-                           .destination_address = *addresses[1 - source_index],
-                           .source_port = ports[source_index],
-                           .destination_port = destination_port,
-                           .zone = key.zone,
-                           .protocol = key.protocol,
-                           .icmp_type = static_cast<std::uint8_t>(icmp_port >> 8U),
-                           .icmp_code = static_cast<std::uint8_t>(icmp_port),
-                           .has_transport_header = kind != PacketKind::kTruncated,
-                           .state = state});
+  return {.source_address = *addresses[source_index],
+          .destination_address = *addresses[1 - source_index],
+          .source_port = ports[source_index],
+          .destination_port = destination_port,
+          .zone = key.zone,
+          .protocol = key.protocol,
+          .icmp_type = static_cast<std::uint8_t>(icmp_port >> 8U),
+          .icmp_code = static_cast<std::uint8_t>(icmp_port),
+          .has_transport_header = kind != PacketKind::kTruncated,
+          .state = state,
+          .device_path = &path};
 }
 
-/// Returns true if the established rule decides the established packets of both directions.
+/// Returns the query of a connection's first packet.
+template <typename Address>
+PolicyQuery<Address> make_opening_query(const FlowKey<Address>& key, const RecordValue& value,
+                                        const DevicePath& path) {
+  return make_query(key, value.is_origin_reversed(), path, TrackingState::kNew);
+}
+
+/// Returns true if the established rule decides the established packets of both directions,
+/// whatever their devices.
 template <typename Address>
 bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key) {
   const auto reaches_rule = [&](bool is_reversed) {
-    return evaluate_policy(policy, key, is_reversed, TrackingState::kEstablished).rule_index ==
-           policy.get_established_rule_index();
+    return policy.reaches_established_rule(
+        make_query(key, is_reversed, kUnnamedDevicePath, TrackingState::kEstablished));
   };
   return !policy.filters_established() || (reaches_rule(false) && reaches_rule(true));
 }
@@ -52,12 +61,13 @@ const Policy* find_retention_filter(const TrackerRules& rules, std::uint8_t gene
 }
 
 template <typename Address>
-bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, const TrackerRules& rules) {
+bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePathId path_id,
+                      const TrackerRules& rules) {
   if (rules.is_validated(value)) [[likely]] {
     return true;
   }
   const auto is_accepted = [&](const Policy& policy) {
-    return evaluate_policy(policy, key, value.is_origin_reversed(), TrackingState::kNew)
+    return policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)))
         .is_accepted;
   };
   const Policy* const filter = find_retention_filter(rules, value.policy_generation);
@@ -114,11 +124,12 @@ template <typename Address>
 class PacketDecider {
  public:
   PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
-                Decision& decision)
+                DevicePathId path_id, Decision& decision)
       : key_(request.key),
         event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
         rules_(rules),
         now_ms_(now_ms),
+        path_id_(path_id),
         decision_(decision) {}
 
   void decide_packet(const RecordValue* existing) {
@@ -176,8 +187,9 @@ class PacketDecider {
       return false;
     }
     decision_.value = *existing;
-    const bool is_usable = !is_expired(key_, *existing, *rules_.timeouts, now_ms_) &&
-                           revalidate_value(key_, decision_.value, rules_);
+    const bool is_usable =
+        !is_expired(key_, *existing, *rules_.timeouts, now_ms_) &&
+        revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
     decision_.change = is_usable ? RecordChange::kLocal : RecordChange::kDelete;
     return is_usable;
   }
@@ -187,18 +199,20 @@ class PacketDecider {
         existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
     decision_.value = {{0, 0}, now_ms_, state, shared_flags, dirty_flag, rules_.policy_generation};
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
+    decision_.device_path_id = path_id_;
   }
 
-  PolicyMatch find_rule(TrackingState state, bool is_reversed) const {
+  PolicyMatch find_rule(TrackingState state) const {
     if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
       return {true, *rules_.policy->get_established_rule_index()};
     }
-    return evaluate_policy(*rules_.policy, key_, is_reversed, state, event_.kind);
+    return rules_.policy->evaluate(
+        make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_), state, event_.kind));
   }
 
   /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
   bool apply_policy(TrackingState state, Reason reason) {
-    const PolicyMatch match = find_rule(state, event_.is_reversed);
+    const PolicyMatch match = find_rule(state);
     decision_.rule_index = match.rule_index;
     decision_.verdict =
         match.is_accepted
@@ -280,22 +294,24 @@ class PacketDecider {
                                : value.state == RecordState::kEstablished &&
                                      (value.shared_flags &
                                       (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) == 0;
-    return is_stable && rules_.policy->get_established_rule_index() == decision_.rule_index &&
-           find_rule(TrackingState::kEstablished, !event_.is_reversed).rule_index ==
-               decision_.rule_index;
+    return is_stable && reaches_established_rule(*rules_.policy, key_);
   }
 
   /// Two hosts that query each other share a key if each identifier equals the other query's
   /// make_icmp_port(). The second query must pass the policy on its own.
   void decide_opposite_query() {
     RecordValue& value = decision_.value;
+    const auto& [input, output] = rules_.get_device_path(path_id_);
+    const DevicePath request_path{output, input};
     if (event_.kind == PacketKind::kIcmpRequest) {
       if (apply_policy(TrackingState::kNew, Reason::kNew)) {
         value.shared_flags |= kOppositeQueryFlag;
         restart_idle_timer(value, now_ms_);
       }
     } else if ((value.shared_flags & kOppositeQueryFlag) != 0 &&
-               evaluate_policy(*rules_.policy, key_, !event_.is_reversed, TrackingState::kNew)
+               rules_.policy
+                   ->evaluate(
+                       make_query(key_, !event_.is_reversed, request_path, TrackingState::kNew))
                    .is_accepted) {
       apply_policy(TrackingState::kEstablished, Reason::kEstablished);
     } else {
@@ -309,7 +325,7 @@ class PacketDecider {
     const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
     const std::optional<RecordValue> loaded =
         make_loaded_value(record, key_.protocol, event_.is_reversed);
-    if (!loaded || !find_rule(TrackingState::kNew, event_.is_reversed).is_accepted) {
+    if (!loaded || !find_rule(TrackingState::kNew).is_accepted) {
       decision_.verdict = make_verdict(Action::kDrop, loaded ? Reason::kPolicy : Reason::kInvalid);
       return;
     }
@@ -357,6 +373,8 @@ class PacketDecider {
   const PacketEvent event_;
   const TrackerRules& rules_;
   const std::uint32_t now_ms_;
+  /// Of the packet.
+  const DevicePathId path_id_;
   Decision& decision_;
 };
 
@@ -391,9 +409,9 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
 template <typename Address>
 [[gnu::flatten]] Decision decide_packet(const Request<Address>& request,
                                         const RecordValue* existing, const TrackerRules& rules,
-                                        std::uint32_t now_ms) {
-  Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
-  PacketDecider<Address>(request, rules, now_ms, decision).decide_packet(existing);
+                                        std::uint32_t now_ms, DevicePathIds path_ids) {
+  Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
+  PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision).decide_packet(existing);
   if (existing == nullptr || decision.change != RecordChange::kLocal) {
     mark_if_transient(request.key, decision.value);
   } else if (has_state_change(*existing, decision.value)) {
@@ -414,7 +432,7 @@ template <typename Address>
 
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
-  return revalidate_value(entry.key, entry.value, rules);
+  return revalidate_value(entry.key, entry.value, entry.get_device_path_id(), rules);
 }
 
 bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
@@ -424,17 +442,17 @@ bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
 }
 
 template <typename Address>
-std::uint32_t find_admitting_rule(const Entry<Address>& entry, const Policy& policy) {
-  return evaluate_policy(policy, entry.key, entry.value.is_origin_reversed(), TrackingState::kNew)
-      .rule_index;
+std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRules& rules) {
+  const DevicePath& path = rules.get_device_path(entry.get_device_path_id());
+  return rules.policy->evaluate(make_opening_query(entry.key, entry.value, path)).rule_index;
 }
 
-template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const Policy&);
-template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const Policy&);
+template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);
+template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const TrackerRules&);
 template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t);
+                                std::uint32_t, DevicePathIds);
 template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t);
+                                std::uint32_t, DevicePathIds);
 template bool revalidate_policy(Entry<Ipv4Address>&, const TrackerRules&);
 template bool revalidate_policy(Entry<Ipv6Address>&, const TrackerRules&);
 

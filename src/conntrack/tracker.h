@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
+#include "base/device_path.h"
 #include "conntrack/record.h"
 #include "conntrack/record_timeout.h"
 #include "conntrack/tcp_sequence.h"
@@ -23,6 +25,10 @@ struct TrackerRules {
            value.policy_generation == staged_policy_generation;
   }
 
+  const DevicePath& get_device_path(DevicePathId id) const {
+    return id == 0 ? kUnnamedDevicePath : device_paths->at(id);
+  }
+
   const Policy* policy = nullptr;
   const Timeouts* timeouts = nullptr;
   std::uint8_t policy_generation = 1;  ///< From 1 to 255.
@@ -35,6 +41,14 @@ struct TrackerRules {
   bool staged_policy_filters_established = false;
   /// A TCP data segment without a record is `ct state new`.
   bool is_pickup_enabled = false;
+  /// See ClusterState::get_device_paths().
+  const std::vector<DevicePath>* device_paths = nullptr;
+};
+
+/// The device paths of a packet and of its existing record.
+struct DevicePathIds {
+  DevicePathId packet = 0;
+  DevicePathId record = 0;
 };
 
 /// What the caller must do with Decision::value before it releases the verdict.
@@ -57,6 +71,7 @@ struct Decision {
   std::uint32_t rule_index;  ///< The policy rule that decided the packet, or kNoRule.
   Verdict verdict;
   RecordChange change;
+  DevicePathId device_path_id = 0;  ///< Of the record. Valid if `value` is.
 };
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
@@ -64,7 +79,8 @@ struct Decision {
 /// of `existing`. A kind that does not fit the protocol is invalid.
 template <typename Address>
 Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
-                       const TrackerRules& rules, std::uint32_t now_ms);
+                       const TrackerRules& rules, std::uint32_t now_ms,
+                       DevicePathIds path_ids = {});
 
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);
@@ -91,7 +107,7 @@ inline void restart_idle_timer(RecordValue& value, std::uint32_t now_ms) {
 }
 
 /// Brings a live record to the current policy generation. Returns false, and leaves the record
-/// unchanged, if the policy denies its original direction as `ct state new`.
+/// unchanged, if the policy denies its original direction and devices as `ct state new`.
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules);
 
@@ -100,7 +116,7 @@ bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation);
 
 /// Returns the index of the rule that decides a record's original direction as `ct state new`.
 template <typename Address>
-std::uint32_t find_admitting_rule(const Entry<Address>& entry, const Policy& policy);
+std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRules& rules);
 
 /// Returns true for half-open TCP and SCTP connections and unreplied flows.
 constexpr bool is_unconfirmed(RecordState state) {

@@ -120,8 +120,8 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
     slot.value = partition->get_current_value(slot.value, now);
   }
-  Decision decision =
-      decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms);
+  Decision decision = decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(),
+                                    now_ms, {origin.device_path_id, slot.get_device_path_id()});
   if (decision.change == RecordChange::kAwaitFragment) {
     if (now - origin.arrival_time < state_.get_settings().fragment_timeout) {
       return hold_fragment(request, origin);
@@ -159,8 +159,8 @@ template <typename Address>
 Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
                                          Slot<Address>& slot, const Decision& decision,
                                          const RequestOrigin& origin, TimePoint now) {
-  const auto write_value = [&](const RecordValue& value) {
-    replicator_.write_entry(partition, slot, request.key, request.hash, value, now);
+  const auto write_value = [&](const RecordValue& value, std::optional<DevicePathId> path_id = {}) {
+    replicator_.write_entry(partition, slot, request.key, request.hash, value, now, path_id);
   };
   const bool has_entry = slot.value.state != RecordState::kEmpty;
   if (decision.change == RecordChange::kLocal) {
@@ -173,7 +173,7 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
   };
   bool is_written = true;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
-    write_value(decision.value);
+    write_value(decision.value, decision.device_path_id);
     if (decision.value.state == RecordState::kFragment && fragments_.has_group(request.hash)) {
       written_fragment_hashes_.push_back(request.hash);
     }

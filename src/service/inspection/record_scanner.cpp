@@ -132,7 +132,7 @@ void RecordScanner::scan_table(const Partition& partition, const RecordTable<Add
       continue;
     }
     if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
-      details_ = make_details(partition.id, find_admitting_rule<Address>(*slot, *rules.policy));
+      details_ = make_details(partition.id, find_admitting_rule<Address>(*slot, rules));
     }
     records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
   }

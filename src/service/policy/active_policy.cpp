@@ -131,7 +131,8 @@ TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
   return {.policy = change.policy.get(),
           .timeouts = &state_.get_settings().timeouts,
           .retention_filter = change.retention_filter.get(),
-          .previous_policy_generation = rules_.policy_generation};
+          .previous_policy_generation = rules_.policy_generation,
+          .device_paths = &state_.get_device_paths()};
 }
 
 // A record has 8 bits for its generation, so a number is used again 255 calls later. Records get

@@ -9,6 +9,12 @@ class TrackerTest : public TrackerFixture<Ipv6Address> {
  protected:
   TrackerTest() { flow_.protocol = ip_protocol::kUdp; }
 
+  Entry<Ipv6Address> make_entry() {
+    Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+    entry.set_device_path_id(0);
+    return entry;
+  }
+
   std::uint32_t get_record_timeout_s() {
     return get_timeout_ms(tracker_.hasher.make_request(flow_).key, get_record(),
                           tracker_.timeouts) /
@@ -98,7 +104,7 @@ TEST_F(TrackerTest, rule_before_the_established_rule_prevents_the_steady_path) {
   send_from_client();
   send_from_server();
   tracker_.load_policy(make_chain_text("udp sport 443 drop\naccept"));
-  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  Entry<Ipv6Address> entry = make_entry();
   EXPECT_TRUE(revalidate_policy(entry, tracker_.get_rules()));
   EXPECT_EQ(entry.value.local_flags & RecordValue::kSteadyFlag, 0);
   EXPECT_EQ(send_from_client(), "accept established");
@@ -112,7 +118,7 @@ TEST_F(TrackerTest, record_stays_steady_under_an_earlier_rule_that_does_not_matc
   send_from_client();
   send_from_server();
   tracker_.load_policy(make_chain_text("udp sport 444 drop\naccept"));
-  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  Entry<Ipv6Address> entry = make_entry();
   EXPECT_TRUE(revalidate_policy(entry, tracker_.get_rules()));
   EXPECT_NE(entry.value.local_flags & RecordValue::kSteadyFlag, 0);
 }
@@ -134,7 +140,7 @@ TEST_F(TrackerTest, record_that_becomes_steady_is_evaluated_again_if_the_staged_
 
 TEST_F(TrackerTest, retention_filter_applies_only_to_the_previous_policy_generation) {
   send_from_client();
-  Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
+  Entry<Ipv6Address> entry = make_entry();
   tracker_.load_policy(make_chain_text("drop"));
   const auto filter = compile_policy(make_chain_text("accept"));
   TrackerRules rules = tracker_.get_rules();
