@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/http_error.h"
+#include "admin/policy_routes.h"
 #include "admin/status_json.h"
-#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {
@@ -18,6 +18,7 @@ using nlohmann::json;
 constexpr std::uint32_t kDefaultTimeoutSeconds = 60;
 constexpr std::uint32_t kMaxTimeoutSeconds = 3600;
 constexpr std::uint32_t kMaxAllocationCount = 4096;
+constexpr std::size_t kMaxJsonBytes = std::size_t{1} << 20U;
 
 Duration get_timeout(const HttpRequest& request) {
   const std::string text =
@@ -34,6 +35,10 @@ Duration get_timeout(const HttpRequest& request) {
 
 /// Limits the depth, because copying or printing a JSON value is recursive.
 json parse_body(const HttpRequest& request) {
+  if (request.body.size() > kMaxJsonBytes) {
+    throw HttpError(kHttpContentTooLarge,
+                    fmt::format("the request body exceeds {} bytes", kMaxJsonBytes));
+  }
   json body =
       json::parse(request.body, [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
         if (depth > 4) throw std::invalid_argument("the request body is nested too deeply");
@@ -100,21 +105,6 @@ json get_members(AdminBackend& backend, const HttpRequest& request) {
                  [&](const Member& member) { return host.empty() || member.address.host == host; });
     return members;
   });
-}
-
-json get_policy(AdminBackend& backend, const HttpRequest& /*request*/) {
-  const VersionedPolicy policy =
-      read_state(backend, [](const ClusterState& state) { return state.get_active_policy(); });
-  if (!policy.text) throw HttpError(kHttpUnavailable, "the cluster has not started");
-  return {{"policy_version", policy.version}, {"text", *policy.text}};
-}
-
-json load_policy(AdminBackend& backend, const HttpRequest& request) {
-  const std::shared_ptr<const Policy> policy = compile_policy(request.body);
-  run_admin_command(backend, request, LoadPolicyCommand{request.body});
-  std::vector<std::string> warnings;
-  for (const PolicyMessage& warning : policy->get_warnings()) warnings.push_back(warning.format());
-  return {{"rule_count", policy->get_rule_count()}, {"warnings", warnings}};
 }
 
 json get_settings(AdminBackend& backend, const HttpRequest& /*request*/) {
@@ -215,6 +205,8 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/bootstrap"] = make_handler(get_bootstrap_files);
   routes["GET /v1/policy"] = make_handler(get_policy);
   routes["POST /v1/policy"] = make_handler(load_policy);
+  routes["POST /v1/policy/elements/add"] = make_handler(add_set_elements);
+  routes["POST /v1/policy/elements/delete"] = make_handler(delete_set_elements);
   routes["GET /v1/settings"] = make_handler(get_settings);
   routes["POST /v1/settings"] = make_handler(set_settings<false>);
   routes["POST /v1/settings/raise"] = make_handler(set_settings<true>);

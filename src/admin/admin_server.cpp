@@ -70,7 +70,7 @@ HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
   if (!is_loopback_address(address.ip_address)) {
     write_tls_files(key, address.ip_address, config.tls_files.emplace(tls_directory));
   }
-  config.max_body_bytes = kMaxPolicyBytes;
+  config.max_body_bytes = kMaxPolicyFileBytes;
   HttpRoutes routes;
   add_admin_routes(routes, backend);
   add_monitoring_routes(routes, backend);

@@ -11,6 +11,7 @@ enum HttpStatus : int {
   kHttpUnauthorized = 401,
   kHttpNotFound = 404,
   kHttpConflict = 409,  ///< The controller refused the command.
+  kHttpContentTooLarge = 413,
   kHttpInternalError = 500,
   kHttpUnavailable = 503,  ///< This controller does not lead, or is stopping.
   kHttpTimeout = 504,

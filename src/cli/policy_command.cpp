@@ -1,15 +1,54 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <httplib.h>
 
+#include "base/text_file.h"
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/launcher/cluster_directory.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
+namespace {
+
+void register_element_command(CLI::App& policy, const std::string& verb,
+                              const std::string& description, GlobalOptions& options) {
+  struct Arguments {
+    std::string set_name;
+    std::vector<std::string> elements;
+    std::string path;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* command = policy.add_subcommand(verb, description);
+  command->add_option("set", arguments->set_name, "A named set: SET, or 'FAMILY TABLE SET'")
+      ->required();
+  CLI::Option* elements =
+      command->add_option("elements", arguments->elements, "Addresses, prefixes, ranges or ports");
+  command
+      ->add_option("--file", arguments->path,
+                   "Read the elements from a file, or - for standard input")
+      ->excludes(elements);
+  command->callback([arguments, verb, &options] {
+    const std::string& path = arguments->path;
+    if (path.empty() && arguments->elements.empty()) throw CLI::RequiredError("elements or --file");
+    const std::string text =
+        path.empty() ? fmt::to_string(fmt::join(arguments->elements, "\n"))
+                     : read_text_file(path == "-" ? "/dev/stdin" : path, kMaxPolicyFileBytes);
+    const nlohmann::json reply =
+        ClusterDirectory(options.directory)
+            .connect()
+            .post_text(httplib::append_query_params("/v1/policy/elements/" + verb,
+                                                    {{"set", arguments->set_name}}),
+                       text);
+    fmt::print("policy_version={} is active\n", reply.at("policy_version").get<std::uint32_t>());
+  });
+}
+
+}  // namespace
 
 void register_policy_command(CLI::App& app, GlobalOptions& options) {
   const auto path = std::make_shared<std::string>("-");
   CLI::App* policy =
-      app.add_subcommand("policy", "Load, check or show the policy")->require_subcommand(1);
+      app.add_subcommand("policy", "Load, check, change or show the policy")->require_subcommand(1);
 
   CLI::App* load = policy->add_subcommand("load", "Replace the policy on every card");
   load->callback([path, &options] {
@@ -24,6 +63,9 @@ void register_policy_command(CLI::App& app, GlobalOptions& options) {
   for (CLI::App* command : {load, check}) {
     command->add_option("file", *path, "An nftables file, or - for standard input")->required();
   }
+
+  register_element_command(*policy, "add", "Add elements to a named set", options);
+  register_element_command(*policy, "delete", "Delete elements from a named set", options);
 
   policy->add_subcommand("show", "Print the active policy")->callback([&options] {
     const nlohmann::json reply = ClusterDirectory(options.directory).connect().get("/v1/policy");

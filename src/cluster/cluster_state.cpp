@@ -34,7 +34,8 @@ std::uint32_t count_lost_partitions(const PartitionStep& step, const AssignmentT
 
 }  // namespace
 
-StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
+StateChange ClusterState::apply_entry(std::string_view entry_bytes,
+                                      const ActivationCheck& check_activation) {
   proto::LogEntry entry;
   check_log_field(entry.ParseFromArray(entry_bytes.data(), static_cast<int>(entry_bytes.size())),
                   "entry encoding");
@@ -55,6 +56,11 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
   std::vector<DevicePath> added_paths;
   std::ranges::transform(entry.added_device_paths(), std::back_inserter(added_paths),
                          decode_device_path);
+  StoredSets staged_sets = decode_stored_sets(entry.staged_sets());
+  check_log_field(!entry.stages_active_text() || active_policy_.text, "policy");
+  if (entry.activates_policy() && check_activation) {
+    check_activation(entry.has_staged_policy() ? staged_sets : staged_policy_.sets);
+  }
   if (!entry.settings().empty()) {
     settings_ = decode_settings(entry.settings());
   }
@@ -87,7 +93,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes) {
     tokens_ = std::move(tokens);
     ring_input_hash_ = entry.ring_change().input_hash();
   }
-  apply_policy_change(entry);
+  apply_policy_change(entry, std::move(staged_sets));
   device_paths_.insert(device_paths_.end(), added_paths.begin(), added_paths.end());
   return change;
 }
@@ -117,10 +123,13 @@ void ClusterState::start_cluster(std::uint64_t generation, std::uint32_t partiti
   staged_policy_ = {};
 }
 
-void ClusterState::apply_policy_change(proto::LogEntry& entry) {
+void ClusterState::apply_policy_change(proto::LogEntry& entry, StoredSets staged_sets) {
   if (entry.has_staged_policy()) {
-    staged_policy_ = {
-        version_, std::make_shared<const std::string>(std::move(*entry.mutable_staged_policy()))};
+    staged_policy_ = {version_,
+                      entry.stages_active_text() ? active_policy_.text
+                                                 : std::make_shared<const std::string>(
+                                                       std::move(*entry.mutable_staged_policy())),
+                      std::move(staged_sets)};
   }
   if (entry.activates_policy()) {
     FLOWRING_CHECK(staged_policy_.version != 0);

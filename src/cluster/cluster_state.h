@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -11,6 +12,7 @@
 #include "cluster/assignment_table.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
+#include "policy/stored_set.h"
 
 namespace flowring {
 
@@ -18,6 +20,8 @@ namespace flowring {
 struct VersionedPolicy {
   RingVersion version = 0;  ///< 0, with a null `text`, if there is no such policy.
   std::shared_ptr<const std::string> text;
+  /// Without their bytes, which a ChunkCache has.
+  StoredSets sets = {};
 };
 
 /// What one log entry or snapshot changed.
@@ -43,6 +47,10 @@ class LogEntry;
 /// entry or snapshot invalidates all references.
 class ClusterState {
  public:
+  /// Receives the sets of a policy that is about to become active. If it throws, the state stays
+  /// unchanged.
+  using ActivationCheck = std::function<void(const StoredSets&)>;
+
   RingVersion get_version() const { return version_; }
   /// Random, and fixed by the first entry.
   std::uint64_t get_cluster_id() const { return cluster_id_; }
@@ -76,6 +84,9 @@ class ClusterState {
   const Settings& get_settings() const { return settings_; }
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
+  const VersionedPolicy& get_latest_policy() const {
+    return staged_policy_.version != 0 ? staged_policy_ : active_policy_;
+  }
 
   /// Indexed by DevicePathId. Records hold these ids, so only a start of the cluster removes a
   /// path.
@@ -83,16 +94,18 @@ class ClusterState {
 
   /// Applies the serialized entry that follows get_version(). Throws LogError if it does not
   /// continue this history. A violated precondition is a controller bug and fails a check.
-  StateChange apply_entry(std::string_view entry_bytes);
+  StateChange apply_entry(std::string_view entry_bytes,
+                          const ActivationCheck& check_activation = {});
 
   std::string serialize_snapshot() const;
   /// Replaces the whole state. Throws LogError.
-  StateChange apply_snapshot(std::string_view snapshot_bytes);
+  StateChange apply_snapshot(std::string_view snapshot_bytes,
+                             const ActivationCheck& check_activation = {});
 
  private:
   void check_continuity(const proto::LogEntry& entry) const;
   void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
-  void apply_policy_change(proto::LogEntry& entry);
+  void apply_policy_change(proto::LogEntry& entry, StoredSets staged_sets);
 
   RingVersion version_ = 0;
   AssignmentTable assignments_;

@@ -132,6 +132,12 @@ void ControllerSession::report_backlogs(std::span<const Backlog> backlogs) {
   send_to_controllers(message);
 }
 
+void ControllerSession::set_has_policy_sets(bool has_policy_sets) {
+  if (std::exchange(has_policy_sets_, has_policy_sets) != has_policy_sets) {
+    request_heartbeat();
+  }
+}
+
 TimePoint ControllerSession::process_timeouts(TimePoint now) {
   if (now >= heartbeat_time_) {
     send_heartbeat(now);
@@ -167,6 +173,7 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));
     heartbeat.set_observed_version(observed_version_);
+    heartbeat.set_has_policy_sets(has_policy_sets_);
   } else {
     *heartbeat.mutable_statistics() = encode_statistics(collect_statistics(false));
   }

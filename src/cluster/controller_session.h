@@ -34,6 +34,8 @@ class ControllerSession {
   bool report_overdue(NodeId peer, TimePoint now);
   void report_backlogs(std::span<const Backlog> backlogs);
   void request_heartbeat() { heartbeat_time_ = TimePoint::min(); }
+  /// See Heartbeat::has_policy_sets.
+  void set_has_policy_sets(bool has_policy_sets);
   /// Skips a controller whose link is full.
   void send_to_controllers(proto::ControlMessage& message);
 
@@ -61,6 +63,7 @@ class ControllerSession {
   std::uint32_t unanswered_heartbeat_count_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();
   RingVersion observed_version_ = 0;
+  bool has_policy_sets_ = false;
 
   std::uint64_t withheld_report_count_ = 0;
   bool has_failure_to_report_ = false;

@@ -121,7 +121,11 @@ std::string EntryBuilder::serialize_entry() const {
     *entry.mutable_settings() = encode_settings(*settings_);
   }
   if (staged_policy_) {
-    entry.set_staged_policy(*staged_policy_);
+    const auto& active_text = state_.get_active_policy().text;
+    entry.set_stages_active_text(!staged_sets_.empty() && active_text &&
+                                 *active_text == *staged_policy_);
+    entry.set_staged_policy(entry.stages_active_text() ? "" : *staged_policy_);
+    *entry.mutable_staged_sets() = encode_stored_sets(staged_sets_);
   }
   entry.set_activates_policy(activates_policy_);
   entry.set_discards_staged_policy(discards_staged_policy_);

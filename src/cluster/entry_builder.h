@@ -36,7 +36,10 @@ class EntryBuilder {
   void add_step(const PartitionStep& step);
   void set_tokens(std::vector<Token> tokens, std::uint64_t ring_input_hash);
   void set_settings(const Settings& settings) { settings_ = settings; }
-  void stage_policy(std::string text) { staged_policy_ = std::move(text); }
+  void stage_policy(std::string text, StoredSets sets = {}) {
+    staged_policy_ = std::move(text);
+    staged_sets_ = std::move(sets);
+  }
   void activate_policy() { activates_policy_ = true; }
   void discard_staged_policy() { discards_staged_policy_ = true; }
   /// Has no effect if `path` has an id, or no id is free.
@@ -61,6 +64,7 @@ class EntryBuilder {
   std::uint64_t ring_input_hash_ = 0;
   std::optional<Settings> settings_;
   std::optional<std::string> staged_policy_;
+  StoredSets staged_sets_;
   bool activates_policy_ = false;
   std::vector<DevicePath> added_device_paths_;
   bool discards_staged_policy_ = false;

@@ -142,6 +142,33 @@ Settings decode_settings(const SettingMessages& messages) {
   return settings;
 }
 
+StoredSetMessages encode_stored_sets(const StoredSets& sets) {
+  StoredSetMessages messages;
+  for (const StoredSet& set : sets) {
+    proto::StoredSet* message = messages.Add();
+    message->set_type(static_cast<std::uint32_t>(set.type));
+    for (const SetChunk& chunk : set.chunks) {
+      message->mutable_chunk_ids()->append(chunk.id.begin(), chunk.id.end());
+    }
+  }
+  return messages;
+}
+
+StoredSets decode_stored_sets(const StoredSetMessages& messages) {
+  StoredSets sets;
+  for (const proto::StoredSet& message : messages) {
+    std::string_view ids = message.chunk_ids();
+    check_log_field(message.type() <= static_cast<std::uint32_t>(StoredSet::Type::kPort) &&
+                        ids.size() % sizeof(SetChunkId) == 0,
+                    "stored set");
+    sets.push_back({static_cast<StoredSet::Type>(message.type())});
+    for (; !ids.empty(); ids.remove_prefix(sizeof(SetChunkId))) {
+      std::copy_n(ids.begin(), sizeof(SetChunkId), sets.back().chunks.emplace_back().id.begin());
+    }
+  }
+  return sets;
+}
+
 proto::PartitionSteps encode_steps(std::span<const PartitionStep> steps) {
   proto::PartitionSteps message;
   boost::unordered_flat_map<NodeId, std::uint32_t> node_indexes;

@@ -34,6 +34,10 @@ using SettingMessages = google::protobuf::RepeatedPtrField<proto::Setting>;
 SettingMessages encode_settings(const Settings& settings);
 Settings decode_settings(const SettingMessages& messages);
 
+using StoredSetMessages = google::protobuf::RepeatedPtrField<proto::StoredSet>;
+StoredSetMessages encode_stored_sets(const StoredSets& sets);
+StoredSets decode_stored_sets(const StoredSetMessages& messages);
+
 proto::PartitionSteps encode_steps(std::span<const PartitionStep> steps);
 std::vector<PartitionStep> decode_steps(const proto::PartitionSteps& message,
                                         std::uint32_t partition_count);

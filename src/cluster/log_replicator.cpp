@@ -22,6 +22,8 @@ Duration compute_fetch_delay(const ClusterState& state) {
   return std::max<Duration>(1ms, 30us * std::ssize(state.get_members()));
 }
 
+class MissingChunkError : public std::exception {};
+
 }  // namespace
 
 LogReplicator::LogReplicator(NodeId self, ClusterState& state, MessageSink& sink,
@@ -34,7 +36,8 @@ LogReplicator::LogReplicator(NodeId self, ClusterState& state, MessageSink& sink
 
 void LogReplicator::apply_entry(std::string entry_bytes, TimePoint now) {
   const std::uint64_t previous_history_hash = state_.get_history_hash();
-  const StateChange change = state_.apply_entry(entry_bytes);
+  const StateChange change =
+      state_.apply_entry(entry_bytes, std::bind_front(&LogReplicator::check_activation, this));
   while (recent_entries_.size() >= kMaxRecentEntryCount || recent_byte_count_ > kMaxRecentBytes) {
     recent_byte_count_ -= recent_entries_.front().bytes.size();
     recent_entries_.pop_front();
@@ -48,7 +51,8 @@ void LogReplicator::apply_entry(std::string entry_bytes, TimePoint now) {
 }
 
 void LogReplicator::apply_snapshot(std::string_view snapshot_bytes, TimePoint now) {
-  const StateChange change = state_.apply_snapshot(snapshot_bytes);
+  const StateChange change = state_.apply_snapshot(
+      snapshot_bytes, std::bind_front(&LogReplicator::check_activation, this));
   recent_entries_.clear();
   recent_byte_count_ = 0;
   if (fetch_) {
@@ -57,8 +61,23 @@ void LogReplicator::apply_snapshot(std::string_view snapshot_bytes, TimePoint no
   finish_change(change, now);
 }
 
+void LogReplicator::check_activation(const StoredSets& sets) {
+  if (chunk_cache_ != nullptr && !chunk_cache_->has_chunks(sets)) {
+    chunk_cache_->set_pending_sets(sets);
+    throw MissingChunkError();
+  }
+}
+
 void LogReplicator::finish_change(const StateChange& change, TimePoint now) {
   snapshot_bytes_.reset();
+  if (const VersionedPolicy& policy = state_.get_active_policy();
+      std::exchange(active_policy_version_, policy.version) != policy.version) {
+    if (set_activation_version_ != 0) {
+      min_replay_version_ = set_activation_version_;
+      responses_.clear();
+    }
+    set_activation_version_ = policy.sets.empty() ? 0 : state_.get_version();
+  }
   if (fetch_ && fetch_->version <= state_.get_version()) {
     fetch_.reset();
   }
@@ -139,10 +158,15 @@ void LogReplicator::broadcast_message(const std::vector<const Member*>& recipien
 
 void LogReplicator::handle_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
   if (message.has_log_request()) {
+    if (message.log_request().has_dropped_entries()) {
+      responses_.erase(sender);
+    }
     send_missing_entries(sender, message.ring_version(), now);
   } else if (message.has_log_data()) {
     try {
       handle_log_data(sender, message, now);
+    } catch (const MissingChunkError&) {
+      deferred_data_.emplace(sender, message);
     } catch (const LogError&) {
       ++rejected_count_;
     }
@@ -151,8 +175,14 @@ void LogReplicator::handle_message(NodeId sender, proto::ControlMessage& message
 
 void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now) {
   proto::LogData& data = *message.mutable_log_data();
+  // Older data must not replace the deferred data.
+  const auto is_new = [&] {
+    return data.last_version() > state_.get_version() &&
+           (!deferred_data_ ||
+            data.last_version() >= deferred_data_->second.log_data().last_version());
+  };
   // A new card needs the snapshot's member list to relay it.
-  if (!data.snapshot().empty() && data.last_version() > state_.get_version()) {
+  if (!data.snapshot().empty() && is_new()) {
     apply_snapshot(data.snapshot(), now);
   }
   if (!data.relay_targets().empty()) {
@@ -161,7 +191,7 @@ void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& messag
     data.clear_relay_targets();
     channel_.send_message(targets, message);
   }
-  if (data.last_version() <= state_.get_version()) {
+  if (!is_new()) {
     return;
   }
   const std::int64_t missing_count = data.last_version() - state_.get_version();
@@ -170,7 +200,7 @@ void LogReplicator::handle_log_data(NodeId sender, proto::ControlMessage& messag
   } else {
     for (auto entry = data.mutable_entries()->end() - missing_count;
          entry != data.mutable_entries()->end(); ++entry) {
-      apply_entry(std::move(*entry), now);
+      apply_entry(*entry, now);
     }
   }
 }
@@ -184,7 +214,8 @@ void LogReplicator::send_missing_entries(NodeId peer, RingVersion peer_version, 
     return;
   }
   const std::size_t missing_count = state_.get_version() - peer_version;
-  const bool needs_snapshot = peer_version == 0 || missing_count > recent_entries_.size();
+  const bool needs_snapshot =
+      peer_version < min_replay_version_ || missing_count > recent_entries_.size();
   proto::ControlMessage message =
       needs_snapshot ? make_snapshot_message() : make_entries_message(missing_count);
   channel_.send_message(peer, message);
@@ -225,6 +256,7 @@ void LogReplicator::note_peer_version(NodeId peer, RingVersion version, TimePoin
   }
   fetch_->version = std::max(fetch_->version, version);
   fetch_->source = peer;
+  fetch_->has_dropped_entries |= deferred_data_.has_value();
   fetch_->expiry_time = now + settings.heartbeat_timeout;
 }
 
@@ -234,12 +266,18 @@ void LogReplicator::forget_peer(NodeId peer) {
 }
 
 TimePoint LogReplicator::process_timeouts(TimePoint now) {
+  if (deferred_data_ && chunk_cache_->has_pending_chunks()) {
+    auto [sender, message] = *std::exchange(deferred_data_, std::nullopt);
+    handle_message(sender, message, now);
+    return now;
+  }
   if (!fetch_) {
     return TimePoint::max();
   }
   if (now >= fetch_->request_time) {
     proto::ControlMessage message;
-    message.mutable_log_request();
+    message.mutable_log_request()->set_has_dropped_entries(fetch_->has_dropped_entries &&
+                                                           !deferred_data_);
     const bool asks_leader =
         fetch_->attempt_count++ % 2 == 1 && peers_.contains(state_.get_leader());
     const NodeId source = asks_leader ? state_.get_leader() : fetch_->source;

@@ -8,6 +8,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "cluster/chunk_cache.h"
 #include "cluster/cluster_state.h"
 #include "cluster/control_channel.h"
 
@@ -23,6 +24,10 @@ class LogReplicator {
   /// The references must outlive the replicator. `change_handler` runs after each state change.
   LogReplicator(NodeId self, ClusterState& state, MessageSink& sink, ControlChannel& channel,
                 ChangeHandler change_handler);
+
+  /// Makes the replicator stop before the activation of a policy whose chunks `cache` lacks.
+  /// It applies the rest once they have arrived. `cache` must outlive the replicator.
+  void require_chunks(ChunkCache& cache) { chunk_cache_ = &cache; }
 
   /// Both throw LogError, like the methods of ClusterState.
   void apply_entry(std::string entry_bytes, TimePoint now);
@@ -55,6 +60,7 @@ class LogReplicator {
     TimePoint request_time;
     TimePoint expiry_time;
     std::uint32_t attempt_count = 0;
+    bool has_dropped_entries = false;
   };
   /// What is already on its way to a peer, so that a repeated request does not duplicate it.
   struct Response {
@@ -62,6 +68,7 @@ class LogReplicator {
     TimePoint expiry_time;
   };
 
+  void check_activation(const StoredSets& sets);
   void finish_change(const StateChange& change, TimePoint now);
   void synchronize_peers();
   bool is_new_card(const Member& member) const;
@@ -83,6 +90,14 @@ class LogReplicator {
   /// Consecutive, and ending at the state's version.
   std::deque<RecentEntry> recent_entries_;
   std::size_t recent_byte_count_ = 0;
+  /// An earlier version needs a snapshot, since entries would activate sets that nobody has kept.
+  RingVersion min_replay_version_ = 1;
+  /// The version at which the active policy was first seen, if it has stored sets.
+  RingVersion set_activation_version_ = 0;
+  RingVersion active_policy_version_ = 0;
+  ChunkCache* chunk_cache_ = nullptr;
+  /// The sender and the LogData that waits for chunks.
+  std::optional<std::pair<NodeId, proto::ControlMessage>> deferred_data_;
   boost::unordered_flat_set<NodeId> peers_;
   std::optional<Fetch> fetch_;
   std::map<NodeId, Response> responses_;

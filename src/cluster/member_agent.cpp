@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/chunk_replicator.h"
 #include "cluster/controller_session.h"
 #include "cluster/held_message_queue.h"
 #include "cluster/log_codec.h"
@@ -22,7 +23,11 @@ class MemberAgent::Implementation {
             agent.config_.node_id, agent.state_, sink, channel_,
             [this](const StateChange& change, TimePoint now) { handle_state_change(change, now); }),
         session_(agent.config_, agent.state_, sink, channel_,
-                 [this](CardStatistics& statistics) { fill_statistics(statistics); }) {}
+                 [this](CardStatistics& statistics) { fill_statistics(statistics); }) {
+    if (is_service_card()) {
+      replicator_.require_chunks(agent.chunk_cache_);
+    }
+  }
 
   ControllerSession& get_session() { return session_; }
   bool has_held_messages() const { return !held_messages_.is_empty(); }
@@ -56,10 +61,12 @@ class MemberAgent::Implementation {
 
   TimePoint process_timeouts(TimePoint now) {
     return std::min({session_.process_timeouts(now), replicator_.process_timeouts(now),
-                     channel_.process_timeouts(now)});
+                     chunk_replicator_.process_timeouts(now), channel_.process_timeouts(now)});
   }
 
  private:
+  bool is_service_card() const { return agent_.config_.role == MemberRole::kServiceCard; }
+
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
     if (!message.heartbeat_reply().removal_reason().empty()) {
       agent_.removal_reason_ = message.heartbeat_reply().removal_reason();
@@ -71,12 +78,33 @@ class MemberAgent::Implementation {
     }
     session_.handle_message(sender, message);
     replicator_.handle_message(sender, message, now);
+    chunk_replicator_.handle_message(sender, message, now);
+    if (!agent_.is_joined()) {
+      prepare_join(sender, message.heartbeat_reply());
+    }
+  }
+
+  void prepare_join(NodeId sender, const proto::HeartbeatReply& reply) {
+    ChunkCache& cache = agent_.chunk_cache_;
+    if (!reply.policy_sets().empty()) {
+      try {
+        cache.set_pending_sets(decode_stored_sets(reply.policy_sets()));
+      } catch (const LogError&) {
+        return;
+      }
+      chunk_replicator_.set_join_source(sender);
+    }
+    session_.set_has_policy_sets(cache.get_change_count() != 0 && cache.has_pending_chunks());
   }
 
   void handle_state_change(const StateChange& change, TimePoint now) {
     const Member* self = agent_.state_.find_member(agent_.config_.node_id);
     if (self == nullptr || self->state == MemberState::kDead) {
       agent_.removal_reason_ = format_removal_reason(self);
+    }
+    if (change.has_policy_change && is_service_card()) {
+      agent_.chunk_cache_.set_pending_sets({});
+      agent_.chunk_cache_.handle_policy_change();
     }
     session_.handle_state_change(change);
     listener_.handle_state_change(change, now);
@@ -114,6 +142,8 @@ class MemberAgent::Implementation {
   ControlChannel channel_;
   LogReplicator replicator_;
   ControllerSession session_;
+  ChunkReplicator chunk_replicator_{agent_.config_.node_id, agent_.state_, agent_.chunk_cache_,
+                                    channel_};
   HeldMessageQueue held_messages_;
   std::uint64_t held_message_count_ = 0;
   std::uint64_t held_overflow_count_ = 0;

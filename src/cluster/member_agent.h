@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/chunk_cache.h"
 #include "cluster/cluster_state.h"
 #include "cluster/member_config.h"
 #include "cluster/reports.h"
@@ -60,6 +61,8 @@ class MemberAgent {
   }
 
   const ClusterState& get_state() const { return state_; }
+  /// On a service card, it always has the chunks of the active policy.
+  const ChunkCache& get_chunk_cache() const { return chunk_cache_; }
   const MemberConfig& get_config() const { return config_; }
   bool is_joined() const { return state_.get_version() != 0; }
 
@@ -93,6 +96,7 @@ class MemberAgent {
   bool needs_slow_path_ = false;
   TimePoint next_timeout_ = TimePoint::min();
   ClusterState state_;
+  ChunkCache chunk_cache_{state_};
   MemberConfig config_;
   std::string removal_reason_;
   std::unique_ptr<Implementation> implementation_;

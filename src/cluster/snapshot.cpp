@@ -114,6 +114,7 @@ proto::Policy encode_policy(const VersionedPolicy& policy) {
   if (policy.version != 0) {
     message.set_version(policy.version);
     message.set_text(*policy.text);
+    *message.mutable_sets() = encode_stored_sets(policy.sets);
   }
   return message;
 }
@@ -122,7 +123,8 @@ VersionedPolicy decode_policy(const proto::Policy& message) {
   if (message.version() == 0) {
     return {};
   }
-  return {message.version(), std::make_shared<const std::string>(message.text())};
+  return {message.version(), std::make_shared<const std::string>(message.text()),
+          decode_stored_sets(message.sets())};
 }
 
 StateChange compare_states(const ClusterState& old_state, const ClusterState& new_state) {
@@ -180,7 +182,8 @@ std::string ClusterState::serialize_snapshot() const {
   return snapshot.SerializeAsString();
 }
 
-StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes) {
+StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
+                                         const ActivationCheck& check_activation) {
   proto::Snapshot snapshot;
   check_log_field(
       snapshot.ParseFromArray(snapshot_bytes.data(), static_cast<int>(snapshot_bytes.size())),
@@ -207,6 +210,9 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes) {
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());
   state.active_policy_ = decode_policy(snapshot.active_policy());
+  if (check_activation) {
+    check_activation(state.active_policy_.sets);
+  }
   state.staged_policy_ = decode_policy(snapshot.staged_policy());
   std::ranges::transform(snapshot.device_paths(), std::back_inserter(state.device_paths_),
                          decode_device_path);

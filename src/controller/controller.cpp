@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "cluster/chunk_replicator.h"
+#include "cluster/log_codec.h"
 #include "cluster/pickup_timer.h"
 #include "controller/admin/admin_queue.h"
 #include "controller/admin/event_reporter.h"
@@ -43,9 +45,15 @@ ControllerConfig validate_config(ControllerConfig config) {
 class Controller::Implementation {
  public:
   Implementation(const ControllerConfig& config, MessageSink& sink, Listener& listener)
-      : config_(validate_config(config)), sink_(sink), listener_(listener) {}
+      : config_(validate_config(config)), sink_(sink), listener_(listener) {
+    if (config_.policy_override) {
+      override_sets_ = std::make_shared<StoredSets>(config_.policy_override->sets);
+      chunk_keeper_.keep_pending_sets(override_sets_);
+    }
+  }
 
   const ClusterState& get_state() const { return state_; }
+  const ChunkCache& get_chunk_cache() const { return chunk_cache_; }
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
   std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
@@ -81,6 +89,10 @@ class Controller::Implementation {
   }
 
   void handle_store_result(const StoreResult& result, TimePoint now) {
+    if (result.kind > StoreRequest::Kind::kSaveSnapshot) {
+      chunk_keeper_.handle_result(result, now);
+      return;
+    }
     if (result.kind == StoreRequest::Kind::kAppend) {
       has_untransmitted_entry_ = true;
       rebalancer_.handle_append_result(result.outcome == StoreResult::Outcome::kSuccess);
@@ -123,7 +135,8 @@ class Controller::Implementation {
     wake_time_ = std::max(
         now, std::min({decision_time_, store_.process_timeouts(now), session_.process_timeouts(now),
                        replicator_.process_timeouts(now), status_poller_.process_timeouts(now),
-                       channel_.process_timeouts(now)}));
+                       chunk_keeper_.process_timeouts(get_chunk_role(), now),
+                       chunk_replicator_.process_timeouts(now), channel_.process_timeouts(now)}));
     return wake_time_;
   }
 
@@ -132,6 +145,13 @@ class Controller::Implementation {
   CardId get_leader_card_id() const { return state_.find_member(state_.get_leader())->card_id; }
   void request_immediate_decision() { decision_time_ = TimePoint::min(); }
   void request_paced_decision() { decision_time_ = std::min(decision_time_, paced_entry_time_); }
+
+  ChunkKeeper::Role get_chunk_role() const {
+    if (!context_.is_started() && store_.has_read_store()) {
+      return ChunkKeeper::Role::kStarter;
+    }
+    return is_leader() ? ChunkKeeper::Role::kLeader : ChunkKeeper::Role::kFollower;
+  }
 
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
     try {
@@ -146,6 +166,7 @@ class Controller::Implementation {
     }
     session_.handle_message(sender, message);
     replicator_.handle_message(sender, message, now);
+    chunk_replicator_.handle_message(sender, message, now);
     if (failure_detector_) {
       failure_detector_->handle_message(sender, message, now);
     }
@@ -187,6 +208,13 @@ class Controller::Implementation {
     return {};
   }
 
+  bool is_service_card_without_state(NodeId peer) const {
+    const PeerRecord& record = peers_.get_record(peer);
+    const Member* member = record.join_request ? &*record.join_request : state_.find_member(peer);
+    return record.ring_version == 0 && member != nullptr &&
+           member->role == MemberRole::kServiceCard;
+  }
+
   void send_heartbeat_reply(NodeId peer, std::string removal_reason, TimePoint now) {
     proto::ControlMessage message;
     proto::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
@@ -196,6 +224,11 @@ class Controller::Implementation {
     // Without a leader the card must fetch from here, because it needs the log to elect one.
     reply.set_is_member(!state_.is_confirmed_dead(peer) && !has_other_leader());
     reply.set_removal_reason(std::move(removal_reason));
+    if (!has_other_leader() && is_service_card_without_state(peer)) {
+      *reply.mutable_policy_sets() =
+          encode_stored_sets(context_.is_started() ? state_.get_active_policy().sets
+                                                   : get_start_sets(config_, state_));
+    }
     if (!channel_.is_blocked(peer)) {
       channel_.send_message(peer, message);
     }
@@ -215,6 +248,10 @@ class Controller::Implementation {
   void handle_state_change(const StateChange& change, TimePoint now) {
     if (context_.is_started()) {
       start_guard_.handle_cluster_start();
+      override_sets_.reset();
+    }
+    if (change.has_policy_change) {
+      chunk_cache_.handle_policy_change();
     }
     if (change.has_member_change) {
       peers_.handle_member_change();
@@ -361,6 +398,11 @@ class Controller::Implementation {
   /// Makes this controller a member like any other while it does not lead.
   ControllerSession session_{config_.member, state_, sink_, channel_, [](CardStatistics&) {}};
   StoreSession store_{config_, state_, replicator_, listener_};
+  ChunkCache chunk_cache_{state_};
+  ChunkReplicator chunk_replicator_{config_.member.node_id, state_, chunk_cache_, channel_};
+  ChunkKeeper chunk_keeper_{state_, chunk_cache_, store_, listener_};
+  /// Kept in the store until the cluster has started.
+  std::shared_ptr<const StoredSets> override_sets_;
   PeerRecordTable peers_{state_};
   StartGuard start_guard_{config_, listener_};
   Election election_{config_.member, state_, peers_};
@@ -369,7 +411,8 @@ class Controller::Implementation {
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
-  const ControllerContext context_{config_, state_, peers_, membership_, rebalancer_};
+  const ControllerContext context_{config_,     state_,      peers_,
+                                   membership_, rebalancer_, chunk_keeper_};
   PolicyActivator policy_activator_{context_};
   PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};
@@ -427,6 +470,8 @@ CardId Controller::find_highest_card_id(TimePoint now) const {
 std::string Controller::describe_store_problem(TimePoint now) const {
   return implementation_->describe_store_problem(now);
 }
+
+const ChunkCache& Controller::get_chunk_cache() const { return implementation_->get_chunk_cache(); }
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }
 

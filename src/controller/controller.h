@@ -5,11 +5,13 @@
 #include <optional>
 #include <string>
 
+#include "cluster/chunk_cache.h"
 #include "cluster/cluster_state.h"
 #include "cluster/member_config.h"
 #include "controller/admin/admin.h"
 #include "controller/failure/process_state.h"
 #include "controller/log/store_request.h"
+#include "policy/policy_source.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -37,7 +39,7 @@ struct ControllerConfig {
   Settings initial_settings;
 
   // Applied once per `start_generation`, over the stored or initial values.
-  std::optional<std::string> policy_override;
+  std::optional<PolicySource> policy_override;
   SettingValues setting_overrides;
 
   /// The number of entries between snapshots.
@@ -73,7 +75,8 @@ class Controller : public StateMachine {
    public:
     virtual ~Listener() = default;
     /// Run execute_store_request() and pass its result to handle_store_result(). At most one
-    /// kSaveSnapshot and one other request are outstanding; they may run in any order.
+    /// kSaveSnapshot, one request for chunks and one other request are outstanding; they may run in
+    /// any order.
     virtual void start_store_request(StoreRequest request) = 0;
     /// Run `task`, on another thread than the store's, and pass its result to
     /// handle_plan_result(). At most one is outstanding.
@@ -102,6 +105,7 @@ class Controller : public StateMachine {
   void cancel_admin_command(AdminCommandId id);
 
   const ClusterState& get_state() const;
+  const ChunkCache& get_chunk_cache() const;
   bool is_leader() const;
   /// Returns "" for a healthy metadata store.
   std::string describe_store_problem(TimePoint now) const;

@@ -1,18 +1,20 @@
 #pragma once
 
+#include "controller/log/chunk_keeper.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/peer_record_table.h"
 #include "controller/placement/rebalancer.h"
 
 namespace flowring {
 
-/// The parts of a controller that admin commands read.
+/// The parts of a controller that admin commands use.
 struct ControllerContext {
   const ControllerConfig& config;
   const ClusterState& state;
   const PeerRecordTable& peers;
   const Membership& membership;
   const Rebalancer& rebalancer;
+  ChunkKeeper& chunk_keeper;
 
   /// False while the state is empty, or is that of an earlier start generation.
   bool is_started() const {

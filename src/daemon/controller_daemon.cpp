@@ -26,13 +26,15 @@ constexpr Duration kMaxFailoverCommitWait = std::chrono::milliseconds(7);
 
 std::optional<std::string> read_policy_override(const ControllerOptions& options) {
   if (options.policy_file.empty()) return std::nullopt;
-  std::string text = read_text_file(options.policy_file, kMaxPolicyBytes);
+  return read_text_file(options.policy_file, kMaxPolicyFileBytes);
+}
+
+PolicySource check_policy_override(std::string_view text, const ControllerOptions& options) {
   try {
-    compile_policy(text);
+    return check_policy(text).source;
   } catch (const PolicyError& error) {
-    throw std::runtime_error(options.policy_file + ": " + error.what());
+    throw std::runtime_error(error.format(options.policy_file));
   }
-  return text;
 }
 
 /// The file has the last `start_generation` whose start this controller has seen in the log.
@@ -79,7 +81,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   std::optional<AdminResult> run_command(AdminCommand command, Duration timeout) override {
     if (const auto* load = std::get_if<LoadPolicyCommand>(&command)) {
-      const std::string refusal = store_.find_write_refusal(load->text.size());
+      const std::string refusal =
+          store_.find_write_refusal(call_on_polling_thread([&] { return count_new_bytes(*load); }));
       if (!refusal.empty()) throw HttpError(kHttpConflict, refusal);
     }
     const AdminCommandId id = ++last_command_id_;
@@ -128,10 +131,22 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.initial_service_card_count = options.initial_service_card_count;
     config.initial_policy_text = get_example_policy_text();
     config.initial_settings = apply_setting_values({}, options.initial_settings);
-    config.policy_override = bootstrap_files_.policy_text;
+    if (bootstrap_files_.policy_text && !config.has_cluster_started) {
+      config.policy_override = check_policy_override(*bootstrap_files_.policy_text, options);
+    }
     config.setting_overrides = options.settings;
     config.read_process_state = ProcessStateSampler(config.member.address.host);
     return config;
+  }
+
+  std::size_t count_new_bytes(const LoadPolicyCommand& load) const {
+    std::size_t byte_count = load.text.size();
+    for (const StoredSet& set : load.sets) {
+      for (const SetChunk& chunk : set.chunks) {
+        byte_count += controller_.get_chunk_cache().find_bytes(chunk.id) ? 0 : chunk.bytes->size();
+      }
+    }
+    return byte_count;
   }
 
   void run_polling_tasks() {
@@ -188,8 +203,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   void start_store_request(StoreRequest request) override {
     has_started_failover_ |= request.is_failover;
-    auto& thread =
-        request.kind == StoreRequest::Kind::kSaveSnapshot ? snapshot_thread_ : store_thread_;
+    auto& thread = request.is_background() ? background_store_thread_ : store_thread_;
     run_in_background(
         thread, [this, request = std::move(request)] { return run_store_request(request); },
         [this](const StoreResult& result) {
@@ -236,7 +250,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   // The threads are last, so that they are joined before the other members are destroyed.
   boost::asio::thread_pool store_thread_{1};
-  boost::asio::thread_pool snapshot_thread_{1};
+  boost::asio::thread_pool background_store_thread_{1};
   boost::asio::thread_pool planner_thread_{1};
 };
 

@@ -33,7 +33,7 @@ StoreRunner::StoreRunner(const ControllerOptions& options)
   }
 }
 
-std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_for_snapshots) const {
+std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_background) const {
   if (options_.metadata_store == "sqlite") return open_sqlite_store(get_sqlite_path(options_));
   EtcdConfig config;
   config.endpoints = options_.etcd_endpoints;
@@ -43,7 +43,7 @@ std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_for_snapshots) co
   config.key_file = options_.etcd_key_file;
   config.allows_insecure_http = options_.etcd_allow_insecure_http;
   config.compacts_history = options_.etcd_compact_history;
-  if (is_for_snapshots) {
+  if (is_background) {
     // No packet waits for a snapshot, but appends would wait for its repeated chunks.
     config.request_timeout = config.retry_timeout;
     config.retry_timeout *= std::ssize(config.endpoints);
@@ -52,14 +52,18 @@ std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_for_snapshots) co
 }
 
 StoreResult StoreRunner::run_request(const StoreRequest& request) {
-  const bool is_snapshot = request.kind == StoreRequest::Kind::kSaveSnapshot;
-  std::unique_ptr<MetadataStore>& store = is_snapshot ? snapshot_store_ : log_store_;
+  const bool is_background = request.is_background();
+  std::unique_ptr<MetadataStore>& store = is_background ? background_store_ : log_store_;
   StoreResult result;
   result.kind = request.kind;
   result.outcome = StoreResult::Outcome::kUnknown;
-  if (is_snapshot) result.error_message = find_write_refusal(request.bytes.size());
+  if (request.kind == StoreRequest::Kind::kSaveSnapshot) {
+    result.error_message = find_write_refusal(request.bytes.size());
+  } else if (request.kind == StoreRequest::Kind::kPutChunk) {
+    result.error_message = find_space_shortage(request.bytes.size());
+  }
   try {
-    if (!store) store = open_store(is_snapshot);
+    if (!store) store = open_store(is_background);
   } catch (const StoreFormatError&) {
     throw;
   } catch (const StoreError& error) {

@@ -10,8 +10,9 @@
 
 namespace flowring {
 
-/// Runs a controller's store requests, and keeps disk space in reserve for them. Snapshots have
-/// their own connection, so one thread may run those while another runs all other requests.
+/// Runs a controller's store requests, and keeps disk space in reserve for them. Background
+/// requests have their own connection, so one thread may run those while another runs all other
+/// requests.
 class StoreRunner {
  public:
   /// `options` must outlive the runner. Throws StoreError if it cannot open an SQLite store. etcd
@@ -26,7 +27,7 @@ class StoreRunner {
   std::string find_write_refusal(std::size_t byte_count) const;
 
  private:
-  std::unique_ptr<MetadataStore> open_store(bool is_for_snapshots) const;
+  std::unique_ptr<MetadataStore> open_store(bool is_background) const;
   std::string find_space_shortage(std::size_t byte_count) const;
   void reserve_space() const;
 
@@ -34,7 +35,7 @@ class StoreRunner {
   /// The file that grows with each commit. Empty if it is on another host.
   std::filesystem::path growing_file_;
   std::unique_ptr<MetadataStore> log_store_;
-  std::unique_ptr<MetadataStore> snapshot_store_;
+  std::unique_ptr<MetadataStore> background_store_;
 };
 
 }  // namespace flowring

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -44,5 +45,11 @@ struct StoredSet {
 
 /// A policy's text refers to element N as `$N`.
 using StoredSets = std::vector<StoredSet>;
+
+/// Returns whether `predicate` holds for every chunk of `sets`.
+bool test_all_chunks(const StoredSets& sets, auto predicate) {
+  return std::ranges::all_of(
+      sets, [&](const StoredSet& set) { return std::ranges::all_of(set.chunks, predicate); });
+}
 
 }  // namespace flowring

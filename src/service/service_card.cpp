@@ -33,7 +33,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
         admission_(config.hash_key, state_.get_settings(), backlog_, RandomSourceReader(store_)),
         replies_(sink, state_),
-        policy_(state_, store_, config.member.card_id, config.uses_background_threads) {}
+        policy_(state_, agent_.get_chunk_cache(), store_, config.member.card_id,
+                config.uses_background_threads) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     while (!messages.empty()) {

@@ -57,6 +57,12 @@ Json make_range_get(std::string_view begin_key, std::string_view end_key, std::s
             {"limit", std::to_string(max_count)}}}};
 }
 
+Json make_key_listing(std::string_view begin_key, std::string_view end_key) {
+  Json operation = make_range_get(begin_key, end_key, 0);
+  operation["request_range"]["keys_only"] = true;
+  return operation;
+}
+
 Json make_range_delete(std::string_view begin_key, std::string_view end_key) {
   return {{"request_delete_range",
            {{"key", encode_base64(begin_key)}, {"range_end", encode_base64(end_key)}}}};

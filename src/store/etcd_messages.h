@@ -21,6 +21,7 @@ Json make_put(std::string_view key, std::string_view value);
 Json make_get(std::string_view key);
 /// Ranges include `begin_key` and exclude `end_key`.
 Json make_range_get(std::string_view begin_key, std::string_view end_key, std::size_t max_count);
+Json make_key_listing(std::string_view begin_key, std::string_view end_key);
 Json make_range_delete(std::string_view begin_key, std::string_view end_key);
 Json make_nested_transaction(Json transaction);
 

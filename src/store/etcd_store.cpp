@@ -5,6 +5,7 @@
 //   entries/INDEX, snapshot               a record: WRITE_ID, the size, and the bytes if they are
 //   few entry-chunks/INDEX/WRITE_ID/OFFSET    the bytes of a larger entry
 //   snapshot-chunks/INDEX/WRITE_ID/OFFSET
+//   set-chunks/KEY                        the value of put_chunk()
 //
 // Chunks are written first, and one conditional transaction then publishes their record. Safety
 // rests on those transactions alone: the store uses no watch, lease or lock, and no write depends
@@ -33,6 +34,8 @@ constexpr std::string_view kSnapshot = "snapshot";
 constexpr std::string_view kEntries = "entries/";
 constexpr std::string_view kEntryChunks = "entry-chunks/";
 constexpr std::string_view kSnapshotChunks = "snapshot-chunks/";
+constexpr std::string_view kSetChunks = "set-chunks/";
+constexpr std::string_view kSetChunksEnd = "set-chunks0";
 
 constexpr std::size_t kNumberLength = 20;
 /// Another instance's append can wait for one chunk.
@@ -133,6 +136,34 @@ class EtcdStore final : public MetadataStore {
 
   std::optional<StoredValue> load_snapshot() override {
     return retry_read([&] { return read_snapshot(); });
+  }
+
+  void put_chunk(std::string_view key, std::string_view bytes) override {
+    run_operations({make_put(make_key(kSetChunks).append(key), bytes)});
+  }
+
+  std::string get_chunk(std::string_view key) override {
+    const std::string full_key = make_key(kSetChunks).append(key);
+    return std::string(
+        run_operations({make_get(full_key)}, kChunkBytes).find_value(full_key).value_or(""));
+  }
+
+  std::vector<std::string> list_chunk_keys() override {
+    const std::string prefix = make_key(kSetChunks);
+    const TransactionResult result =
+        run_operations({make_key_listing(prefix, make_key(kSetChunksEnd))}, kChunkBytes);
+    std::vector<std::string> keys;
+    keys.reserve(result.key_values.size());
+    for (const KeyValue& key_value : result.key_values) {
+      keys.push_back(key_value.key.substr(prefix.size()));
+    }
+    return keys;
+  }
+
+  void delete_chunk(std::string_view key, LogIndex last_index) override {
+    run_transaction(make_transaction(
+        {make_value_condition(make_key(kLastIndex), "EQUAL", format_number(last_index))},
+        {make_range_delete(make_key(kSetChunks).append(key), "")}));
   }
 
  private:

@@ -86,6 +86,15 @@ class MetadataStore {
 
   /// Returns the latest snapshot, if there is one. Throws StoreError.
   virtual std::optional<StoredValue> load_snapshot() = 0;
+
+  // The chunks of large sets: values of up to 128 KiB that entries name by their keys. Every method
+  // throws StoreError.
+  virtual void put_chunk(std::string_view key, std::string_view bytes) = 0;
+  /// Returns "" for an absent key.
+  virtual std::string get_chunk(std::string_view key) = 0;
+  virtual std::vector<std::string> list_chunk_keys() = 0;
+  /// Does nothing unless `last_index` is the last index.
+  virtual void delete_chunk(std::string_view key, LogIndex last_index) = 0;
 };
 
 /// Opens or creates a database file in an existing directory. Commits survive power loss.

@@ -31,6 +31,7 @@ constexpr const char* kVersion1Schema = R"(
 constexpr const char* kVersion2Migration = R"(
   CREATE TABLE snapshot_chunks (log_index INTEGER, write_id INTEGER, bytes BLOB NOT NULL);
   ALTER TABLE snapshot ADD COLUMN write_id INTEGER;
+  CREATE TABLE set_chunks (key BLOB PRIMARY KEY, bytes BLOB NOT NULL);
   PRAGMA user_version = 2;
 )";
 
@@ -115,13 +116,9 @@ class SqliteStore final : public MetadataStore {
     return translate_errors(database_.getFilename(), [&] {
       const std::int64_t write_id = database_.execAndGet("SELECT random()").getInt64();
       const std::string statement =
-          fmt::format("INSERT INTO snapshot_chunks VALUES (?1, {}, ?2)", write_id);
+          fmt::format("INSERT INTO snapshot_chunks VALUES ({}, {}, ?)", index, write_id);
       for (; bytes.size() > kSnapshotChunkBytes; bytes.remove_prefix(kSnapshotChunkBytes)) {
-        std::unique_lock lock = acquire_write_lock();
-        insert_value(statement, index, bytes.substr(0, kSnapshotChunkBytes));
-        lock.unlock();
-        // An automatic checkpoint would run under the lock, or in an append.
-        database_.exec("PRAGMA wal_checkpoint(PASSIVE)");
+        write_chunk(statement, {bytes.substr(0, kSnapshotChunkBytes)});
       }
       return publish_snapshot(index, write_id, bytes);
     });
@@ -131,7 +128,53 @@ class SqliteStore final : public MetadataStore {
     return translate_errors(database_.getFilename(), [&] { return select_snapshot(1); });
   }
 
+  void put_chunk(std::string_view key, std::string_view bytes) override {
+    write_chunk("INSERT OR REPLACE INTO set_chunks VALUES (?, ?)", {key, bytes});
+  }
+
+  std::string get_chunk(std::string_view key) override {
+    auto values = run_statement("SELECT bytes FROM set_chunks WHERE key = ?", {key});
+    return values.empty() ? "" : std::move(values[0]);
+  }
+
+  std::vector<std::string> list_chunk_keys() override {
+    return run_statement("SELECT key FROM set_chunks", {});
+  }
+
+  void delete_chunk(std::string_view key, LogIndex last_index) override {
+    write_chunk(
+        fmt::format("DELETE FROM set_chunks WHERE key = ? AND {} = (SELECT last_index FROM bounds)",
+                    last_index),
+        {key});
+  }
+
  private:
+  using Blobs = std::initializer_list<std::string_view>;
+
+  /// Returns the first column of the result.
+  std::vector<std::string> run_statement(const std::string& text, Blobs parameters) {
+    return translate_errors(database_.getFilename(), [&] {
+      SQLite::Statement statement(database_, text);
+      int index = 0;
+      for (const std::string_view blob : parameters) {
+        statement.bindNoCopy(++index, blob.data(), static_cast<int>(blob.size()));
+      }
+      std::vector<std::string> values;
+      while (statement.executeStep()) {
+        values.push_back(statement.getColumn(0).getString());
+      }
+      return values;
+    });
+  }
+
+  void write_chunk(const std::string& statement, Blobs parameters) {
+    std::unique_lock lock = acquire_write_lock();
+    run_statement(statement, parameters);
+    lock.unlock();
+    // An automatic checkpoint would run under the lock, or in an append.
+    run_statement("PRAGMA wal_checkpoint(PASSIVE)", {});
+  }
+
   /// Creates or migrates the schema. Leaves any other application's database unchanged.
   void initialize_schema() {
     const std::unique_lock lock = acquire_write_lock();

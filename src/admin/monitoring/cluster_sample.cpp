@@ -30,8 +30,8 @@ std::string replace_invalid_utf8(std::string_view text) {
   return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
-std::vector<RuleDescription> describe_rules(std::string_view policy_text) {
-  const std::shared_ptr<const Policy> policy = compile_policy(policy_text);
+std::vector<RuleDescription> describe_rules(const PolicySource& source) {
+  const std::shared_ptr<const Policy> policy = compile_policy(source.text, source.sets);
   std::vector<RuleDescription> rules;
   for (std::uint32_t index = 0; index < policy->get_rule_count(); ++index) {
     const std::string_view text = policy->get_rule_text(index);

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_state.h"
 #include "controller/admin/admin.h"
+#include "policy/policy_source.h"
 #include "traffic/bridge/bridge_report.h"
 
 namespace flowring {
@@ -40,7 +41,7 @@ struct ClusterSample {
 };
 
 /// Returns the rules of a valid policy, followed by the chain's default.
-std::vector<RuleDescription> describe_rules(std::string_view policy_text);
+std::vector<RuleDescription> describe_rules(const PolicySource& source);
 
 /// Divides the ring into at most 1,024 segments of equal size.
 std::vector<RingSegment> summarize_ring(const ClusterState& state);

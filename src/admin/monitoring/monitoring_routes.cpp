@@ -8,6 +8,7 @@
 #include "admin/http_error.h"
 #include "admin/monitoring/dashboard_json.h"
 #include "admin/monitoring/metrics.h"
+#include "admin/policy_routes.h"
 
 namespace flowring {
 namespace {
@@ -54,7 +55,9 @@ class SampleCollector {
   std::shared_ptr<const std::vector<RuleDescription>> get_rules(const VersionedPolicy& policy) {
     const std::lock_guard lock(mutex_);
     if (policy.version != cached_policy_version_) {
-      cached_rules_ = std::make_shared<std::vector<RuleDescription>>(describe_rules(*policy.text));
+      const std::optional<PolicySource> source = find_policy_source(backend_, policy);
+      if (!source) return ClusterSample().rules;
+      cached_rules_ = std::make_shared<std::vector<RuleDescription>>(describe_rules(*source));
       cached_policy_version_ = policy.version;
     }
     return cached_rules_;

@@ -9,6 +9,7 @@
 #include "cluster/member.h"
 #include "cluster/reports.h"
 #include "cluster/settings.h"
+#include "policy/stored_set.h"
 
 // The commands that an operator gives a controller, and their results. `policy show` and
 // `settings show` need no command: they read Controller::get_state().
@@ -21,9 +22,12 @@ inline constexpr std::uint32_t kMinServiceCardCount = 3;
 /// Polls every reachable member. Completes within `status_timeout`, with AdminResult::status.
 struct GetStatusCommand {};
 
-/// Completes when no card can answer under an older policy. The caller has compiled `text`.
+/// Completes when no card can answer under an older policy. The caller has compiled it.
 struct LoadPolicyCommand {
   std::string text;
+  StoredSets sets = {};
+  /// If not 0, the command is refused unless it replaces this policy, staged or active.
+  RingVersion base_version = 0;
 };
 
 /// Completes when every reachable card has applied `values`.

@@ -114,21 +114,20 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
   using OperationBase::OperationBase;
 
   // The controller activates a staged policy by itself, so that a new leader does too.
-  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
-    const bool has_staged_policy = state_.get_staged_policy().version != 0;
-    const VersionedPolicy& policy =
-        has_staged_policy ? state_.get_staged_policy() : state_.get_active_policy();
-    if (*policy.text != command_.text) {
+  bool add_changes(EntryBuilder& builder, TimePoint now) override {
+    context_.chunk_keeper.keep_pending_sets(sets_);
+    const VersionedPolicy& policy = state_.get_latest_policy();
+    if (*policy.text != command_.text || policy.sets != *sets_) {
       if (policy_version_ > policy.version) {
         throw std::invalid_argument("the policy was discarded, and the old one stays active: " +
                                     describe_outage(context_));
       }
-      builder.stage_policy(command_.text);
+      stage_policy(builder, now);
       return false;
     }
     policy_version_ = policy.version;
     activation_version_ = state_.get_version();
-    return !has_staged_policy;
+    return state_.get_staged_policy().version == 0;
   }
 
   Completion poll_completion(TimePoint now) override {
@@ -142,6 +141,18 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
   }
 
  private:
+  void stage_policy(EntryBuilder& builder, TimePoint now) const {
+    if (command_.base_version != 0 && command_.base_version != state_.get_latest_policy().version) {
+      throw std::invalid_argument("another command has changed the policy");
+    }
+    if (context_.chunk_keeper.are_stored(*sets_)) {
+      builder.stage_policy(command_.text, *sets_);
+    } else if (const auto failure = context_.chunk_keeper.find_lasting_failure(now)) {
+      throw std::invalid_argument("cannot store the policy's large sets: " + *failure);
+    }
+  }
+
+  const std::shared_ptr<const StoredSets> sets_ = std::make_shared<StoredSets>(command_.sets);
   OutageTimer outage_timer_;
   RingVersion policy_version_ = 0;
   RingVersion activation_version_ = 0;

@@ -56,7 +56,11 @@ std::string describe_outage(const ControllerContext& context) {
 bool PolicyActivator::add_activation(EntryBuilder& builder, TimePoint now) {
   const bool is_swept = poll_sweeps();
   const RingVersion staged_version = context_.state.get_staged_policy().version;
-  if (staged_version == 0 || !is_policy_compiled(staged_version, context_)) {
+  if (staged_version != 0 && context_.chunk_keeper.has_lost_chunks() && builder.is_empty()) {
+    builder.discard_staged_policy();
+  }
+  if (staged_version == 0 || !is_policy_compiled(staged_version, context_) ||
+      !context_.chunk_keeper.are_stored(context_.state.get_staged_policy().sets)) {
     return false;
   }
   if (std::exchange(timed_policy_version_, staged_version) != staged_version) {

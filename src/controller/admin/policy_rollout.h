@@ -30,7 +30,8 @@ class OutageTimer {
 std::string describe_outage(const ControllerContext& context);
 
 /// Activates the staged policy when the cards are ready for it, and have deleted every record that
-/// the active policy denies. Discards it if an outage prevents that. Not thread-safe.
+/// the active policy denies. Discards it if an outage prevents that, or its sets are lost. Not
+/// thread-safe.
 class PolicyActivator {
  public:
   explicit PolicyActivator(const ControllerContext& context) : context_(context) {}

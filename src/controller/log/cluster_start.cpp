@@ -10,12 +10,13 @@
 namespace flowring {
 namespace {
 
-MemberTable collect_members(const ControllerConfig& config, const PeerRecordTable& peers,
-                            TimePoint now) {
+MemberTable collect_members(const ControllerConfig& config, const ClusterState& state,
+                            const PeerRecordTable& peers, TimePoint now) {
   MemberTable members;
   members.update_member(make_member(config.member));
   for (const PeerRecord* joiner : peers.list_joiners(now)) {
-    if (joiner->join_request->card_id != config.member.card_id) {
+    if (joiner->join_request->card_id != config.member.card_id &&
+        joiner->is_ready_to_join(get_start_sets(config, state))) {
       members.update_member(*joiner->join_request);
     }
   }
@@ -43,10 +44,14 @@ bool StartGuard::allows_start(TimePoint now) {
   return !has_cluster_started_ && now >= *first_attempt_time_ + config_.start_delay;
 }
 
+const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterState& state) {
+  return config.policy_override ? config.policy_override->sets : state.get_active_policy().sets;
+}
+
 void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
                        const PeerRecordTable& peers, RingManager& ring_manager,
                        EntryBuilder& builder, TimePoint now) {
-  const MemberTable members = collect_members(config, peers, now);
+  const MemberTable members = collect_members(config, state, peers, now);
   std::vector<RingCard> cards;
   for (const Member& card : list_service_cards(members)) {
     cards.push_back(make_ring_card(card));
@@ -83,7 +88,8 @@ void add_cluster_start(const ControllerConfig& config, const ClusterState& state
   builder.set_tokens(plan->tokens, plan->input_hash);
   builder.set_settings(settings);
   if (is_first_start || config.policy_override) {
-    builder.stage_policy(config.policy_override.value_or(config.initial_policy_text));
+    auto [text, sets] = config.policy_override.value_or(PolicySource{config.initial_policy_text});
+    builder.stage_policy(std::move(text), std::move(sets));
     builder.activate_policy();
   }
 }

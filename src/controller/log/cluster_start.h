@@ -29,6 +29,9 @@ class StartGuard {
   std::optional<TimePoint> first_attempt_time_;
 };
 
+/// Returns the stored sets of the policy with which the cluster will start.
+const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterState& state);
+
 /// Builds the entry that starts the cluster: its members, tokens, assignments, settings and policy.
 /// Leaves `builder` empty until enough service cards ask to join and their ring is planned.
 /// Throws std::invalid_argument if `config.setting_overrides` is invalid.

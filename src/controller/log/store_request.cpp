@@ -44,6 +44,18 @@ StoreResult execute_store_request(MetadataStore& store, const StoreRequest& requ
       case StoreRequest::Kind::kSaveSnapshot:
         store.save_snapshot(request.version, request.bytes);
         break;
+      case StoreRequest::Kind::kPutChunk:
+        store.put_chunk(request.chunk_key, request.bytes);
+        break;
+      case StoreRequest::Kind::kGetChunk:
+        result.chunk = store.get_chunk(request.chunk_key);
+        break;
+      case StoreRequest::Kind::kListChunks:
+        result.chunk_keys = store.list_chunk_keys();
+        break;
+      case StoreRequest::Kind::kDeleteChunk:
+        store.delete_chunk(request.chunk_key, request.version);
+        break;
     }
   } catch (const StoreError& error) {
     result.outcome = StoreResult::Outcome::kUnknown;

@@ -17,6 +17,11 @@ struct StoreRequest {
     kAppend,        ///< Store `bytes` as entry `version` if the last entry is `version` - 1.
     kRead,          ///< Read all from entry `version`, starting with the snapshot if it covers it.
     kSaveSnapshot,  ///< Store `bytes` as the state at `version`, and drop the entries it covers.
+    // See the methods of MetadataStore.
+    kPutChunk,
+    kGetChunk,
+    kListChunks,
+    kDeleteChunk,  ///< If the last entry is `version`.
   };
 
   Kind kind{};
@@ -24,6 +29,10 @@ struct StoreRequest {
   std::string bytes;
   /// Packets wait for this entry.
   bool is_failover = false;
+  std::string chunk_key = {};
+
+  /// No entry waits for it.
+  bool is_background() const { return kind >= Kind::kSaveSnapshot; }
 };
 
 struct StoreResult {
@@ -43,6 +52,10 @@ struct StoreResult {
   std::string snapshot;  ///< Empty if `entries` start at the requested version.
   std::vector<std::string> entries;
   RingVersion last_version = 0;  ///< The newest version in the store, whatever was requested.
+
+  // The results of kGetChunk and kListChunks.
+  std::string chunk;
+  std::vector<std::string> chunk_keys;
 };
 
 /// Runs `request`, blocking the calling thread. Returns a store failure as Outcome::kUnknown.

@@ -54,6 +54,9 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
     if (snapshot_count >= kMaxSnapshotsInFlight) {
       return;
     }
+    if (!joiner->is_ready_to_join(state_.get_active_policy().sets)) {
+      continue;
+    }
     Member member = *joiner->join_request;
     if (const Member* predecessor = state_.find_card(member.card_id)) {
       if (!can_replace(*predecessor, *joiner, now)) {

@@ -79,6 +79,7 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   record.missing_entry_count = std::int64_t{state_.get_version()} - record.heartbeat_version;
   record.is_seeking_leader = heartbeat.is_seeking_leader();
   record.observed_version = heartbeat.observed_version();
+  record.has_policy_sets = heartbeat.has_policy_sets();
   record.join_request.reset();
   if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr &&
       !last_listed_versions_.contains(sender)) {

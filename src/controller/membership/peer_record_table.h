@@ -28,7 +28,14 @@ struct PeerRecord {
   bool is_seeking_leader = false;
   std::optional<Member> join_request;
   RingVersion observed_version = 0;
+  bool has_policy_sets = false;
   CardStatistics statistics;
+
+  /// A service card would get partitions that it cannot serve until it has fetched `policy_sets`.
+  bool is_ready_to_join(const StoredSets& policy_sets) const {
+    return join_request && (policy_sets.empty() || has_policy_sets ||
+                            join_request->role != MemberRole::kServiceCard);
+  }
 
   bool is_heard_within(Duration duration, TimePoint now) const {
     return !has_exited && last_message_time >= now - duration;

@@ -19,12 +19,19 @@ constexpr int kCompilationNiceIncrement = 15;
 Duration compute_compilation_delay(CardId card_id, const ClusterState& state) {
   constexpr int kMaxSequenceLength = 48;
   constexpr Duration kCompilationTimePerByte = 100ns;
+  // Compiling a chunk takes about 1 ms, and indexing a large set as long as compiling the largest
+  // small one.
+  constexpr std::size_t kTextBytesPerChunk = 10'000;
   const Member* self = state.find_card(card_id);
   const auto rank = std::ranges::count_if(state.get_members(), [&](const Member& member) {
     return self != nullptr && member.role == MemberRole::kServiceCard && member.is_reachable() &&
            member.card_id < card_id && member.address.host == self->address.host;
   });
-  return rank % kMaxSequenceLength * std::ssize(*state.get_staged_policy().text) *
+  std::size_t byte_count = state.get_staged_policy().text->size();
+  for (const StoredSet& set : state.get_staged_policy().sets) {
+    byte_count += std::min(set.chunks.size(), kMaxCompiledChunkCount) * kTextBytesPerChunk;
+  }
+  return rank % kMaxSequenceLength * static_cast<std::int64_t>(byte_count) *
          kCompilationTimePerByte;
 }
 
@@ -67,8 +74,10 @@ void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
     replace_staged_policy(policy, {});
   }
   if (!staged_->change.policy) {
-    staged_->change = staged_->compilation.valid() ? staged_->compilation.get()
-                                                   : compile_policy_change(active_, *policy.text);
+    staged_->change = staged_->compilation.valid()
+                          ? staged_->compilation.get()
+                          : compile_policy_change(active_, *policy.text,
+                                                  chunk_cache_.resolve_sets(policy.sets).value());
   }
   active_ = std::move(staged_->change);
   if (staged_->rules) {
@@ -87,10 +96,10 @@ TimePoint ActivePolicy::advance_compilation(TimePoint now) {
   if (now < staged_->compilation_start_time) {
     return staged_->compilation_start_time;
   }
-  if (!staged_->compilation.valid()) {
+  if (!staged_->compilation.valid() && chunk_cache_.has_chunks(staged_->source.sets)) {
     start_compilation();
   }
-  if (is_running(staged_->compilation)) {
+  if (!staged_->compilation.valid() || is_running(staged_->compilation)) {
     return now + kCompilationPollInterval;
   }
   finish_compilation();
@@ -100,11 +109,12 @@ TimePoint ActivePolicy::advance_compilation(TimePoint now) {
 void ActivePolicy::start_compilation() {
   // Constant, because libstdc++ would move from it again after a failed start of a thread.
   const auto compile_change = [previous = active_, text = staged_->source.text,
+                               sets = chunk_cache_.resolve_sets(staged_->source.sets).value(),
                                polling_thread_id = std::this_thread::get_id()] {
     if (std::this_thread::get_id() != polling_thread_id) {
       move_thread_to_background(kCompilationNiceIncrement);
     }
-    return compile_policy_change(previous, *text);
+    return compile_policy_change(previous, *text, sets);
   };
   // If no thread can start, the polling thread compiles. A host's cards would otherwise all exit.
   staged_->compilation = std::async(

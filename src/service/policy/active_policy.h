@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_state.h"
+#include "cluster/chunk_cache.h"
 #include "cluster/pickup_timer.h"
 #include "conntrack/tracker.h"
 #include "policy/policy.h"
@@ -17,14 +17,15 @@ namespace flowring {
 /// policy ahead of its activation. Only the polling thread calls its methods.
 class ActivePolicy {
  public:
-  ActivePolicy(const ClusterState& state, PartitionStore& store, CardId card_id,
-               bool uses_background_threads)
+  ActivePolicy(const ClusterState& state, const ChunkCache& chunk_cache, PartitionStore& store,
+               CardId card_id, bool uses_background_threads)
       : state_(state),
+        chunk_cache_(chunk_cache),
         store_(store),
         card_id_(card_id),
         uses_background_threads_(uses_background_threads) {}
 
-  /// Call after every change of the cluster state.
+  /// Call after every change of the cluster state. Requires the active policy's chunks.
   void handle_state_change(TimePoint now);
 
   /// Starts or ends mid-stream pickup. Returns the latest time for the next call.
@@ -83,6 +84,7 @@ class ActivePolicy {
   std::uint8_t allocate_generation();
 
   const ClusterState& state_;
+  const ChunkCache& chunk_cache_;
   PartitionStore& store_;
   CardId card_id_;
   bool uses_background_threads_;

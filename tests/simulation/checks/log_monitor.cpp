@@ -20,7 +20,14 @@ void LogMonitor::load_policy(std::uint16_t denied_port) {
   }
   environment_.write_trace("loading a policy with denied_port={}", denied_port);
   policy_timelines_.try_emplace(denied_port);
-  cluster_.submit_command(LoadPolicyCommand{make_policy_text(denied_port)},
+  // No rule uses the set, but no card can compile the policy without it.
+  StoredSets sets;
+  if (denied_port != 0) {
+    sets.push_back({StoredSet::Type::kIpv4Address,
+                    {make_set_chunk(std::string(8, '\0')),
+                     make_set_chunk(fmt::format("{:08}", denied_port))}});
+  }
+  cluster_.submit_command(LoadPolicyCommand{make_policy_text(denied_port), sets},
                           [this](const AdminResult& result) {
                             if (result.outcome != AdminResult::Outcome::kSuccess) {
                               throw Violation("a policy load failed: {}", result.error_message);

@@ -45,13 +45,40 @@ StoreResult Store::execute_request(const StoreRequest& request) {
   } else if (request.kind == StoreRequest::Kind::kSaveSnapshot) {
     snapshots_.emplace(request.version, request.bytes);
     disk_version_ = std::max(disk_version_, request.version);
+  } else if (request.is_background()) {
+    execute_chunk_request(request, result);
   } else if (request.version == disk_version_ + 1) {
     append_entry(request.bytes);
   } else {
     result.outcome = StoreResult::Outcome::kConflict;
     environment_.count_probe("append_conflict");
   }
+  check_chunks();
   return result;
+}
+
+void Store::execute_chunk_request(const StoreRequest& request, StoreResult& result) {
+  if (request.kind == StoreRequest::Kind::kPutChunk) {
+    chunks[request.chunk_key] = request.bytes;
+  } else if (request.kind == StoreRequest::Kind::kGetChunk) {
+    result.chunk = chunks.contains(request.chunk_key) ? chunks[request.chunk_key] : "";
+  } else if (request.kind == StoreRequest::Kind::kListChunks) {
+    for (const auto& [key, bytes] : chunks) {
+      result.chunk_keys.push_back(key);
+    }
+  } else if (request.version == disk_version_) {
+    chunks.erase(request.chunk_key);
+  }
+}
+
+void Store::check_chunks() const {
+  if (restart_count_ == 0 &&
+      !test_all_chunks(state_.get_active_policy().sets, [&](const SetChunk& chunk) {
+        return chunks.contains({chunk.id.begin(), chunk.id.end()});
+      })) {
+    throw Violation("the store lacks a chunk of policy_version={}",
+                    state_.get_active_policy().version);
+  }
 }
 
 void Store::append_entry(const std::string& bytes) {
@@ -72,7 +99,9 @@ void Store::roll_back_disk(RingVersion version) {
   environment_.write_trace("the store restarts at ring_version={}", version);
   environment_.count_probe(version == 0 ? "empty_store_disk" : "old_store_disk");
   ++restart_count_;
-  disk_version_ = version;
+  if (std::exchange(disk_version_, version) > version) {
+    chunks.clear();
+  }
   snapshots_.erase(snapshots_.upper_bound(version), snapshots_.end());
 }
 

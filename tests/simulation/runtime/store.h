@@ -31,6 +31,7 @@ class Store {
   /// `observer` runs after each new entry.
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
+  std::map<std::string, std::string> chunks;
   Duration max_latency = 1ms;
   /// While positive, every request fails.
   int outage_count = 0;
@@ -39,6 +40,9 @@ class Store {
 
  private:
   void append_entry(const std::string& bytes);
+  void execute_chunk_request(const StoreRequest& request, StoreResult& result);
+  /// Throws Violation if a disk that never lost data lacks a chunk of the active policy.
+  void check_chunks() const;
 
   Environment& environment_;
   ClusterState state_;

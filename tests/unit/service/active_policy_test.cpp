@@ -18,7 +18,9 @@ std::int64_t count_thread_sleeps() {
 TEST(ActivePolicyTest, card_that_cannot_start_a_thread_compiles_on_its_polling_thread) {
   TestLog log;
   PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
-  ActivePolicy policy(log.get_state(), store, /*card_id=*/1, /*uses_background_threads=*/true);
+  const ChunkCache chunk_cache(log.get_state());
+  ActivePolicy policy(log.get_state(), chunk_cache, store, /*card_id=*/1,
+                      /*uses_background_threads=*/true);
   const std::string text(get_example_policy_text());
   log.commit_entry([&](EntryBuilder& builder) {
     builder.stage_policy(text);
@@ -44,7 +46,9 @@ TEST(ActivePolicyTest, card_that_cannot_start_a_thread_compiles_on_its_polling_t
 TEST(ActivePolicyTest, replacing_a_staged_policy_does_not_wait_for_its_compilation) {
   TestLog log;
   PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
-  ActivePolicy policy(log.get_state(), store, /*card_id=*/1, /*uses_background_threads=*/true);
+  const ChunkCache chunk_cache(log.get_state());
+  ActivePolicy policy(log.get_state(), chunk_cache, store, /*card_id=*/1,
+                      /*uses_background_threads=*/true);
   const auto stage_policy = [&](int rule_count) {
     std::string text = "table inet t {\nchain c {\ntype filter hook forward priority 0;\n";
     for (int port = 1; port <= rule_count; ++port) {

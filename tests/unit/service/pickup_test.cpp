@@ -10,7 +10,9 @@ TEST(PickupTest, pickup_ends_on_time_without_a_log_entry) {
   using std::chrono::seconds;
   TestLog log;
   PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
-  ActivePolicy policy(log.get_state(), store, /*card_id=*/1, /*uses_background_threads=*/false);
+  const ChunkCache chunk_cache(log.get_state());
+  ActivePolicy policy(log.get_state(), chunk_cache, store, /*card_id=*/1,
+                      /*uses_background_threads=*/false);
   const auto is_enabled_at = [&](int time_s) {
     policy.poll_pickup(TimePoint(seconds(time_s)));
     return policy.get_rules().is_pickup_enabled;

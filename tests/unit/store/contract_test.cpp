@@ -53,6 +53,21 @@ class StoreContractTest : public testing::TestWithParam<std::string> {
 INSTANTIATE_TEST_SUITE_P(, StoreContractTest, testing::Values("sqlite", "etcd"),
                          [](const auto& parameter) { return parameter.param; });
 
+TEST_P(StoreContractTest, chunk_survives_a_snapshot_and_a_deletion_at_another_index) {
+  const std::string key("\xFF\0k", 3);
+  const std::string bytes(32 << 10, '\0');
+  store_->put_chunk(key, "corrupt");
+  store_->put_chunk(key, bytes);
+  store_->put_chunk(key + "2", "other");
+  append_entries(1, 2);
+  store_->save_snapshot(2, "snapshot");
+  store_->delete_chunk(key, 1);
+  EXPECT_EQ(open_store()->get_chunk(key), bytes);
+  store_->delete_chunk(key, 2);
+  EXPECT_EQ(store_->get_chunk(key), "");
+  EXPECT_THAT(store_->list_chunk_keys(), ElementsAre(key + "2"));
+}
+
 TEST_P(StoreContractTest, NewStoreIsEmpty) {
   const LogSuffix suffix = store_->read_log(1);
   EXPECT_EQ(suffix.last_index, 0);

@@ -1,0 +1,84 @@
+#include "admin/policy_routes.h"
+
+#include <nlohmann/json.hpp>
+
+#include "admin/http_error.h"
+
+namespace flowring {
+
+using nlohmann::json;
+
+namespace {
+
+using PolicyGetter = const VersionedPolicy& (ClusterState::*)() const;
+
+VersionedPolicy read_policy(AdminBackend& backend, PolicyGetter getter) {
+  VersionedPolicy policy;
+  backend.read_controller(
+      [&](const Controller& controller) { policy = (controller.get_state().*getter)(); });
+  if (!policy.text) throw HttpError(kHttpUnavailable, "the cluster has not started");
+  return policy;
+}
+
+PolicySource get_policy_source(AdminBackend& backend, const VersionedPolicy& policy) {
+  std::optional<PolicySource> source = find_policy_source(backend, policy);
+  if (!source) throw HttpError(kHttpUnavailable, "this controller is fetching the policy's sets");
+  return std::move(*source);
+}
+
+// The change is computed again if another command replaces the policy first.
+json change_elements(AdminBackend& backend, const HttpRequest& request,
+                     ElementOperation operation) {
+  while (true) {
+    const VersionedPolicy base = read_policy(backend, &ClusterState::get_latest_policy);
+    auto [text, sets] =
+        change_set_elements(get_policy_source(backend, base), request.get_parameter("set", ""),
+                            operation, request.body);
+    try {
+      run_admin_command(backend, request,
+                        LoadPolicyCommand{std::move(text), std::move(sets), base.version});
+      return {{"policy_version", read_policy(backend, &ClusterState::get_active_policy).version}};
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpConflict ||
+          read_policy(backend, &ClusterState::get_latest_policy).version == base.version) {
+        throw;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<PolicySource> find_policy_source(AdminBackend& backend,
+                                               const VersionedPolicy& policy) {
+  std::optional<StoredSets> sets;
+  backend.read_controller([&](const Controller& controller) {
+    sets = controller.get_chunk_cache().resolve_sets(policy.sets);
+  });
+  if (!sets) return std::nullopt;
+  return PolicySource{*policy.text, std::move(*sets)};
+}
+
+json get_policy(AdminBackend& backend, const HttpRequest& /*request*/) {
+  const VersionedPolicy policy = read_policy(backend, &ClusterState::get_active_policy);
+  return {{"policy_version", policy.version},
+          {"text", format_policy(get_policy_source(backend, policy))}};
+}
+
+json load_policy(AdminBackend& backend, const HttpRequest& request) {
+  const auto [source, policy] = check_policy(request.body);
+  run_admin_command(backend, request, LoadPolicyCommand{source.text, source.sets});
+  json warnings = json::array();
+  for (const PolicyMessage& warning : policy->get_warnings()) warnings.push_back(warning.format());
+  return {{"rule_count", policy->get_rule_count()}, {"warnings", warnings}};
+}
+
+json add_set_elements(AdminBackend& backend, const HttpRequest& request) {
+  return change_elements(backend, request, ElementOperation::kAdd);
+}
+
+json delete_set_elements(AdminBackend& backend, const HttpRequest& request) {
+  return change_elements(backend, request, ElementOperation::kDelete);
+}
+
+}  // namespace flowring

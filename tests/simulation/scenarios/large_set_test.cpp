@@ -1,0 +1,101 @@
+// The chunks of a large set travel outside the log, and reach every card before it needs them.
+
+#include "controller/log/chunk_keeper.h"
+#include "policy/policy_source.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class LargeSetTest : public Scenario {
+ protected:
+  static constexpr std::size_t kChunkCount = 60;
+
+  void SetUp() override {
+    resume_controller();
+    open_connection();
+  }
+
+  /// Sets with different values of `network` have no chunk in common.
+  static LoadPolicyCommand make_load(int network) {
+    std::string text =
+        make_policy_text(0) + "insert rule inet filter forward ct state new ip6 saddr {";
+    for (std::size_t index = 0; index < kChunkCount * 1024; ++index) {
+      text += fmt::format("fd{:02x}:{:x}::1,", network, index);
+    }
+    const PolicySource source = check_policy(text + "} drop").source;
+    return {source.text, source.sets};
+  }
+
+  void expect_current_policy(const ServiceProcess& card, Duration timeout) {
+    EXPECT_TRUE(environment_.run_until(
+        [&] {
+          return card.get_card().get_statistics().compiled_policy_version ==
+                 cluster_.get_state().get_active_policy().version;
+        },
+        timeout));
+  }
+
+  void join_card() {
+    const auto& card = static_cast<ServiceProcess&>(cluster_.add_member(MemberRole::kServiceCard));
+    ASSERT_TRUE(environment_.run_until(
+        [&] { return cluster_.get_state().find_member(card.node_id) != nullptr; }, 5s));
+    expect_current_policy(card, 3ms);
+  }
+
+  void expect_one_stored_set() {
+    EXPECT_TRUE(environment_.run_until([&] { return cluster_.store.chunks.size() == kChunkCount; },
+                                       2 * ChunkKeeper::kTimeout));
+  }
+
+  void restart_controller() {
+    controller_.crash_process(true);
+    cluster_.start_member(kFirstControllerId);
+  }
+};
+
+TEST_F(LargeSetTest, failover_during_a_load_waits_for_no_chunk) {
+  cluster_.store.max_latency = 5ms;
+  cluster_.submit_command(make_load(1));
+  ASSERT_TRUE(environment_.run_until([&] { return !cluster_.store.chunks.empty(); }, 1s));
+  a_.crash_process(true);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  EXPECT_LT(cluster_.store.chunks.size(), kChunkCount);
+  ASSERT_TRUE(environment_.run_until([&] { return !cluster_.has_pending_command(); }, 2s));
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  const VersionedPolicy& policy = cluster_.get_state().get_active_policy();
+  EXPECT_EQ(policy.sets.at(0).chunks.size(), kChunkCount);
+  EXPECT_LT(cluster_.store.get_entry(policy.version).size(), 2000);
+}
+
+TEST_F(LargeSetTest, card_has_the_set_when_it_joins_and_the_store_keeps_only_the_current_one) {
+  cluster_.run_command(make_load(1));
+  cluster_.run_command(make_load(2));
+  restart_controller();
+  join_card();
+  expect_one_stored_set();
+  EXPECT_LT(cluster_.get_state().serialize_snapshot().size(), kMaxSetChunkBytes);
+}
+
+TEST_F(LargeSetTest, paused_card_catches_up_with_sets_that_were_replaced_meanwhile) {
+  for (const int load_count : {1, 3}) {
+    e_.pause_process();
+    for (int index = 0; index < load_count; ++index) {
+      cluster_.run_command(make_load(load_count + index));
+    }
+    e_.resume_process();
+    expect_current_policy(e_, 500ms);
+    cluster_.run_command(WaitUntilBalancedCommand{{e_.get_config().card_id}});
+  }
+}
+
+TEST_F(LargeSetTest, empty_store_gets_the_set_back_from_the_cards) {
+  cluster_.run_command(make_load(1));
+  cluster_.store.roll_back_disk(0);
+  restart_controller();
+  expect_one_stored_set();
+  join_card();
+}
+
+}  // namespace
+}  // namespace flowring::simulation
