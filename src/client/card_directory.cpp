@@ -116,8 +116,15 @@ void CardDirectory::handle_view(CardSession& session, const SessionHeader& heade
   if (!session.apply_header(header, now)) {
     return;
   }
-  // With no usable card, the cluster may have been created again, with lower ring versions.
-  if (header.header.ring_version > view_version_ || needs_discovery_) {
+  // With no usable card, the cluster may have been created again, with lower ring versions and
+  // other cards. An older view that lists a known card comes from one that lacks entries of the
+  // log.
+  const auto is_known = [&](const ClusterView::Card& card) {
+    return std::ranges::count(view_.cards, card.node_id, &ClusterView::Card::node_id) != 0;
+  };
+  const bool is_stale =
+      header.header.ring_version < view_version_ && std::ranges::any_of(view.cards, is_known);
+  if (header.header.ring_version > view_version_ || (needs_discovery_ && !is_stale)) {
     view_version_ = header.header.ring_version;
     replace_view(view, now);
   }

@@ -97,6 +97,8 @@ MUTATIONS = {
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
         "service/replication/replicator.h", "] = partition.last_write_number;", "] = 0;"),
+    "ring_balance": Edit(
+        "ring/load_model.cpp", "kPreferredFraction = 0.018", "kPreferredFraction = 0.3"),
     "session_fence": Edit(
         "service/datapath/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
     "fence_in_stream": Edit(

@@ -337,9 +337,15 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
       return run_request(store_.find_partition(store_.to_partition(request.hash)), request,
                          store_.find_slot(request.key, request.hash), held.origin, now);
     };
-    // After `max_hold` the interface card has reported a timeout, so the request must not act.
-    const bool is_late = now - held.origin.arrival_time >= state_.get_settings().max_hold;
-    const Verdict verdict = is_late ? kRedirectReply : std::visit(execute, held.request);
+    // The request must not act any more. An interface card with a slower clock would send a
+    // redirected one again, behind the later packets of its connection.
+    if (now - held.origin.arrival_time >= state_.get_settings().max_hold) {
+      ReplyTarget target = held.origin.target;
+      target.is_counted = false;  // The interface card counts timeouts.
+      replies_.add_deferred_reply(target, make_verdict(Action::kTimeout, Reason::kUnavailable));
+      continue;
+    }
+    const Verdict verdict = std::visit(execute, held.request);
     if (verdict != kDeferredReply) {
       replies_.add_deferred_reply(held.origin.target, verdict);
     }

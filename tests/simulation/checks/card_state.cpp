@@ -12,7 +12,7 @@ namespace {
 /// Returns by how many partitions a card may exceed `share`. Arcs of whole partitions allow over
 /// 15% only for a share of less than 37, and 1,000 cards of a real cluster have 65 each.
 double get_max_excess(double share) {
-  return std::max(0.15 * share, std::clamp(0.275 * share, 2.0, 5.5));
+  return std::max(0.15 * share, std::clamp(0.275 * share, 3.0, 5.5));
 }
 
 template <typename Address>

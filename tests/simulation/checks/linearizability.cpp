@@ -145,8 +145,9 @@ class Checker {
   Duration get_max_transit_time(TimePoint begin, TimePoint end) const {
     Duration total = context_.partition.copying.sum_overlap(begin, end);
     for (const Step& step : steps_) {
-      if (step.is_resent && step.start_time < end && step.effect_end_time > begin) {
-        total += std::min(end, step.effect_end_time) - std::max(begin, step.start_time);
+      if (step.is_resent) {
+        total += std::max(std::min(end, step.effect_end_time) - std::max(begin, step.start_time),
+                          Duration());
       }
     }
     return total;

@@ -64,7 +64,11 @@ void start_operator_command(Simulation& simulation, Profile profile) {
       cluster.add_member(role);
       break;
     case 1:
-      cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
+      // The removal of a card that is down for a restart would be a second fault.
+      if (profile != Profile::kSingleFaults ||
+          cluster.get_state().find_member(card.node_id) != nullptr) {
+        cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
+      }
       break;
     case 2:
       cluster.restart_member(

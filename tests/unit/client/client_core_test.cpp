@@ -322,6 +322,18 @@ TEST_F(ClientCoreTest, follows_cards_that_join_and_leave) {
   EXPECT_THAT(sink.removed_peers, ElementsAre(kCardA));
 }
 
+TEST_F(ClientCoreTest, stale_view_of_a_removed_card_does_not_replace_the_current_one) {
+  constexpr NodeId kRemovedCard = 3;
+  exit_card(kCardA);
+  exit_card(kCardB);
+  const std::size_t ingress_count = core.get_ingress_count();
+  view.cards.push_back({kRemovedCard, {"c", "::1", 3}});
+  ring_version = 0;
+  core.handle_peer_event({PeerEvent::Kind::kDiscovered, kRemovedCard, {}}, now);
+  receive_packets(kRemovedCard);
+  EXPECT_EQ(core.get_ingress_count(), ingress_count);
+}
+
 TEST_F(ClientCoreTest, rejected_batches_are_sent_again_unmarked) {
   for (std::uint32_t packet_id = 0; packet_id < 3; ++packet_id) {
     submit_packet(0, packet_id);
