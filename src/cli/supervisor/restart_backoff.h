@@ -11,17 +11,25 @@ namespace flowring {
 /// failing.
 class RestartBackoff {
  public:
+  /// A card disturbs the others each time that it joins. The cluster needs any other process
+  /// urgently.
+  explicit RestartBackoff(bool is_card)
+      : stable_uptime_(std::chrono::seconds(is_card ? 10 : 2)),
+        max_delay_(std::chrono::seconds(is_card ? 30 : 5)) {}
+
   /// `uptime` is how long the process ran before this failure.
   Duration take_delay(Duration uptime) {
-    if (uptime >= kStableUptime) delay_ = {};
-    return std::exchange(delay_, std::clamp(2 * delay_, kMinDelay, kMaxDelay));
+    if (uptime >= stable_uptime_) reset_delay();
+    return std::exchange(delay_, std::clamp(2 * delay_, kMinDelay, max_delay_));
   }
 
- private:
-  static constexpr Duration kStableUptime = std::chrono::seconds(10);
-  static constexpr Duration kMinDelay = std::chrono::milliseconds(100);
-  static constexpr Duration kMaxDelay = std::chrono::seconds(30);
+  void reset_delay() { delay_ = {}; }
 
+ private:
+  static constexpr Duration kMinDelay = std::chrono::milliseconds(100);
+
+  Duration stable_uptime_;
+  Duration max_delay_;
   Duration delay_{};
 };
 

@@ -52,6 +52,8 @@ class Supervisor {
 
  private:
   struct Process {
+    explicit Process(const std::string& name) : backoff(is_card(name)) {}
+
     /// Open while it runs.
     FileDescriptor exit_descriptor;
     TimePoint start_time;
@@ -69,7 +71,7 @@ class Supervisor {
                   [&](const auto& item) { return !std::ranges::binary_search(names, item.first); });
     for (const std::string& name : names) {
       if (name == own_name_ || processes_.contains(name)) continue;
-      Process& process = processes_[name];
+      Process& process = processes_.try_emplace(name, name).first->second;
       if (!attach_process(name, process)) schedule_restart(name, process);
       if (has_role(name, MemberRole::kController)) {
         process.watchdog = std::jthread(watch_controller, std::cref(directory_), name);
@@ -128,7 +130,7 @@ class Supervisor {
     try {
       const FileDescriptor lock = directory_.acquire_lock();
       if (attach_process(name, process)) {
-        process.backoff = {};  // A command has replaced it.
+        process.backoff.reset_delay();  // A command has replaced it.
         return;
       }
       if (!is_removed(name, members)) {

@@ -39,12 +39,17 @@ TEST(HangDetectorTest, repeated_computation_gets_more_time) {
 }
 
 TEST(RestartBackoffTest, delay_doubles_to_a_limit_and_ends_after_a_stable_run) {
-  RestartBackoff backoff;
+  RestartBackoff backoff(true);
   for (const int expected_ms :
        {0, 100, 200, 400, 800, 1600, 3200, 6400, 12800, 25600, 30000, 30000}) {
     EXPECT_EQ(backoff.take_delay(1s), expected_ms * 1ms);
   }
   EXPECT_EQ(backoff.take_delay(10s), 0s);
+}
+
+TEST(RestartBackoffTest, controller_that_hangs_repeatedly_is_replaced_at_once) {
+  RestartBackoff backoff(false);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(backoff.take_delay(HangDetector::kTimeout), 0s);
 }
 
 }  // namespace
