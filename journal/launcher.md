@@ -68,3 +68,13 @@ the members run at `error`.
 The first client found the leader and then waited for its answer, so a leader that was paused in the
 middle of a command would have blocked it for the whole 600 s. The client now probes the controllers
 once a second while it waits, and repeats the command when another one leads.
+
+The 10 s that a command waits for a leader counted from its first failed request. A second change of leader more than 10 s
+later therefore failed a drain that then completed. They now count from when a leader was last seen.
+
+## Timeouts between hosts
+
+`join` used 25 ms, plus 32 times the median and twice the maximum of 250 ms of round trips. The same 64 hosts got 234 to
+709 ms: they join together, so the samples measure the controller's queue, and the cluster keeps the highest of all hosts' values.
+The minimum belongs to the path, so `join` now uses that, in five wide classes. A network near the limit of a class can still get either
+of two values. Those hosts, at 2.2 ms, would get 150 ms. That has not been run on 64 hosts, where 234 ms gave four wrong suspicions at the peak.

@@ -180,7 +180,7 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
 
 /// The store keeps the timeouts of the first `up`, which may have started fewer cards.
 void warn_about_short_timeouts(const ClusterDirectory& directory, const SettingValues& timeouts) {
-  const nlohmann::json settings = directory.connect().call_any_controller("/v1/settings");
+  const nlohmann::json settings = directory.connect().get("/v1/settings");
   for (const auto& [name, value] : timeouts) {
     if (settings.at(name) < std::stoull(value)) {
       fmt::print(stderr, "warning: {}={} is below {}, the default for this layout\n", name,
