@@ -97,7 +97,8 @@ def run_kernel_bridge(topology: Topology) -> Iterator[None]:
     firewall.configure("link add br0 up type bridge",
                        *(f"link set {device} master br0" for device in FIREWALL_DEVICES))
     # br_netfilter passes bridged packets to the `inet` table, so the policy needs no change.
-    firewall.run("tee", "/proc/sys/net/bridge/bridge-nf-call-iptables", input_text="1")
+    firewall.run("tee", "/proc/sys/net/bridge/bridge-nf-call-iptables",
+                 "/proc/sys/net/bridge/bridge-nf-call-ip6tables", input_text="1")
     firewall.run("nft", "-f", Path(__file__).resolve().parents[2] / "examples/mobile_core.nft")
     yield
     if "related counter packets 0 " in firewall.run("nft", "list", "ruleset").stdout:

@@ -9,10 +9,11 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from .bridge_topology import COMMAND_TIMEOUT_S, FIREWALL_DEVICES, Namespace
+from .bridge_topology import (
+    COMMAND_TIMEOUT_S, FIREWALL_DEVICES, Namespace, Topology, run_kernel_bridge,
+)
 from .local_cluster import BenchmarkError, LocalCluster
 
-POLICY_PATH = Path(__file__).resolve().parents[2] / "examples/mobile_core.nft"
 MEMIF_RING_SIZE = 1024
 # The example policy. Port 1 is the inside.
 OVS_FLOWS = """
@@ -150,25 +151,6 @@ def run_ovs(cpu: int) -> Iterator[Attachment]:
 
 
 @contextmanager
-def run_kernel_bridge(firewall: Namespace) -> Iterator[None]:
-    """Bridges FIREWALL_DEVICES, with nftables and the kernel's connection tracker."""
-    firewall.configure("link add br0 up type bridge", *(
-        f"link set {device} master br0 group {group}"
-        for group, device in enumerate(FIREWALL_DEVICES, 1)))
-    # br_netfilter passes bridged packets to the `inet` table, so the policy needs no change.
-    firewall.run("tee", "/proc/sys/net/bridge/bridge-nf-call-iptables",
-                 "/proc/sys/net/bridge/bridge-nf-call-ip6tables",
-                 "/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal", input_text="1")
-    firewall.run("tee", "/proc/sys/net/netfilter/nf_conntrack_tcp_loose", input_text="0")
-    firewall.run("nft", "-f", POLICY_PATH)
-    yield
-    if "related counter packets 0 " in firewall.run("nft", "list", "ruleset").stdout:
-        raise BenchmarkError("the kernel bridge did not apply the policy")
-    firewall.run("nft", "flush", "ruleset")
-    firewall.configure("link delete br0")
-
-
-@contextmanager
 def run_nftables(cpu: int, delivery_cpu: int) -> Iterator[Attachment]:
     """The kernel forwards between veth devices on `cpu`, and fills the generator's packet sockets
     on `delivery_cpu`."""
@@ -183,7 +165,10 @@ def run_nftables(cpu: int, delivery_cpu: int) -> Iterator[Attachment]:
                     "unshare", "--mount", "sh", "-c",
                     f"mount -t sysfs none /sys && cat > /sys/class/net/{name}/queues/rx-0/rps_cpus",
                     input_text=f"{1 << receive_cpu % 32:x}" + ",0" * (receive_cpu // 32))
-        with run_kernel_bridge(firewall):
+        for name, value in (("be_liberal", "1"), ("loose", "0")):  # As Flowring tracks TCP.
+            firewall.run("tee", f"/proc/sys/net/netfilter/nf_conntrack_tcp_{name}",
+                         input_text=value)
+        with run_kernel_bridge(Topology(generator, firewall, generator)):
             # More frames would not fit in the send buffer of a packet socket.
             yield Attachment([f"net_af_packet{index},iface={name},framecnt=4096"
                               for index, name in enumerate(FIREWALL_DEVICES)],

@@ -7,22 +7,11 @@
 namespace flowring {
 namespace {
 
-/// Ones' complement addition of 16-bit words is addition modulo this number (RFC 1071).
-constexpr std::uint32_t kModulus = 0xFFFF;
-
 bool is_cut_short(PacketView bytes) { return bytes.get_captured_length() < bytes.get_length(); }
 
-/// Returns the sum of the big-endian 16-bit words, modulo kModulus.
-std::uint32_t sum_words(PacketView bytes) {
-  std::uint64_t sum = 0;
-  std::size_t offset = 0;
-  for (; offset + 4 <= bytes.get_captured_length(); offset += 4) {
-    sum += bytes.read_raw<std::uint32_t>(offset);
-  }
-  if (offset < bytes.get_captured_length()) {
-    sum += bytes.read_raw<std::uint32_t>(offset);
-  }
-  return __builtin_bswap16(static_cast<std::uint16_t>(sum % kModulus));
+/// Returns the sum of the big-endian 16-bit words, modulo kChecksumModulus.
+std::uint32_t fold_words(PacketView bytes) {
+  return __builtin_bswap16(static_cast<std::uint16_t>(sum_words(bytes) % kChecksumModulus));
 }
 
 /// The checksum is the CRC32c of the packet with 0 in its own field (RFC 9260, appendix A).
@@ -44,14 +33,14 @@ bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
 }  // namespace
 
 bool has_bad_ipv4_checksum(PacketView header, ChecksumMode mode) {
-  return !is_cut_short(header) && sum_words(header) != 0 &&
+  return !is_cut_short(header) && fold_words(header) != 0 &&
          (mode == ChecksumMode::kVerify || header.read_uint16(10) != 0);
 }
 
 bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addresses,
                                 ChecksumMode mode) {
   const PacketView& bytes = segment.bytes;
-  if (is_cut_short(bytes) || segment.is_fragment) {
+  if (is_cut_short(bytes) || segment.is_fragment || omits_checksum(segment)) {
     return false;
   }
   std::uint16_t checksum = 0;
@@ -61,27 +50,26 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
       break;
     case ip_protocol::kUdp:
       checksum = bytes.read_uint16(6);
-      if (checksum == 0) {
-        return false;  // The sender computed none.
-      }
       break;
     case ip_protocol::kIcmpv6:
       checksum = bytes.read_uint16(2);
       break;
     case ip_protocol::kIcmp:
-      return sum_words(bytes) != 0 && (mode == ChecksumMode::kVerify || bytes.read_uint16(2) != 0);
+      return fold_words(bytes) != 0 && (mode == ChecksumMode::kVerify || bytes.read_uint16(2) != 0);
     case ip_protocol::kSctp:
       return has_bad_sctp_checksum(bytes, mode);
     default:
       return false;
   }
   // For segmentation offload, a sender may omit the length from the pseudo-header.
-  const std::uint32_t sum_without_length = (sum_words(addresses) + segment.protocol) % kModulus;
-  const std::uint64_t pseudo_header_sum = (sum_without_length + bytes.get_length()) % kModulus;
-  const bool is_offloaded = checksum == 0 || checksum % kModulus == pseudo_header_sum ||
-                            checksum % kModulus == sum_without_length;
+  const std::uint32_t sum_without_length =
+      (fold_words(addresses) + segment.protocol) % kChecksumModulus;
+  const std::uint64_t pseudo_header_sum =
+      (sum_without_length + bytes.get_length()) % kChecksumModulus;
+  const bool is_offloaded = checksum == 0 || checksum % kChecksumModulus == pseudo_header_sum ||
+                            checksum % kChecksumModulus == sum_without_length;
   return (mode == ChecksumMode::kVerify || !is_offloaded) &&
-         (pseudo_header_sum + sum_words(bytes)) % kModulus != 0;
+         (pseudo_header_sum + fold_words(bytes)) % kChecksumModulus != 0;
 }
 
 }  // namespace flowring

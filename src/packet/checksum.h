@@ -3,9 +3,40 @@
 #include <cstdint>
 
 #include "flowring/checksum_mode.h"
+#include "packet/ip_protocol.h"
 #include "packet/transport_header.h"
 
 namespace flowring {
+
+/// Ones' complement addition of 16-bit words is addition modulo this number (RFC 1071).
+inline constexpr std::uint32_t kChecksumModulus = 0xFFFF;
+
+/// Returns a number that equals the sum of the little-endian 16-bit words modulo kChecksumModulus.
+/// Multiplying it by 256 converts it to the other byte order.
+inline std::uint64_t sum_words(PacketView bytes) {
+  const std::size_t length = bytes.get_captured_length();
+  __uint128_t sum = 0;
+  std::size_t offset = 0;
+  for (; offset + 8 <= length; offset += 8) {
+    sum += bytes.read_raw<std::uint64_t>(offset);
+  }
+  if (offset < length) {
+    sum += offset == 0 ? bytes.read_raw<std::uint64_t>(0)
+                       : bytes.read_raw<std::uint64_t>(length - 8) >> 8 * (offset + 8 - length);
+  }
+  return static_cast<std::uint32_t>(sum) + static_cast<std::uint64_t>(sum >> 32U);
+}
+
+/// The data packets of TCP and SCTP neither create nor close a record.
+inline bool needs_checksum(ChecksumMode mode, std::uint8_t protocol, PacketKind kind) {
+  return mode != ChecksumMode::kIgnore && kind != PacketKind::kSctpPayload &&
+         (protocol != ip_protocol::kTcp || kind != PacketKind::kData);
+}
+
+/// Returns true for a UDP datagram whose sender computed no checksum.
+inline bool omits_checksum(const TransportSegment& segment) {
+  return segment.protocol == ip_protocol::kUdp && segment.bytes.read_uint16(6) == 0;
+}
 
 /// Both return false for bytes that the capture cut short. `mode` must not be kIgnore.
 bool has_bad_ipv4_checksum(PacketView header, ChecksumMode mode);

@@ -5,6 +5,7 @@
 #include "packet/checksum.h"
 #include "packet/ip_header.h"
 #include "packet/link_header.h"
+#include "packet/plain_packet.h"
 #include "packet/sctp_header.h"
 #include "packet/tcp_udp_header.h"
 
@@ -72,20 +73,6 @@ TransportSegment get_segment(const IpHeader<Address>& header, PacketView packet)
 }
 
 template <typename Address>
-Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHeader transport,
-                                    std::uint16_t zone) {
-  return {header.source_address,
-          header.destination_address,
-          transport.ports.source,
-          transport.ports.destination,
-          zone,
-          header.protocol,
-          transport.kind,
-          transport.sequence,
-          0};
-}
-
-template <typename Address>
 FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
   // IPv6's length field omits the fixed header, and reassembly removes the fragment header.
   constexpr std::size_t kOmittedLength = sizeof(Address) == sizeof(Ipv6Address) ? 48 : 0;
@@ -95,12 +82,6 @@ FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
           {header.fragment_offset, static_cast<std::uint32_t>(header.fragment_offset + length),
            header.has_more_fragments},
           static_cast<std::uint32_t>(header.fragment_data_offset - kOmittedLength)};
-}
-
-/// The data packets of TCP and SCTP neither create nor close a record.
-bool needs_checksum(const CapturedFrame& frame, std::uint8_t protocol, PacketKind kind) {
-  return frame.checksum_mode != ChecksumMode::kIgnore && kind != PacketKind::kSctpPayload &&
-         (protocol != ip_protocol::kTcp || kind != PacketKind::kData);
 }
 
 /// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.
@@ -121,13 +102,20 @@ PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quot
   return steps;
 }
 
-/// Parses any packet with a valid IP header. It reads that header again, so that the caller's copy
-/// can stay in registers.
 template <typename Address>
 [[gnu::noinline]] ParsedPacket parse_general_packet(const CapturedFrame& frame,
                                                     std::size_t link_header_length) {
   PacketView packet = get_frame_view(frame).get_suffix(link_header_length);
   auto header = read_ip_header<Address>(packet);
+  if (packet.get_captured_length() < header.kFixedLength ||
+      header.header_length < header.kFixedLength || header.total_length < header.kFixedLength ||
+      header.total_length > packet.get_length()) {
+    return kMalformedVerdict;
+  }
+  if (std::is_same_v<Address, Ipv4Address> && frame.checksum_mode != ChecksumMode::kIgnore &&
+      has_bad_ipv4_checksum(packet.get_prefix(header.header_length), frame.checksum_mode)) {
+    return kMalformedVerdict;
+  }
   packet = packet.get_prefix(header.total_length);
   // This fragment could overwrite the TCP flags of an accepted first fragment (RFC 1858).
   if (header.protocol == ip_protocol::kTcp && header.fragment_offset == 8) {
@@ -149,7 +137,8 @@ template <typename Address>
       packet.get_prefix(header.kFixedLength).get_suffix(header.kFixedLength - 2 * sizeof(Address));
   if (transport.kind != PacketKind::kTruncated &&
       ((frame.is_routed && header.hop_limit <= 1) ||
-       (needs_checksum(frame, header.protocol, transport.kind) && !header.has_remaining_route &&
+       (needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
+        !header.has_remaining_route &&
         has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
   }
@@ -169,32 +158,12 @@ template <typename Address>
   return steps;
 }
 
-/// Handles unfragmented TCP and UDP inline. Its structs are not const, so GCC splits them into
-/// registers.
 template <typename Address>
 ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header_length) {
-  PacketView packet = get_frame_view(frame).get_suffix(link_header_length);
-  auto header = read_ip_header<Address>(packet);
-  if (packet.get_captured_length() < header.kFixedLength ||
-      header.header_length < header.kFixedLength || header.total_length < header.kFixedLength ||
-      header.total_length > packet.get_length()) {
-    return kMalformedVerdict;
-  }
-  if (std::is_same_v<Address, Ipv4Address> && frame.checksum_mode != ChecksumMode::kIgnore &&
-      has_bad_ipv4_checksum(packet.get_prefix(header.header_length), frame.checksum_mode)) {
-    return kMalformedVerdict;
-  }
-  TransportSegment segment = get_segment(header, packet.get_prefix(header.total_length));
-  const bool is_tcp = header.protocol == ip_protocol::kTcp;
-  if ((is_tcp || header.protocol == ip_protocol::kUdp) && header.fragment_offset == 0 &&
-      !header.has_more_fragments && header.hop_limit > 1 &&
-      segment.bytes.get_captured_length() >= kPortsLength) [[likely]] {
-    const TransportHeader transport =
-        is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment);
-    if (!needs_checksum(frame, header.protocol, transport.kind)) [[likely]] {
-      return ParsedPacket(std::in_place_type<PacketSteps<Address>>,
-                          make_descriptor(header, transport, frame.zone));
-    }
+  if (Descriptor<Address> descriptor;
+      parse_plain_packet(get_frame_view(frame).get_suffix(link_header_length), frame.zone,
+                         frame.checksum_mode, descriptor)) [[likely]] {
+    return ParsedPacket(std::in_place_type<PacketSteps<Address>>, descriptor);
   }
   return parse_general_packet<Address>(frame, link_header_length);
 }

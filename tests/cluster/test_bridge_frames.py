@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S, EXECUTABLE, finish_traffic, wait_until
-from driver.firewalls import POLICY_PATH, run_dpdk_bridge
+from cluster import COMMAND_TIMEOUT_S, EXECUTABLE, REPOSITORY_DIRECTORY, finish_traffic, wait_until
+from driver.firewalls import run_dpdk_bridge
 from driver.frames import disturb_cluster, make_generator_command
 from driver.local_cluster import LocalCluster
 
@@ -50,7 +50,8 @@ def test_no_frame_is_lost_or_reordered_while_cards_join_and_fail(cluster, start_
 ])
 def test_checker_notices_a_wrong_policy(cluster, start_frames, tmp_path, rule, exit_code, message):
     path = tmp_path / "policy.nft"
-    path.write_text(POLICY_PATH.read_text().replace("ct state invalid counter drop", rule))
+    policy = (REPOSITORY_DIRECTORY / "examples/mobile_core.nft").read_text()
+    path.write_text(policy.replace("ct state invalid counter drop", rule))
     cluster.run("policy", "load", path)
     generator = start_frames(2)
     assert message in generator.communicate(timeout=COMMAND_TIMEOUT_S)[1]

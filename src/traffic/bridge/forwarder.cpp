@@ -2,12 +2,12 @@
 
 #include <sys/prctl.h>
 
-#include <cstddef>
 #include <functional>
 #include <string_view>
 #include <utility>
 
 #include "base/device_path.h"
+#include "packet/plain_packet.h"
 
 namespace flowring::bridge {
 namespace {
@@ -15,22 +15,6 @@ namespace {
 /// An idle client still follows the list of interface cards.
 constexpr std::chrono::milliseconds kClientPollInterval(10);
 constexpr unsigned long kTimerSlackNs = 5000;
-
-template <typename Address>
-PendingFrames::FlowId compute_flow_id(const Descriptor<Address>& descriptor) {
-  if (descriptor.kind == PacketKind::kLaterFragment) {
-    return std::nullopt;
-  }
-  return std::hash<std::string_view>{}(
-      {reinterpret_cast<const char*>(&descriptor), offsetof(Descriptor<Address>, kind)});
-}
-
-PendingFrames::FlowId compute_flow_id(const ParsedPacket& packet) {
-  const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet);
-  return ipv4_steps != nullptr
-             ? compute_flow_id(ipv4_steps->get_descriptor())
-             : compute_flow_id(std::get<Ipv6PacketSteps>(packet).get_descriptor());
-}
 
 Outcome get_outcome(Verdict verdict) {
   switch (get_action(verdict)) {
@@ -82,8 +66,9 @@ void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
   while (!is_stopped.load(std::memory_order_relaxed)) {
     std::size_t frame_count = 0;
     for (std::size_t index = 0; index < queues_.size(); ++index) {
-      frame_count += submit_burst(static_cast<std::uint16_t>(index));
+      frame_count += submit_burst(static_cast<std::uint32_t>(index));
     }
+    pending_frames_.adjust_index_size();
     const bool has_work = transmit_decided_frames(Duration::zero()) || frame_count != 0;
     if (!has_work && options_.cpus.empty()) {
       // A client cannot wait for a queue too.
@@ -121,39 +106,114 @@ inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome)
   }
 }
 
-std::size_t Forwarder::submit_burst(std::uint16_t queue_index) {
+inline void Forwarder::set_outcome(PendingFrames::FrameId id, Outcome outcome) {
+  pending_frames_.set_outcome(id, outcome,
+                              [this](const PendingFrame& frame, Outcome frame_outcome) {
+                                release_frame(frame, frame_outcome);
+                              });
+}
+
+inline PendingFrames::FrameId Forwarder::add_pending_frame(const Frame& frame,
+                                                           std::uint32_t queue_index,
+                                                           PendingFrames::FlowId flow_id) {
+  const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
+  const PendingFrames::FrameId id = pending_frames_.add_frame(pending_frame, flow_id);
+  if (id == PendingFrames::kNoFrame) [[unlikely]] {
+    release_frame(pending_frame, Outcome::kBufferFull);
+  }
+  return id;
+}
+
+[[gnu::noinline]] void Forwarder::record_submission(
+    std::span<const PendingFrames::FrameId> frame_ids, std::size_t submitted_count) {
+  if (submitted_count != 0) {
+    packet_ids_.add_batch(frame_ids.first(submitted_count));
+  }
+  for (const PendingFrames::FrameId id : frame_ids.subspan(submitted_count)) {
+    set_outcome(id, Outcome::kBufferFull);
+  }
+}
+
+template <typename Address>
+bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
+                             std::uint32_t queue_index, DescriptorBatch<Address>& batch) {
+  Descriptor<Address>& descriptor = batch.descriptors[batch.count];
+  if (!parse_plain_packet(payload.bytes, payload.zone,
+                          get_checksum_mode(frame.is_checksum_verified), descriptor)) [[unlikely]] {
+    return false;
+  }
+  const auto id = add_pending_frame(frame, queue_index, hasher_.compute_flow_id(descriptor));
+  if (id != PendingFrames::kNoFrame) [[likely]] {
+    batch.frame_ids[batch.count++] = id;
+  }
+  return true;
+}
+
+template <typename Address>
+void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
+  if (const std::size_t count = std::exchange(batch.count, 0); count != 0) {
+    const std::span<const Descriptor<Address>> descriptors(batch.descriptors.data(), count);
+    record_submission({batch.frame_ids.data(), count},
+                      connection_.get_client().submit(ingress_index_, descriptors,
+                                                      packet_ids_.get_next_packet_id()));
+  }
+}
+
+[[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
+  const ParsedPacket packet =
+      classify_frame(frame.bytes, frame.is_checksum_verified, options_.classifier);
+  if (const auto* verdict = std::get_if<Verdict>(&packet)) {
+    release_frame({frame.buffer, frame.memory_size, queue_index}, get_outcome(*verdict));
+    return;
+  }
+  const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet);
+  const auto id = add_pending_frame(
+      frame, queue_index,
+      ipv4_steps != nullptr
+          ? hasher_.compute_flow_id(ipv4_steps->get_descriptor())
+          : hasher_.compute_flow_id(std::get<Ipv6PacketSteps>(packet).get_descriptor()));
+  if (id != PendingFrames::kNoFrame) {
+    Client& client = connection_.get_client();
+    record_submission(
+        {&id, 1}, client.submit(ingress_index_, packet, packet_ids_.get_next_packet_id()) ? 1 : 0);
+  }
+}
+
+[[gnu::flatten]] std::size_t Forwarder::submit_burst(std::uint32_t queue_index) {
   QueueState& state = queues_[queue_index];
-  Client& client = connection_.get_client();
-  client.select_device_path(path_indexes_[state.device_index]);
+  connection_.get_client().select_device_path(path_indexes_[state.device_index]);
   std::array<Frame, kBurstSize> frames;
   const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
+  DescriptorBatch<Ipv4Address> ipv4_batch;
+  DescriptorBatch<Ipv6Address> ipv6_batch;
   for (const Frame& frame : std::span(frames).first(frame_count)) {
-    const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
-    const ParsedPacket packet =
-        classify_frame(frame.bytes, frame.is_checksum_verified, options_.classifier);
-    if (const auto* verdict = std::get_if<Verdict>(&packet)) {
-      release_frame(pending_frame, get_outcome(*verdict));
-    } else if (const auto id = pending_frames_.add_frame(pending_frame, compute_flow_id(packet));
-               !id) {
-      release_frame(pending_frame, Outcome::kBufferFull);
-    } else if (!client.submit(ingress_index_, packet, *id)) {
-      pending_frames_.set_outcome(*id, Outcome::kBufferFull,
-                                  std::bind_front(&Forwarder::release_frame, this));
+    FramePayload payload = find_payload(frame.bytes, options_.classifier);
+    const bool is_appended = payload.ether_type == kIpv6EtherType
+                                 ? append_frame(frame, payload, queue_index, ipv6_batch)
+                                 : payload.ether_type == kIpv4EtherType &&
+                                       append_frame(frame, payload, queue_index, ipv4_batch);
+    if (!is_appended) [[unlikely]] {
+      // An earlier frame of this burst may open the connection of this one.
+      submit_batch(ipv4_batch);
+      submit_batch(ipv6_batch);
+      submit_frame(frame, queue_index);
     }
   }
+  submit_batch(ipv4_batch);
+  submit_batch(ipv6_batch);
   return frame_count;
 }
 
-bool Forwarder::transmit_decided_frames(Duration timeout) {
+[[gnu::flatten]] bool Forwarder::transmit_decided_frames(Duration timeout) {
   Client& client = connection_.get_client();
   const std::size_t result_count =
       timeout == Duration::zero() ? client.poll(results_) : client.wait(results_, timeout);
-  for (const PacketResult& result : std::span(results_).first(result_count)) {
-    connection_.record_verdict(result.verdict);
-    if (result.packet_id != ClusterConnection::kProbeId) {
-      pending_frames_.set_outcome(
-          static_cast<PendingFrames::FrameId>(result.packet_id), get_outcome(result.verdict),
-          [this](const PendingFrame& frame, Outcome outcome) { release_frame(frame, outcome); });
+  for (const ResultGroup& group : std::span(results_).first(result_count)) {
+    connection_.record_verdict(group.verdict);
+    if (group.first_packet_id != ClusterConnection::kProbeId) {
+      const Outcome outcome = get_outcome(group.verdict);
+      packet_ids_.remove_packets(group,
+                                 [&](PendingFrames::FrameId id) { set_outcome(id, outcome); });
     }
   }
   bool has_work = result_count != 0;

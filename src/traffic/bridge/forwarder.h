@@ -6,6 +6,8 @@
 #include "traffic/bridge/bridge_options.h"
 #include "traffic/bridge/bridge_report.h"
 #include "traffic/bridge/cluster_connection.h"
+#include "traffic/bridge/direction_hasher.h"
+#include "traffic/bridge/packet_id_table.h"
 #include "traffic/bridge/pending_frames.h"
 
 namespace flowring::bridge {
@@ -31,10 +33,32 @@ class alignas(64) Forwarder {
     FrameCounts counts;
   };
 
+  /// Frames of one burst that parse_plain_packet() has accepted.
+  template <typename Address>
+  struct DescriptorBatch {
+    std::array<Descriptor<Address>, kBurstSize> descriptors;
+    std::array<PendingFrames::FrameId, kBurstSize> frame_ids;
+    std::size_t count = 0;
+  };
+
   /// Prepares a new Client.
   void configure_client(Client& client);
   /// Returns the number of frames received.
-  std::size_t submit_burst(std::uint16_t queue_index);
+  std::size_t submit_burst(std::uint32_t queue_index);
+  /// Returns false if the frame needs submit_frame().
+  template <typename Address>
+  bool append_frame(const Frame& frame, const FramePayload& payload, std::uint32_t queue_index,
+                    DescriptorBatch<Address>& batch);
+  template <typename Address>
+  void submit_batch(DescriptorBatch<Address>& batch);
+  void submit_frame(const Frame& frame, std::uint32_t queue_index);
+  /// Returns kNoFrame, and discards the frame, if the buffer is full.
+  PendingFrames::FrameId add_pending_frame(const Frame& frame, std::uint32_t queue_index,
+                                           PendingFrames::FlowId flow_id);
+  /// Discards the frames beyond the `submitted_count` that the client has taken.
+  void record_submission(std::span<const PendingFrames::FrameId> frame_ids,
+                         std::size_t submitted_count);
+  void set_outcome(PendingFrames::FrameId id, Outcome outcome);
   /// Returns false if there was no result and no frame to transmit.
   bool transmit_decided_frames(Duration timeout);
   void release_frame(const PendingFrame& frame, Outcome outcome);
@@ -48,7 +72,9 @@ class alignas(64) Forwarder {
   std::array<std::size_t, 2> path_indexes_{};
   ClusterConnection connection_;
   PendingFrames pending_frames_;
-  std::vector<PacketResult> results_;
+  PacketIdTable packet_ids_;
+  DirectionHasher hasher_;
+  std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};
   std::atomic<std::size_t> pending_frame_count_ = 0;
 };

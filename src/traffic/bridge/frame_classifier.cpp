@@ -52,26 +52,19 @@ void check_classifier_options(const ClassifierOptions& options) {
 
 ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
                             const ClassifierOptions& options) {
-  const PacketView view(frame, frame.size());
-  const LinkHeader outer_header = read_ethernet_header(view);
-  const LinkHeader header = skip_vlan_tags(outer_header, view);
-  if (header.ether_type == kArpEtherType ||
+  const FramePayload payload = find_payload(frame, options);
+  if (payload.ether_type == kArpEtherType ||
       std::count(options.passed_ether_types.begin(), options.passed_ether_types.end(),
-                 header.ether_type) != 0) {
+                 payload.ether_type) != 0) {
     return kBypassVerdict;
   }
 
-  constexpr std::uint16_t kVlanIdMask = 0x0FFF;
-  const std::uint16_t vlan_id = is_vlan_ether_type(outer_header.ether_type)
-                                    ? view.read_uint16(outer_header.length) & kVlanIdMask
-                                    : 0;
-  ParsedPacket packet = parse_packet(
-      {.bytes = frame,
-       .zone = options.uses_vlan_zones ? vlan_id : options.zone,
-       .checksum_mode = is_checksum_verified ? ChecksumMode::kIgnore : ChecksumMode::kVerify});
+  ParsedPacket packet = parse_packet({.bytes = frame,
+                                      .zone = payload.zone,
+                                      .checksum_mode = get_checksum_mode(is_checksum_verified)});
   const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
   if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kUntracked &&
-      !options.filters_neighbor_discovery && is_discovery_message(view.get_suffix(header.length))) {
+      !options.filters_neighbor_discovery && is_discovery_message(payload.bytes)) {
     packet = kBypassVerdict;
   }
   return packet;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "packet/link_header.h"
 #include "packet/packet_parser.h"
 
 namespace flowring::bridge {
@@ -22,6 +23,30 @@ inline constexpr Verdict kBypassVerdict = make_verdict(Action::kAccept, Reason::
 
 /// Throws std::invalid_argument if a passed EtherType is one that the parser interprets.
 void check_classifier_options(const ClassifierOptions& options);
+
+struct FramePayload {
+  /// What follows the VLAN tags.
+  PacketView bytes;
+  std::uint16_t ether_type;
+  std::uint16_t zone;
+};
+
+inline FramePayload find_payload(ByteSpan frame, const ClassifierOptions& options) {
+  constexpr std::uint16_t kVlanIdMask = 0x0FFF;
+  PacketView view(frame, frame.size());
+  LinkHeader header = read_ethernet_header(view);
+  std::uint16_t vlan_id = 0;
+  if (is_vlan_ether_type(header.ether_type)) {
+    vlan_id = view.read_uint16(header.length) & kVlanIdMask;
+    header = skip_vlan_tags(header, view);
+  }
+  return {view.get_suffix(header.length), header.ether_type,
+          options.uses_vlan_zones ? vlan_id : options.zone};
+}
+
+constexpr ChecksumMode get_checksum_mode(bool is_checksum_verified) {
+  return is_checksum_verified ? ChecksumMode::kIgnore : ChecksumMode::kVerify;
+}
 
 /// As parse_packet(), but returns kBypassVerdict for address resolution and the passed EtherTypes.
 ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,

@@ -1,11 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <utility>
 #include <vector>
-
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "traffic/bridge/backend.h"
 
@@ -15,7 +11,7 @@ struct PendingFrame {
   FrameBuffer* buffer;
   std::uint32_t memory_size;
   /// Among the queues of the thread.
-  std::uint16_t queue_index;
+  std::uint32_t queue_index;
 };
 
 /// The frames that await a verdict. Verdicts arrive in any order, but the frames of one flow leave
@@ -23,77 +19,119 @@ struct PendingFrame {
 class PendingFrames {
  public:
   using FrameId = std::uint32_t;
-  /// Empty for a later fragment. It has no ports and can wait long for its first fragment, so it is
-  /// not ordered, and such frames may use only a quarter of the buffer.
-  using FlowId = std::optional<std::uint64_t>;
+  /// A hash of the flow, whose high bits are uniform.
+  using FlowId = std::uint64_t;
 
-  explicit PendingFrames(std::size_t buffer_bytes) : buffer_bytes_(buffer_bytes) {}
+  static constexpr FrameId kNoFrame = UINT32_MAX;
+  /// For a later fragment. It has no ports and can wait long for its first fragment, so it is not
+  /// ordered, and such frames may use only a quarter of the buffer.
+  static constexpr FlowId kNoFlow = 0;
 
-  std::size_t get_count() const { return nodes_.size() - free_ids_.size(); }
+  explicit PendingFrames(std::size_t buffer_bytes);
 
-  /// Returns nothing if the buffer has no room.
-  std::optional<FrameId> add_frame(const PendingFrame& frame, FlowId flow_id) {
-    if (used_bytes_ + frame.memory_size > buffer_bytes_ ||
-        (!flow_id && fragment_bytes_ + frame.memory_size > buffer_bytes_ / 4)) {
-      return std::nullopt;
+  std::size_t get_count() const { return count_; }
+
+  /// Returns kNoFrame if the buffer has no room.
+  FrameId add_frame(PendingFrame frame, FlowId flow_id) {
+    if (frame.memory_size > free_bytes_ ||
+        (flow_id == kNoFlow && frame.memory_size > free_fragment_bytes_)) [[unlikely]] {
+      return kNoFrame;
     }
-    used_bytes_ += frame.memory_size;
-    fragment_bytes_ += flow_id ? 0 : frame.memory_size;
-
-    if (free_ids_.empty()) {
-      free_ids_.push_back(static_cast<FrameId>(nodes_.size()));
-      nodes_.emplace_back();
+    if (first_free_id_ == kNoFrame) [[unlikely]] {
+      add_free_node();
     }
-    const FrameId id = free_ids_.back();
-    free_ids_.pop_back();
-    nodes_[id] = {frame, flow_id};
-    if (flow_id) {
-      const auto [last, is_first] = last_frame_ids_.try_emplace(*flow_id, id);
-      if (!is_first) {
-        nodes_[std::exchange(last->second, id)].successor = id;
-        nodes_[id].has_predecessor = true;
-      }
+    const FrameId id = first_free_id_;
+    Node& node = nodes_[id];
+    first_free_id_ = node.next_id;
+    node = {frame, flow_id};
+    ++count_;
+    free_bytes_ -= frame.memory_size;
+    if (flow_id == kNoFlow) [[unlikely]] {
+      free_fragment_bytes_ -= frame.memory_size;
+      return id;
     }
-    return id;
+    FrameId& last_id = find_last_frame(flow_id);
+    if (last_id != kNoFrame) {
+      nodes_[last_id].successor_id = id;
+      node.next_id = nodes_[last_id].next_id;
+      node.has_predecessor = true;
+    }
+    return last_id = id;
   }
 
   /// Call once for each frame. Calls `release_frame` with each PendingFrame that may now leave, and
   /// its outcome.
   template <typename Callback>
   void set_outcome(FrameId id, Outcome outcome, const Callback& release_frame) {
-    nodes_[id].outcome = outcome;
-    while (!nodes_[id].has_predecessor && nodes_[id].outcome.has_value()) {
-      const Node& node = nodes_[id];
-      free_ids_.push_back(id);
-      used_bytes_ -= node.frame.memory_size;
-      fragment_bytes_ -= node.flow_id ? 0 : node.frame.memory_size;
-      release_frame(node.frame, *node.outcome);
-      if (!node.successor) {
-        if (node.flow_id) {
-          last_frame_ids_.erase(*node.flow_id);
-        }
+    Node* node = &nodes_[id];
+    node->outcome = outcome;
+    node->has_outcome = true;
+    if (node->has_predecessor) {
+      return;
+    }
+    do {
+      const FrameId successor_id = node->successor_id;
+      if (node->flow_id == kNoFlow) [[unlikely]] {
+        free_fragment_bytes_ += node->frame.memory_size;
+      } else if (successor_id == kNoFrame) {
+        find_last_frame(node->flow_id) = node->next_id;
+      }
+      node->next_id = first_free_id_;
+      first_free_id_ = id;
+      --count_;
+      free_bytes_ += node->frame.memory_size;
+      release_frame(node->frame, node->outcome);
+      if (successor_id == kNoFrame) {
         return;
       }
-      id = *node.successor;
-      nodes_[id].has_predecessor = false;
+      id = successor_id;
+      node = &nodes_[id];
+      node->has_predecessor = false;
+    } while (node->has_outcome);
+  }
+
+  /// Call between bursts. Keeps the chains short during a backlog, and the index small after it.
+  void adjust_index_size() {
+    if (count_ > buckets_.size() ||
+        (buckets_.size() > kMinBucketCount && count_ < buckets_.size() / 256)) [[unlikely]] {
+      rebuild_index();
     }
   }
 
  private:
+  static constexpr std::size_t kMinBucketCount = 16384;
+
   struct Node {
     PendingFrame frame;
     FlowId flow_id;
-    std::optional<FrameId> successor{};
+    /// In its bucket, which lists the last frame of each flow, or in the free list.
+    FrameId next_id = kNoFrame;
+    /// In its flow.
+    FrameId successor_id = kNoFrame;
     bool has_predecessor = false;
-    std::optional<Outcome> outcome{};
+    bool has_outcome = false;
+    Outcome outcome{};
   };
 
-  std::size_t buffer_bytes_;
-  std::size_t used_bytes_ = 0;
-  std::size_t fragment_bytes_ = 0;
+  /// Returns the link to the last frame of a flow, or else the end of its bucket.
+  FrameId& find_last_frame(FlowId flow_id) {
+    FrameId* link = &buckets_[flow_id >> bucket_shift_];
+    while (*link != kNoFrame && nodes_[*link].flow_id != flow_id) {
+      link = &nodes_[*link].next_id;
+    }
+    return *link;
+  }
+
+  void add_free_node();
+  void rebuild_index();
+
+  std::size_t free_bytes_;
+  std::size_t free_fragment_bytes_;
+  std::size_t count_ = 0;
   std::vector<Node> nodes_;
-  std::vector<FrameId> free_ids_;
-  boost::unordered_flat_map<std::uint64_t, FrameId> last_frame_ids_;
+  std::vector<FrameId> buckets_;
+  std::size_t bucket_shift_ = 0;
+  FrameId first_free_id_ = kNoFrame;
 };
 
 }  // namespace flowring::bridge

@@ -81,7 +81,7 @@ TEST(PendingFrames, accepted_frames_leave_in_flow_order) {
     std::vector<std::pair<PendingFrames::FrameId, bool>> verdicts;
     for (std::size_t size = 0; size < 200; ++size) {
       const bool is_accepted = random_engine() % 4 != 0;
-      verdicts.emplace_back(pending.add_frame(make_sized_frame(size), size % kFlowCount).value(),
+      verdicts.emplace_back(pending.add_frame(make_sized_frame(size), 1 + size % kFlowCount),
                             is_accepted);
       if (is_accepted) {
         expected_sizes[size % kFlowCount].push_back(size);
@@ -102,15 +102,38 @@ TEST(PendingFrames, accepted_frames_leave_in_flow_order) {
   }
 }
 
+TEST(PendingFrames, order_survives_growing_and_shrinking_the_index) {
+  constexpr std::uint32_t kFlowCount = 50'000;
+  PendingFrames pending(SIZE_MAX);
+  std::vector<PendingFrames::FrameId> ids;
+  for (std::uint32_t size = 0; size < 4 * kFlowCount; ++size) {
+    ids.push_back(
+        pending.add_frame(make_sized_frame(size), (1 + size % kFlowCount) * 0x9E3779B97F4A7C15));
+    pending.adjust_index_size();
+  }
+  std::shuffle(ids.begin(), ids.end(), std::mt19937(1));
+  std::vector<std::uint32_t> released_counts(kFlowCount);
+  for (const PendingFrames::FrameId id : ids) {
+    pending.set_outcome(id, Outcome::kForwarded, [&](const PendingFrame& frame, Outcome) {
+      ASSERT_EQ(released_counts[frame.memory_size % kFlowCount]++, frame.memory_size / kFlowCount);
+    });
+    pending.adjust_index_size();
+  }
+  EXPECT_THAT(released_counts, testing::Each(4));
+}
+
 TEST(PendingFrames, undecided_flow_and_orphan_fragments_delay_no_other_flow) {
   PendingFrames pending(100'000);
-  EXPECT_TRUE(pending.add_frame(make_sized_frame(20'000), std::nullopt));
-  EXPECT_FALSE(pending.add_frame(make_sized_frame(20'000), std::nullopt));
-  EXPECT_TRUE(pending.add_frame(make_sized_frame(50'000), 1));
-  EXPECT_FALSE(pending.add_frame(make_sized_frame(50'000), 1));
+  const auto has_room = [&](std::uint32_t size, PendingFrames::FlowId flow_id) {
+    return pending.add_frame(make_sized_frame(size), flow_id) != PendingFrames::kNoFrame;
+  };
+  EXPECT_TRUE(has_room(20'000, PendingFrames::kNoFlow));
+  EXPECT_FALSE(has_room(20'000, PendingFrames::kNoFlow));
+  EXPECT_TRUE(has_room(50'000, 1));
+  EXPECT_FALSE(has_room(50'000, 1));
   std::vector<std::uint32_t> sizes;
   pending.set_outcome(
-      pending.add_frame(make_sized_frame(60), 2).value(), Outcome::kForwarded,
+      pending.add_frame(make_sized_frame(60), 2), Outcome::kForwarded,
       [&](const PendingFrame& frame, Outcome) { sizes.push_back(frame.memory_size); });
   EXPECT_THAT(sizes, testing::ElementsAre(60));
 }

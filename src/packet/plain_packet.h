@@ -1,0 +1,72 @@
+#pragma once
+
+#include "packet/checksum.h"
+#include "packet/ip_header.h"
+#include "packet/tcp_udp_header.h"
+
+namespace flowring {
+
+template <typename Address>
+Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHeader transport,
+                                    std::uint16_t zone) {
+  return {header.source_address,
+          header.destination_address,
+          transport.ports.source,
+          transport.ports.destination,
+          zone,
+          header.protocol,
+          transport.kind,
+          transport.sequence,
+          0};
+}
+
+/// The parser's common path, inline for callers that parse a batch into an array of descriptors.
+/// `packet` starts at its IP header. If it is unfragmented TCP or UDP, without IP options or
+/// extension headers, and has valid lengths and checksums, writes the one descriptor that decides
+/// it. Otherwise returns false, and only parse_packet() can tell the result.
+/// Its structs are not const, so GCC splits them into registers.
+template <typename Address>
+[[gnu::always_inline]] inline bool parse_plain_packet(PacketView packet, std::uint16_t zone,
+                                                      ChecksumMode checksum_mode,
+                                                      Descriptor<Address>& descriptor) {
+  constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
+  constexpr std::size_t kIpLength = IpHeader<Address>::kFixedLength;
+  constexpr std::size_t kUdpLength = 8;
+  constexpr std::size_t kTcpLength = 20;
+  // After these tests, the compiler removes the bounds checks and the loop over extension headers.
+  if (packet.get_captured_length() < kIpLength + kUdpLength) [[unlikely]] {
+    return false;
+  }
+  const std::uint8_t protocol = packet.read_uint8(kIsIpv6 ? 6 : 9);
+  if ((kIsIpv6 ? packet.read_uint8(0) >> 4U != 6 : packet.read_uint8(0) != 0x45) ||
+      (protocol != ip_protocol::kTcp && protocol != ip_protocol::kUdp)) [[unlikely]] {
+    return false;
+  }
+  auto header = read_ip_header<Address>(packet);
+  if (header.total_length < kIpLength + kUdpLength || header.total_length > packet.get_length() ||
+      header.fragment_offset != 0 || header.has_more_fragments || header.hop_limit <= 1 ||
+      (!kIsIpv6 && checksum_mode != ChecksumMode::kIgnore &&
+       sum_words(packet.get_prefix(kIpLength)) % kChecksumModulus != 0)) [[unlikely]] {
+    return false;
+  }
+
+  packet = packet.get_prefix(header.total_length);
+  TransportSegment segment = {packet.get_suffix(kIpLength), protocol, kIsIpv6};
+  const bool is_tcp = protocol == ip_protocol::kTcp;
+  if (segment.bytes.get_captured_length() < (is_tcp ? kTcpLength : kUdpLength)) [[unlikely]] {
+    return false;
+  }
+  TransportHeader transport = is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment);
+  // The addresses of the pseudo-header directly precede the segment.
+  if (needs_checksum(checksum_mode, protocol, transport.kind) && !omits_checksum(segment) &&
+      (sum_words(packet.get_suffix(kIpLength - 2 * sizeof(Address))) +
+       ((protocol + segment.bytes.get_length()) << 8U)) %
+              kChecksumModulus !=
+          0) [[unlikely]] {
+    return false;
+  }
+  descriptor = make_descriptor(header, transport, zone);
+  return true;
+}
+
+}  // namespace flowring
