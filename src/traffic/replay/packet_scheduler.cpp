@@ -49,24 +49,39 @@ bool is_data_pair(const ParsedPacket& left_packet, const ParsedPacket& right_pac
 
 }  // namespace
 
-template <typename Address>
-void PacketScheduler::stage_packet(const PacketSteps<Address>& steps, std::uint64_t packet_index) {
+const Verdict* PacketScheduler::stage_packet(const CapturedFrame& frame,
+                                             std::uint64_t packet_index) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
     slots_.emplace_back();
   }
   const SlotIndex slot_index = free_slots_.back();
+  Slot& slot = slots_[slot_index];
+  // A copy would stall on the parser's narrow stores.
+  const ParsedPacket* packet = new (&slot.packet) ParsedPacket(parse_packet(frame));
+  if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(packet)) {
+    classify_packet(*ipv4_steps, slot);
+  } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(packet)) {
+    classify_packet(*ipv6_steps, slot);
+  } else {
+    return std::get_if<Verdict>(packet);
+  }
   free_slots_.pop_back();
+  slot.packet_index = packet_index;
+  slot.is_released = false;
+  prefetch_queue(slot_index);
+  staged_slots_.push_back(slot_index);
+  return nullptr;
+}
 
+template <typename Address>
+inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, Slot& slot) {
   // The first descriptor of an ICMP error is the quoted tuple, so it joins that connection's queue.
   const Descriptor<Address>& descriptor = steps.get_descriptor();
   const std::uint32_t source_hash =
       hash_endpoint(descriptor.source_address, descriptor.source_port);
   const std::uint32_t destination_hash =
       hash_endpoint(descriptor.destination_address, descriptor.destination_port);
-  Slot& slot = slots_[slot_index];
-  slot.packet_index = packet_index;
-  slot.packet.emplace<PacketSteps<Address>>(steps);
   const PacketKind kind = descriptor.kind;
   const bool is_later_fragment = kind == PacketKind::kLaterFragment;
   const bool starts_handshake = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
@@ -79,13 +94,7 @@ void PacketScheduler::stage_packet(const PacketSteps<Address>& steps, std::uint6
   slot.can_retry =
       !steps.is_fragment() && (starts_handshake || (descriptor.protocol != ip_protocol::kTcp &&
                                                     descriptor.protocol != ip_protocol::kSctp));
-  slot.is_released = false;
-  prefetch_queue(slot_index);
-  staged_slots_.push_back(slot_index);
 }
-
-template void PacketScheduler::stage_packet(const Ipv4PacketSteps&, std::uint64_t);
-template void PacketScheduler::stage_packet(const Ipv6PacketSteps&, std::uint64_t);
 
 void PacketScheduler::enqueue_staged_packets() {
   for (const SlotIndex slot_index : staged_slots_) {

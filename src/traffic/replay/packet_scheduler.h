@@ -50,9 +50,9 @@ class PacketScheduler {
     std::size_t get_ingress_index() const { return queue_index + (is_reversed ? 1 : 0); }
   };
 
-  /// Stores a packet and prefetches its queue. Invalidates references to slots.
-  template <typename Address>
-  void stage_packet(const PacketSteps<Address>& steps, std::uint64_t packet_index);
+  /// Parses `frame` into a slot and prefetches its queue, or returns the parser's verdict.
+  /// Invalidates references to slots, and its previous result.
+  const Verdict* stage_packet(const CapturedFrame& frame, std::uint64_t packet_index);
 
   Slot& get_slot(SlotIndex slot_index) { return slots_[slot_index]; }
 
@@ -105,6 +105,8 @@ class PacketScheduler {
     SlotIndex slot_index;
   };
 
+  template <typename Address>
+  static void classify_packet(const PacketSteps<Address>& steps, Slot& slot);
   void push_slot(SlotList& list, SlotIndex slot_index);
   SlotIndex pop_slot(SlotList& list);
   void release_packets(Queue& queue);

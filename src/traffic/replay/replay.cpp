@@ -92,16 +92,12 @@ class Replay {
   }
 
   void add_packet(const CapturedFrame& frame) {
-    const ParsedPacket packet =
-        parse_packet({frame.link_type, frame.bytes, frame.original_length, options_.zone,
-                      options_.is_routed, options_.checksum_mode});
     const std::uint64_t packet_index = writer_.add_packet();
-    if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
-      scheduler_.stage_packet(*ipv4_steps, packet_index);
-    } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(&packet)) {
-      scheduler_.stage_packet(*ipv6_steps, packet_index);
-    } else {
-      record_result(packet_index, std::get<Verdict>(packet), Duration::zero());
+    if (const Verdict* verdict =
+            scheduler_.stage_packet({frame.link_type, frame.bytes, frame.original_length,
+                                     options_.zone, options_.is_routed, options_.checksum_mode},
+                                    packet_index)) {
+      record_result(packet_index, *verdict, Duration::zero());
     }
   }
 

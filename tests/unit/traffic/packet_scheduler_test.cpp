@@ -27,8 +27,9 @@ Verdict decide_steps(MapTracker& tracker, Ipv4PacketSteps steps) {
 class PacketSchedulerTest : public testing::Test {
  protected:
   void append_packet(const IpFields& fields, const Bytes& payload) {
-    packets_.push_back(
-        std::get<Ipv4PacketSteps>(parse_bytes(make_ip_packet<Ipv4Address>(fields, payload))));
+    frames_.resize(packets_.size());
+    frames_.push_back(make_ip_packet<Ipv4Address>(fields, payload));
+    packets_.push_back(std::get<Ipv4PacketSteps>(parse_bytes(frames_.back())));
   }
 
   /// Replays through three ingress queues that advance in random order.
@@ -40,7 +41,7 @@ class PacketSchedulerTest : public testing::Test {
     for (std::size_t decided_count = 0; decided_count < packets_.size();) {
       for (int count = random_() % 8 == 0 ? 16 : 0; count > 0 && read_count < packets_.size();
            --count, ++read_count) {
-        scheduler_.stage_packet(packets_[read_count], read_count);
+        scheduler_.stage_packet({101, std::as_bytes(std::span(frames_[read_count]))}, read_count);
       }
       scheduler_.enqueue_staged_packets();
       for (; scheduler_.has_ready_packet(); scheduler_.pop_ready_packet()) {
@@ -72,6 +73,7 @@ class PacketSchedulerTest : public testing::Test {
     EXPECT_EQ(replay_packets(), expected_verdicts);
   }
 
+  std::vector<Bytes> frames_;
   std::vector<Ipv4PacketSteps> packets_;
   PacketScheduler scheduler_;
   std::vector<std::uint64_t> submission_order_;
@@ -101,6 +103,10 @@ TEST_F(PacketSchedulerTest, busy_connection_sends_both_directions_at_once_with_t
   constexpr std::array<std::uint8_t, 5> kControlFlags = {0x02, 0x12, 0x11, 0x04, 0x04};
   for (std::uint16_t port = 1000; port < 4000; ++port) {
     const std::uint8_t protocol = port % 4 == 0 ? 17 : 6;
+    // The first packets queue behind this ICMP error.
+    append_packet({1, 9, 1},
+                  join_bytes({Bytes(8, 3), make_ip_packet<Ipv4Address>(
+                                               {protocol}, make_udp_header(port, 443))}));
     for (std::size_t index = 0; index < 60; ++index) {
       const bool is_handshake = index < 2 && port % 4 > 1;
       const bool is_reply = (is_handshake ? index : random_() % 2) != 0;
