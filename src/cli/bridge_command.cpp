@@ -23,7 +23,7 @@ void add_dpdk_options(CLI::App& command, bridge::BridgeOptions& options) {
   command.add_option("--queues", options.dpdk.queue_count, "Queues of each device [--threads]")
       ->check(CLI::Range(1, 256))
       ->needs(dpdk);
-  command.add_option("--mtu", options.dpdk.mtu, "The MTU of PCI and virtual devices")
+  command.add_option("--mtu", options.dpdk.mtu, "The MTU of both devices")
       ->check(CLI::Range(1280, 9600))
       ->capture_default_str()
       ->needs(dpdk);

@@ -136,3 +136,24 @@ def test_capabilities_of_the_systemd_unit_suffice_also_after_a_crash(backend, to
         assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
         bridge.kill()
         bridge.wait()
+
+
+@pytest.mark.parametrize("backend", ["dpdk"])
+def test_frames_for_a_dpdk_device_without_a_peer_expire(topology, cluster):
+    bridge = cluster.start("bridge", *cluster.bridge_options, "inside", "net_memif0,role=server")
+    assert "'net_memif0' is down" in wait_for_state(cluster, "link_down")["failure_reason"]
+    assert not can_ping(topology.subscriber, SERVER_ADDRESSES[4], timeout_s=1)
+    counts = stop_bridge(bridge)[0]
+    assert counts["transmit_error"] > 0 == counts["forwarded"]
+
+
+@pytest.mark.parametrize("backend", ["dpdk"])
+def test_dpdk_options_must_fit_the_devices(topology, cluster):
+    def run_failing(*options):
+        return cluster.run_failing("bridge", *cluster.bridge_options, *options, "inside", "outside")
+
+    assert "use --queues=1" in run_failing("--threads=2")
+    assert "at least --threads=2" in run_failing("--threads=2", "--queues=1")
+    assert "must name 1 CPUs" in run_failing("--cpus=0,1")
+    topology.firewall.configure("link set inside mtu 3000")
+    assert "exceeds --mtu=1500" in run_failing()

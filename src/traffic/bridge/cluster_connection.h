@@ -24,9 +24,11 @@ class ClusterConnection {
 
   Client& get_client() { return client_; }
 
-  /// Takes the verdict of each result, also of those with kProbeId.
-  void record_verdict(Verdict verdict) {
-    has_answer_ |= get_reason(verdict) != Reason::kUnavailable;
+  /// Takes every result. The client itself drops some fragments, so a drop proves nothing.
+  void record_result(const ResultGroup& group) {
+    has_answer_ |= group.first_packet_id == kProbeId
+                       ? get_reason(group.verdict) != Reason::kUnavailable
+                       : get_action(group.verdict) == Action::kAccept;
   }
 
   /// Call after each poll. Returns true if the caller should collect all pending results and then

@@ -209,7 +209,7 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
   const std::size_t result_count =
       timeout == Duration::zero() ? client.poll(results_) : client.wait(results_, timeout);
   for (const ResultGroup& group : std::span(results_).first(result_count)) {
-    connection_.record_verdict(group.verdict);
+    connection_.record_result(group);
     if (group.first_packet_id != ClusterConnection::kProbeId) {
       const Outcome outcome = get_outcome(group.verdict);
       packet_ids_.remove_packets(group,

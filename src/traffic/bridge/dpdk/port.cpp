@@ -5,6 +5,7 @@
 #include <rte_pci.h>
 
 #include <system_error>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -87,6 +88,10 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
         name));
   }
   if (kernel_device_) {
+    if (std::cmp_greater(kernel_device_->get_mtu(), mtu)) {
+      throw std::runtime_error(fmt::format("the MTU of device '{}' is {}, which exceeds --mtu={}",
+                                           name, kernel_device_->get_mtu(), mtu));
+    }
     kernel_device_->disable_vlan_stripping();
   }
   const auto queue_count = static_cast<std::uint16_t>(pools.size());

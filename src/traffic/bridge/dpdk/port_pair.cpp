@@ -2,7 +2,7 @@
 
 #include <rte_eal.h>
 #include <rte_errno.h>
-#include <rte_ether.h>
+#include <rte_ethdev.h>
 #include <rte_mbuf.h>
 #include <sched.h>
 
@@ -43,7 +43,7 @@ rte_mempool* create_pool(std::size_t thread_index, PoolSize size, bool has_pci_d
   rte_mempool* pool =
       rte_mempool_create_empty(fmt::format("frames{}", thread_index).c_str(), size.buffer_count,
                                sizeof(rte_mbuf) + size.data_room, RTE_MEMPOOL_CACHE_MAX_SIZE,
-                               sizeof(rte_pktmbuf_pool_private), SOCKET_ID_ANY,
+                               sizeof(rte_pktmbuf_pool_private), rte_eth_dev_socket_id(0),
                                has_pci_device ? 0 : RTE_MEMPOOL_F_NO_IOVA_CONTIG);
   // A stack reuses the buffers that are in the CPU's cache; a ring would cycle through them all.
   if (pool == nullptr || rte_mempool_set_ops_byname(pool, "stack", nullptr) != 0) {
