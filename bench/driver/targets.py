@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
+from .block_list import measure_block_list
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
 from .frames import measure_frames
 from .maintenance import measure_maintenance
@@ -96,6 +97,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
     "maintenance": measure_maintenance,
+    "block-list": measure_block_list,
     "workloads": workloads.measure_workloads,
     "single-faults": measure_single_faults,
     "soak": run_soak,

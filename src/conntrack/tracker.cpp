@@ -78,7 +78,7 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
   }
   value.policy_generation = rules.policy_generation;
   if ((value.local_flags & RecordValue::kSteadyFlag) != 0 &&
-      !reaches_established_rule(*rules.policy, key)) {
+      !(is_retained && rules.retains_matches) && !reaches_established_rule(*rules.policy, key)) {
     value.local_flags &= ~RecordValue::kSteadyFlag;
   }
   return true;
@@ -438,7 +438,8 @@ bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
 bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
   const Policy* const filter = find_retention_filter(rules, generation);
   return rules.policy->is_small() ||
-         (filter != nullptr && filter->is_small() && !rules.policy->filters_established());
+         (filter != nullptr && filter->is_small() &&
+          (rules.retains_matches || !rules.policy->filters_established()));
 }
 
 template <typename Address>

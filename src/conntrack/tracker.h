@@ -34,6 +34,7 @@ struct TrackerRules {
   std::uint8_t policy_generation = 1;  ///< From 1 to 255.
   /// See PolicyChange. It applies to the records of `previous_policy_generation`.
   const Policy* retention_filter = nullptr;
+  bool retains_matches = false;
   std::uint8_t previous_policy_generation = 0;
   /// The generation of the records that both `policy` and the staged policy permit.
   std::uint16_t staged_policy_generation = kNoGeneration;

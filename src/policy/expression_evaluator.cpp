@@ -64,8 +64,12 @@ void check_verdict_conflicts(std::vector<ElementGroup>& groups) {
   }
 }
 
+bool is_empty_set(const Expression* expression) {
+  return expression->kind == Kind::kSet && std::ranges::all_of(expression->operands, is_empty_set);
+}
+
 void check_not_empty(const Match& match) {
-  if (match.expression->value_count == 0) {
+  if (is_empty_set(match.expression)) {
     throw_error(match.source, "an anonymous set must not be empty");
   }
 }

@@ -115,9 +115,15 @@ struct FlowOffload : Apply<&Builder::add_offload_warning, Keyword<"flow">,
 struct Annotation : sor<NamedCounter, Counter, Log, RateLimit, FlowOffload> {};
 
 // Expressions.
-/// Has two colons, and ends in no single one, unlike the key of `22: accept`.
-struct Ipv6Literal : seq<at<rep<2, star<xdigit>, one<':'>>>,
-                         plus<sor<alnum, one<'.'>, two<':'>, seq<one<':'>, at<alnum>>>>> {};
+struct SimpleVerdict
+    : sor<Keyword<"accept">, Keyword<"drop">, Keyword<"return">, Keyword<"continue">> {};
+struct ChainVerdict : sor<Keyword<"jump">, Keyword<"goto">> {};
+/// Not the colon of `22: accept`.
+struct AddressColon
+    : sor<two<':'>,
+          seq<one<':'>, sor<at<digit>, seq<at<alpha>, not_at<sor<SimpleVerdict, ChainVerdict>>>>>> {
+};
+struct Ipv6Literal : seq<star<xdigit>, plus<AddressColon, star<sor<alnum, one<'.'>>>>> {};
 struct NumericLiteral : seq<opt<one<'-'>>, digit, star<sor<alnum, one<'.'>>>> {};
 struct Value
     : sor<Apply<&Builder::push_literal, sor<Ipv6Literal, NumericLiteral, seq<Word, opt<one<'*'>>>>>,
@@ -136,9 +142,6 @@ struct Element
 };
 struct Concatenation
     : seq<Element, star<Apply<&Builder::reduce_concatenation, one<'.'>, Require<Element>>>> {};
-struct SimpleVerdict
-    : sor<Keyword<"accept">, Keyword<"drop">, Keyword<"return">, Keyword<"continue">> {};
-struct ChainVerdict : sor<Keyword<"jump">, Keyword<"goto">> {};
 struct ChainName : seq<Value> {
   static constexpr auto kError = "expected the name of a chain";
 };
@@ -333,6 +336,6 @@ struct ElementFile
                   until<eof, ListedElement, SkipLines>>> {};
 
 /// The longest prefix that is UTF-8 text with LF or CRLF line endings.
-struct ValidText : star<sor<eol, utf8::not_one<U'\0', U'\r'>>> {};
+struct ValidText : star<sor<range<' ', '~'>, eol, utf8::not_one<U'\0', U'\r'>>> {};
 
 }  // namespace flowring::policy::grammar

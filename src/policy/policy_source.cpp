@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "policy/lexical_grammar.h"
 #include "policy/set_codec.h"
 #include "policy/text_editor.h"
 #include "policy/value_parser.h"
@@ -64,11 +65,8 @@ void check_set_bytes(const StoredSets& sets) {
 }
 
 std::string quote_name(std::string_view name) {
-  const bool is_word =
-      !name.empty() && std::isalpha(static_cast<unsigned char>(name[0])) != 0 &&
-      std::ranges::all_of(name, [](unsigned char character) {
-        return std::isalnum(character) != 0 || std::strchr("_-./", character) != nullptr;
-      });
+  const bool is_word = tao::pegtl::parse<tao::pegtl::seq<grammar::Word, tao::pegtl::eof>>(
+      tao::pegtl::memory_input(name, ""));
   return is_word ? std::string(name) : fmt::format("\"{}\"", name);
 }
 
@@ -261,7 +259,8 @@ std::string format_policy(const PolicySource& source) {
     // In reverse, `{ $N }` precedes its operand.
     for (auto set = script.expressions.rbegin(); set != script.expressions.rend(); ++set) {
       const policy::Expression& content =
-          set->source.text.starts_with("{ $") ? *set->operands[0] : *set;
+          set->kind == policy::Kind::kSet && set->source.text.starts_with("{ $") ? *set->operands[0]
+                                                                                 : *set;
       if (content.kind == policy::Kind::kStoredSet && !editor.is_replaced(set->source)) {
         editor.replace_token(
             set->source,

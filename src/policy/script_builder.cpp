@@ -85,8 +85,8 @@ void ScriptBuilder::reduce_expression(Kind kind, const Token& source, std::size_
   std::vector<const Expression*> operands(operand_count);
   std::generate(operands.rbegin(), operands.rend(), [this] { return pop_expression(); });
   std::size_t depth = 0;
-  std::size_t value_count = operands.empty() && kind != Kind::kSet ? 1 : 0;
-  literal_count_ += operands.empty() ? 1 : 0;
+  std::size_t value_count = operands.empty() ? 1 : 0;
+  literal_count_ += value_count;
   for (const Expression* operand : operands) {
     depth = std::max<std::size_t>(depth, operand->depth + 1);
     value_count += operand->value_count;

@@ -141,6 +141,7 @@ TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
   return {.policy = change.policy.get(),
           .timeouts = &state_.get_settings().timeouts,
           .retention_filter = change.retention_filter.get(),
+          .retains_matches = change.retains_matches,
           .previous_policy_generation = rules_.policy_generation,
           .device_paths = &state_.get_device_paths()};
 }

@@ -1,3 +1,4 @@
+#include "policy/policy_source.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -149,6 +150,27 @@ TEST_F(TrackerTest, retention_filter_applies_only_to_the_previous_policy_generat
   EXPECT_FALSE(revalidate_policy(entry, rules));
   rules.previous_policy_generation = entry.value.policy_generation;
   EXPECT_TRUE(revalidate_policy(entry, rules));
+}
+
+TEST_F(TrackerTest, element_change_ends_the_steady_state_of_only_its_addresses) {
+  const std::string text =
+      make_chain_text("ip6 daddr @s drop; accept") + "set inet firewall s { type ipv6_addr; }";
+  const PolicySource base = change_set_elements({text}, "s", ElementOperation::kAdd, "");
+  const PolicyChange previous = compile_policy_change({}, base.text, base.sets);
+  send_from_client();
+  for (const auto& [address, stays_steady] : {std::pair{"2001::9", false}, {"2001::a", true}}) {
+    const PolicySource next = change_set_elements(base, "s", ElementOperation::kAdd, address);
+    const PolicyChange change = compile_policy_change(previous, next.text, next.sets);
+    Entry<Ipv6Address> entry = make_entry();
+    entry.value.local_flags |= RecordValue::kSteadyFlag;
+    TrackerRules rules = tracker_.get_rules();
+    rules.policy = change.policy.get();
+    rules.retention_filter = change.retention_filter.get();
+    rules.retains_matches = change.retains_matches;
+    rules.previous_policy_generation = rules.policy_generation++;
+    EXPECT_TRUE(revalidate_policy(entry, rules));
+    EXPECT_EQ((entry.value.local_flags & RecordValue::kSteadyFlag) != 0, stays_steady);
+  }
 }
 
 TEST_F(TrackerTest, icmp_error_neither_creates_nor_refreshes_a_record) {

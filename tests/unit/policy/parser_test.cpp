@@ -211,7 +211,7 @@ TEST(ParserTest, input_beyond_a_limit_is_refused) {
       {"table t\n" + repeat_format("chain t c{0}\n", kMaxChainCount + 1), "chain_count="},
       {"define a = " + std::string(100'000, '{'), "nesting_depth="},
       {"define v0 = 1\n" + repeat_format("define v{1} = {{ $v{0} }}\n", 99), "nesting_depth="},
-      {"define v0 = 1\n" + repeat_format("define v{1} = {{ $v{0}, $v{0}, $v{0}, $v{0} }}\n", 15),
+      {"define v0 = {}\n" + repeat_format("define v{1} = {{ $v{0}, $v{0}, $v{0}, $v{0} }}\n", 15),
        "value_count="},
       {make_policy_text(repeat_format("tcp dport @s drop\n", 1'000)) +
            "set inet t s { type inet_service; elements = {" + repeat_format("{1}0,", 2'000) +

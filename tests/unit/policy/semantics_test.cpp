@@ -175,6 +175,13 @@ TEST(SemanticsTest, each_family_has_its_own_chain) {
   EXPECT_EQ(evaluate_text(text, kIpv6Packet), (PolicyMatch{true, 1}));
 }
 
+TEST(SemanticsTest, colon_of_a_verdict_map_needs_no_spaces) {
+  for (const char* rule : {"tcp dport vmap {443:accept}", "tcp dport vmap { 443: accept }",
+                           "ip6 daddr vmap { fd00::53:accept }"}) {
+    EXPECT_TRUE(evaluate_text(make_policy_text(rule), kIpv6Packet).is_accepted) << rule;
+  }
+}
+
 TEST(SemanticsTest, jump_continues_in_the_caller_and_goto_does_not) {
   const auto get_deciding_rule = [](const std::string& verb, std::uint16_t port) {
     const std::string text = make_policy_text(verb + " web\nct zone 7 accept") +
