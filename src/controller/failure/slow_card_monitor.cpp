@@ -83,6 +83,9 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   }
   record.reporter = reporter;
   record.backlog_start_time = start_time;
+  if (now - start_time >= kMinMeasurementFactor * state_.get_settings().slow_delay) {
+    record.last_long_report_time = now;
+  }
 }
 
 void SlowCardMonitor::record_reply(NodeId sender, LoadSample sample) {
@@ -119,6 +122,12 @@ bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
   const auto found = records_.find(node);
   return found != records_.end() && found->second.last_report_time > now - kRecurrenceInterval &&
          found->second.last_report_time - found->second.first_report_time > kRecurrenceInterval;
+}
+
+bool SlowCardMonitor::has_recent_backlog(NodeId node, TimePoint now) const {
+  return is_backlogged(node, now) ||
+         (records_.contains(node) &&
+          records_.at(node).last_long_report_time > now - kRecurrenceInterval);
 }
 
 std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {

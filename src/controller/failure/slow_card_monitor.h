@@ -37,6 +37,8 @@ class SlowCardMonitor {
   }
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
+  /// Returns whether it is backlogged, or had a lasting backlog within the last second.
+  bool has_recent_backlog(NodeId node, TimePoint now) const;
 
  private:
   /// The fields of CardStatistics, and when they arrived.
@@ -60,6 +62,8 @@ class SlowCardMonitor {
     /// Of the reports that were at most a second apart.
     TimePoint first_report_time = TimePoint::min();
     TimePoint last_report_time = TimePoint::min();
+    /// Of a backlog that had lasted long enough for a measurement.
+    TimePoint last_long_report_time = TimePoint::min();
     /// The interface card with the longest uninterrupted backlog, and the start of that.
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;

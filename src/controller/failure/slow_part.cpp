@@ -58,8 +58,9 @@ Suspicions list_part(const ClusterState& state, const Member& slow_card, const s
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
                             TimePoint now) {
   const std::vector<NodeId> nodes = monitor.list_backlogged_cards(now);
+  // In an overloaded cluster, the clients' windows move from one card's queue to another's.
   const auto is_backlogged = [&](const Member& member) {
-    return std::ranges::binary_search(nodes, member.node_id);
+    return monitor.has_recent_backlog(member.node_id, now);
   };
   if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0 ||
       count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0) {

@@ -13,6 +13,9 @@ class LoadedScenario : public testing::Test {
   /// Offers `load_fraction` of the peak rate, which it measures first.
   Cluster& start_load(const ClusterConfig& config, double load_fraction = 0.7) {
     peak_rate_ = loaded_.emplace(environment_, config).measure_peak_rate();
+    // For a second after an overload, no card counts as slow.
+    loaded_->set_packet_rate(peak_rate_ / 100);
+    environment_.run_for(700ms);
     loaded_->set_packet_rate(load_fraction * peak_rate_);
     return loaded_->cluster;
   }

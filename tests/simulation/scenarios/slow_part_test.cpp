@@ -1,5 +1,6 @@
 // Cards and hosts that answer, but slowly, at 70% of the peak rate.
 
+#include "controller/failure/suspicions.h"
 #include "simulation/scenarios/loaded_scenario.h"
 
 namespace flowring::simulation {
@@ -17,8 +18,10 @@ class SlowPartTest : public LoadedScenario {
   /// Returns the time until the card's suspicion starts or ends.
   Duration wait_for_suspicion(CardId card_id, bool is_expected = true, Duration timeout = 1s) {
     const TimePoint start_time = environment_.get_time();
-    EXPECT_TRUE(
-        environment_.run_until([&] { return is_suspected(card_id) == is_expected; }, timeout));
+    while (is_suspected(card_id) != is_expected && environment_.get_time() < start_time + timeout) {
+      environment_.run_for(5ms);
+    }
+    EXPECT_EQ(is_suspected(card_id), is_expected);
     return environment_.get_time() - start_time;
   }
 };
@@ -96,9 +99,9 @@ TEST_F(SlowPartTest, distant_host_returns_only_when_its_delay_has_ended) {
 
 TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {
   ClusterConfig config = LoadedCluster::make_config(6);
-  config.settings.slow_rejoin_delay = 700ms;
-  start_load(config, 0.3).get_member(2).slowdown_factor = 10;
-  for (const Duration expected_delay : {700ms, 1400ms}) {
+  config.settings.slow_rejoin_delay = 1500ms;
+  start_load(config, 0.2).get_member(2).slowdown_factor = 10;
+  for (const Duration expected_delay : {1500ms, 3000ms}) {
     wait_for_suspicion(2, true, 10s);
     EXPECT_NEAR(to_seconds(wait_for_suspicion(2, false, 5s)), to_seconds(expected_delay), 0.2);
   }
@@ -126,12 +129,18 @@ TEST_F(SlowPartTest, slowdown_of_every_card_fails_over_none) {
   EXPECT_THAT(get_suspected_ids(), IsEmpty());
 }
 
-TEST_F(SlowPartTest, overload_of_the_network_fails_over_no_card) {
+TEST_F(SlowPartTest, overload_of_the_network_makes_no_card_slow) {
   ClusterConfig config = LoadedCluster::make_config(6);
-  config.network.host_bytes_per_second = 2e6;
-  start_load(config, 3);
-  environment_.run_for(2s);
-  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+  config.network.host_bytes_per_second = 1e6;
+  // So short a timeout causes wrong suspicions for silence, whose repairs add to the load.
+  config.settings.suspicion_timeout = 60ms;
+  config.settings.lease_duration = 48ms;
+  Cluster& cluster = start_load(config, 3);
+  EXPECT_FALSE(environment_.run_until(
+      [&] {
+        return std::ranges::any_of(cluster.get_state().get_members(), is_suspected_for_slowness);
+      },
+      4s));
 }
 
 }  // namespace
