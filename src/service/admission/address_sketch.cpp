@@ -38,6 +38,14 @@ AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) cons
   return indexes;
 }
 
+void AddressSketch::scale_counts(double factor) {
+  const auto scale_counter = [&](std::int32_t counter) {
+    return static_cast<std::int32_t>(counter * factor);
+  };
+  std::ranges::transform(counters_, counters_.begin(), scale_counter);
+  mean_counter_ = scale_counter(mean_counter_);
+}
+
 void AddressSketch::run_decay_steps(DecayPolicy policy, TimePoint now) {
   if (next_decay_time_ < now - kMaxIdleDuration) {
     counters_.assign(kRowCount * kRowSize, 0);

@@ -53,6 +53,9 @@ class AddressSketch {
 
   CounterIndexes hash_key(const SketchKey& key) const;
 
+  /// Multiplies every count by `factor`, which is at most 1.
+  void scale_counts(double factor);
+
   /// Applies the decay up to `now`. The first call allocates the counters (64 KiB), and must
   /// precede any call of the methods below.
   void decay_counts(DecayPolicy policy, TimePoint now) {

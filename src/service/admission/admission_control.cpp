@@ -28,7 +28,7 @@ constexpr double kMinMeanOverloadHeavyCount = 256;
 constexpr double kMaxMeanOverloadHeavyCount = 2048;
 /// The sampling noise of other addresses stays below the sketch's mean count over this divisor.
 constexpr std::int64_t kSamplingNoiseDivisor = 4;
-/// A card that gains partitions during a flood starts from this count, or from its target if lower.
+/// A card that gains the mean number of partitions during a flood starts from this count.
 constexpr double kInitialOverloadHeavyCount = 128;
 /// However small a card or its room, an address with fewer connections or records is not heavy for
 /// lack of time or for what it holds.
@@ -113,10 +113,15 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
 }
 
 // Every partition must admit equally much of a flood, or the cards' records become uneven. A
-// partition that moves during a flood has had its initial part. So the threshold then follows the
-// partitions as slowly as the counts decay, and only the rate of admission changes.
+// partition that moves during a flood has had its initial part. So the threshold then rises as
+// slowly as the counts decay, and only the rate of admission changes. It falls at once, with the
+// counts.
 void AdmissionControl::update_overload_heavy_count(TimePoint now) {
-  const double target_count = partition_heavy_count_ * owned_partition_count_;
+  const double target_count =
+      std::max(partition_heavy_count_ * owned_partition_count_, kMinHeavyCount);
+  if (target_count < overload_heavy_count_) {
+    sketch_.scale_counts(target_count / std::exchange(overload_heavy_count_, target_count));
+  }
   const Duration elapsed = now - std::min(std::exchange(heavy_count_update_time_, now), now);
   const double fraction =
       backlog_.is_flood_refused(now)
@@ -124,7 +129,8 @@ void AdmissionControl::update_overload_heavy_count(TimePoint now) {
           : 1.0;
   overload_heavy_count_ =
       std::max({std::lerp(overload_heavy_count_, target_count, fraction),
-                std::min(target_count, kInitialOverloadHeavyCount), kMinHeavyCount});
+                kInitialOverloadHeavyCount * owned_partition_count_ / mean_partition_count_,
+                kMinHeavyCount});
 }
 
 bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,

@@ -315,6 +315,24 @@ TEST_F(AdmissionControlTest, busy_card_of_low_weight_in_a_large_cluster_admits_o
   EXPECT_NEAR(count_records_per_partition(6) / count_records_per_partition(64), 1, 0.15);
 }
 
+TEST_F(AdmissionControlTest, card_that_shrinks_early_in_a_flood_keeps_only_its_share_of_the_burst) {
+  queue_length_ = 2000;
+  run_traffic(1s, 0, {});
+  run_traffic(50ms, 20, make_spoofed_flood(1));
+  const std::size_t early_count = flood_expiry_times_.size();
+  owned_partition_count_ = kOwnedPartitionCount / 8;
+  backlog_.record_refusal(now_);
+  run_traffic(100ms, 20, make_spoofed_flood(1));
+  EXPECT_LT(flood_expiry_times_.size() - early_count, 2048 / 8);
+}
+
+TEST_F(AdmissionControlTest, small_card_that_joins_during_a_flood_starts_from_its_share) {
+  backlog_.record_peer_refusal(UINT8_MAX, now_);
+  owned_partition_count_ = kOwnedPartitionCount / 8;
+  run_traffic(50ms, 20, make_spoofed_flood(1));
+  EXPECT_LE(flood_expiry_times_.size(), 128 / 8 + 1);
+}
+
 TEST_F(AdmissionControlTest, quota_of_a_card_of_low_weight_is_its_share) {
   EXPECT_NEAR(admission_.get_quota(2), get_quota() / 32.0, 1);
 }
