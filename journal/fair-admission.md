@@ -78,6 +78,24 @@ A slowly rising threshold is low at first, and could refuse a resolver on a card
 applies only if the card or one of its replicas has refused something in the last second, which a bit of the lease
 grant says. With 1/8 of the partitions, the unit test's card held 102% of a full card's flood records before, and holds 1/8 now.
 
+## A card of weight 0.1 still held too much
+
+An audit found such a card 24% above its share in a flood with failovers. The first guess was the failovers. But a plain flood
+that fills the quota gave 1,779 records for a share of 1,441 (5 + 2 cards, capacity 200,000). There were four causes, each a lower
+bound or a delay that did not scale with the card's partitions. Each row gives the card's records over its share.
+
+| Cause | Fix | Method | Before | After |
+|---|---|---|---|---|
+| The quota was at least that of 1/(4 × members + 1) of the partitions | At least 512 records | Cluster, as above | 1.23 | 1.01 |
+| The heavy count was at least 128 | At least 16; below 256 the sketch samples more | Unit test, 48 cards | 3.80 | 1.00; 1.08 with the old sampling |
+| A returning card started from 128 | 128 for a card of mean size | Cluster, peak of each run | 1.89, 1.90, 1.97 | 1.11, 1.18, 1.21 |
+| A shrinking card's threshold fell in 16 s, while its counts were below it or fell in 4 s | Both fall at once | The same | 0.99, 1.48, 1.67; once 4.36 | 1.02, 1.10, 1.16 |
+
+The last two rows: 60,000 SYN/s, a timeout of 6 s, `overload_queue_length=1`, and 70% of all records from the flood. The card is
+reweighted after 4 s, another is killed after 14 s, and it is killed itself after 22 s. Those two causes showed only in that run, after
+the unit tests of the first two had passed. With all fixes the peaks after the return were 1.10, 1.11 and 1.17, for one timeout: the
+16 initial connections of 16 addresses are 12% of that card's 2,100 records. A lower start would refuse a resolver's queries.
+
 ## A stall made the resolver heavy
 
 The queries that pile up during a stall are all counted before any reply. In `AdmissionControlTest`, with 20,000
