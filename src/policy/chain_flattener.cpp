@@ -142,9 +142,9 @@ class ChainFlattener {
 Ruleset flatten_chains(std::vector<const ResolvedChain*> forward_chains,
                        ExpressionEvaluator& evaluator) {
   // An accepted packet counts for the last chain, and one with `policy drop` has a rule for it.
-  std::ranges::stable_partition(forward_chains, [](const ResolvedChain* chain) {
-    return chain->declaration->is_accepted_by_default;
-  });
+  std::stable_partition(
+      forward_chains.begin(), forward_chains.end(),
+      [](const ResolvedChain* chain) { return chain->declaration->is_accepted_by_default; });
   ChainFlattener flattener(evaluator);
   for (auto chain = forward_chains.begin(); chain != forward_chains.end(); ++chain) {
     const bool is_last = std::none_of(
