@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/device_path.h"
 #include "conntrack/record_summary.h"
+#include "flowring/verdict.h"
 #include "ring/ring.h"
 #include "wire/message.h"
 
@@ -70,14 +73,26 @@ struct PositionRange {
   RingPosition end = 0;
 };
 
+/// A packet that its owner shall decide without any effect.
+struct TraceRequest {
+  bool is_ipv6 = false;
+  Ipv4Request ipv4_request{};
+  Ipv6Request ipv6_request{};
+  DevicePath device_path{};
+};
+
 /// kScanRequest, to any service card.
 struct ScanRequest {
   /// In `header.flags`: the reply shall end with RecordDetails of its first record, if it has one.
   static constexpr std::uint8_t kDetailsFlag = 1;
+  /// In `header.flags`: `range` is the position of `trace`. The reply shall have no records, and
+  /// end with RecordDetails, without a rule, and PacketTrace.
+  static constexpr std::uint8_t kTraceFlag = 2;
 
   MessageHeader header{.type = MessageType::kScanRequest};
   PositionRange range{};
   RecordFilter filter{};
+  TraceRequest trace{};
 };
 
 /// kScanReply. Followed by every matching record in `range`, a possibly empty prefix of the
@@ -90,13 +105,32 @@ struct ScanReply {
   std::uint64_t record_count = 0;
 };
 
+struct RuleSource {
+  std::uint32_t line = 0;  ///< 0 for a chain's default verdict.
+  FixedString<512> text{};
+  FixedString<512> file{};  ///< Empty unless the rule is in an included file.
+};
+
 struct RecordDetails {
+  std::span<const CardId> get_replicas() const {
+    return {replicas.data(), std::min<std::size_t>(replica_count, replicas.size())};
+  }
+
   CardId owner = 0;
   std::uint32_t replica_count = 0;
   std::array<CardId, 2> replicas{};
-  /// The line of the active policy that admits the connection; 0 for the chain's default verdict.
-  std::uint32_t rule_line = 0;
-  FixedString<512> rule_text{};
+  /// The rule of the active policy that admits the connection.
+  RuleSource rule{};
+};
+
+struct PacketTrace {
+  /// Before and after the packet. Their state is kEmpty if there is none.
+  RecordSummary record{};
+  RecordSummary next_record{};
+  /// As RecordDetails::rule, if there is a record.
+  RuleSource admitting_rule{};
+  RuleSource rule{};
+  Verdict verdict{};
 };
 
 /// kEventSubscription, to each service card. Starts or renews a subscription; an `event_mask` of 0

@@ -21,12 +21,19 @@ struct ReaderEndpoint {
   explicit ReaderEndpoint(const std::filesystem::path& directory)
       : config(load_client_config(directory)),
         transport_config(make_client_transport_config(directory, config)),
-        transport(transport_config) {}
+        transport(transport_config),
+        hasher(derive_hash_key(transport_config.cluster_key)) {}
 
   ClientConfig config;
   TransportConfig transport_config;
   Transport transport;
+  FlowHasher hasher;
 };
+
+PositionRange get_position_range(FlowHash hash) {
+  const RingPosition position = get_ring_position(hash, kPartitionCount);
+  return {position, position + 1};
+}
 
 /// Calls `handle_records(const TableScan&)` whenever the scan has records. Returns their count.
 template <typename Handler>
@@ -46,6 +53,38 @@ std::uint64_t run_scan(ReaderEndpoint& endpoint, const ScanRequest& request,
   return record_count;
 }
 
+template <typename Address>
+TraceResult trace_steps(const std::filesystem::path& directory, PacketSteps<Address> steps,
+                        const DevicePath& device_path) {
+  ReaderEndpoint endpoint(directory);
+  const Request<Address> packet = endpoint.hasher.make_request(steps.get_descriptor());
+  ScanRequest request{.range = get_position_range(packet.hash),
+                      .trace = {.device_path = device_path}};
+  request.header.flags = ScanRequest::kTraceFlag;
+  if constexpr (std::is_same_v<Address, Ipv6Address>) {
+    request.trace.is_ipv6 = true;
+    request.trace.ipv6_request = packet;
+  } else {
+    request.trace.ipv4_request = packet;
+  }
+  TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
+  DutyCycle duty_cycle(endpoint.transport, scan);
+  while (!scan.is_finished()) {
+    duty_cycle.run_or_wait_until(TimePoint::max());
+  }
+  const PacketTrace& trace = scan.get_trace().value();
+  if (steps.apply_verdict(trace.verdict)) {
+    return {scan.get_details().value(), trace, std::nullopt};
+  }
+  TraceResult result = trace_steps(directory, steps, device_path);
+  if (packet.get_kind() == PacketKind::kRelatedLookup) {
+    result.details = scan.get_details().value();
+    result.trace.record = result.trace.next_record = trace.record;
+    result.trace.admitting_rule = trace.admitting_rule;
+  }
+  return result;
+}
+
 }  // namespace
 
 std::uint64_t list_records(const Query& query) {
@@ -59,12 +98,10 @@ std::uint64_t list_records(const Query& query) {
 
 std::uint64_t show_record_details(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
-  const FlowHasher hasher(derive_hash_key(endpoint.transport_config.cluster_key));
   const FlowHash hash = visit_descriptor(
       query.filter.value, PacketKind::kData,
-      [&](const auto& descriptor) { return hasher.make_request(descriptor).hash; });
-  const RingPosition position = get_ring_position(hash, kPartitionCount);
-  ScanRequest request{.range = {position, position + 1}, .filter = query.filter};
+      [&](const auto& descriptor) { return endpoint.hasher.make_request(descriptor).hash; });
+  ScanRequest request{.range = get_position_range(hash), .filter = query.filter};
   request.header.flags = ScanRequest::kDetailsFlag;
   RecordFormatter formatter(query.format);
   return run_scan(endpoint, request, [&](const TableScan& scan) {
@@ -85,6 +122,23 @@ std::uint64_t delete_matching_records(const Query& query, bool is_printed) {
                       write_standard_output(formatter.format_records(scan.get_records()));
                     }
                   });
+}
+
+TraceResult trace_packet(const std::filesystem::path& directory, TracePacket packet,
+                         const DevicePath& device_path) {
+  const ParsedPacket parsed = parse_trace_packet(packet);
+  TraceResult result = packet.tuple.ip_version == 4
+                           ? trace_steps(directory, std::get<Ipv4PacketSteps>(parsed), device_path)
+                           : trace_steps(directory, std::get<Ipv6PacketSteps>(parsed), device_path);
+  if (packet.tuple.protocol != ip_protocol::kTcp) {
+    return result;
+  }
+  if (!packet.tcp_flags && !is_connection(result.trace.record.state)) {
+    packet.tcp_flags = TracePacket::kSynFlag;
+    return trace_packet(directory, packet, device_path);
+  }
+  result.tcp_flags = packet.tcp_flags.value_or(TracePacket::kAckFlag);
+  return result;
 }
 
 EventCounts follow_events(const Query& query, std::uint8_t event_mask, std::size_t buffer_bytes,

@@ -196,20 +196,23 @@ std::string RecordFormatter::format_details(const RecordSummary& record,
                                             const RecordDetails& details) {
   std::string_view line = format_records({&record, 1});
   line.remove_suffix(format_.is_json ? 2 : 1);
-  const std::size_t replica_count =
-      std::min<std::size_t>(details.replica_count, details.replicas.size());
-  const std::string replicas =
-      fmt::format("{}", fmt::join(std::span(details.replicas).first(replica_count), ","));
-  const std::string quoted_rule =
-      nlohmann::json(details.rule_text.to_string())
-          .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::string replicas = fmt::format("{}", fmt::join(details.get_replicas(), ","));
+  const auto quote_text = [](const std::string& text) {
+    return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  };
+  const std::string quoted_rule = quote_text(details.rule.text.to_string());
+  const std::string file = details.rule.file.to_string();
   if (format_.is_json) {
-    return fmt::format(R"({},"owner":{},"replicas":[{}],"rule_line":{},"rule":{}}})", line,
-                       details.owner, replicas, details.rule_line, quoted_rule) +
+    return fmt::format(R"({},"owner":{},"replicas":[{}]{},"rule_line":{},"rule":{}}})", line,
+                       details.owner, replicas,
+                       file.empty() ? "" : R"(,"rule_file":)" + quote_text(file), details.rule.line,
+                       quoted_rule) +
            "\n";
   }
-  return fmt::format("{} owner={} replica={} rule_line={} rule={}\n", line, details.owner,
-                     replicas.empty() ? "none" : replicas, details.rule_line, quoted_rule);
+  return fmt::format("{} owner={} replica={}{} rule_line={} rule={}\n", line, details.owner,
+                     replicas.empty() ? "none" : replicas,
+                     file.empty() ? "" : " rule_file=" + quote_text(file), details.rule.line,
+                     quoted_rule);
 }
 
 void write_standard_output(std::string_view text) {

@@ -58,6 +58,9 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
   if (const auto* details = reader.read_value<RecordDetails>()) {
     details_ = *details;
   }
+  if (const auto* trace = reader.read_value<PacketTrace>()) {
+    trace_ = *trace;
+  }
   cursor->range.begin = reply->range.end;
   if (cursor->range.begin >= cursor->range.end) {
     cursors_.erase(cursor);

@@ -24,6 +24,8 @@ class TableScan final : public ClusterReader {
 
   /// Set once a record has arrived, if the request has ScanRequest::kDetailsFlag.
   const std::optional<RecordDetails>& get_details() const { return details_; }
+  /// Set, as is get_details(), once a scan with ScanRequest::kTraceFlag has finished.
+  const std::optional<PacketTrace>& get_trace() const { return trace_; }
 
  private:
   struct Cursor {
@@ -46,6 +48,7 @@ class TableScan final : public ClusterReader {
   ProgressTimer progress_timer_;
   std::vector<RecordSummary> records_;
   std::optional<RecordDetails> details_;
+  std::optional<PacketTrace> trace_;
 };
 
 }  // namespace flowring

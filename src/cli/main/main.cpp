@@ -25,6 +25,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_restart_command,
     register_key_command,
     register_conntrack_command,
+    register_trace_command,
     register_bridge_command,
     register_daemon_commands, register_relay_command,
     register_replay_command,

@@ -1,7 +1,7 @@
 #include "service/inspection/record_scanner.h"
 
 #include "base/prefetch.h"
-#include "policy/policy.h"
+#include "service/inspection/packet_tracer.h"
 #include "service/inspection/remaining_time.h"
 
 namespace flowring {
@@ -55,6 +55,7 @@ TimePoint RecordScanner::answer_next_request(bool has_traffic, TimePoint now) {
 void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
   records_.clear();
   details_.reset();
+  trace_.reset();
   const RingPosition end = scan_positions(queued.request, now);
   const auto next_id =
       static_cast<PartitionId>(end / kPositionsPerPartition % store_.get_partition_count());
@@ -62,9 +63,10 @@ void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
                         .next_owner = state_.get_assignment(next_id).owner.holder,
                         .record_count = records_.size()};
   // If the link has no room, the reader repeats its request.
-  sink_.send_message(queued.reader, Channel::kData,
-                     {to_bytes(reply), std::as_bytes(std::span(records_)),
-                      details_ ? to_bytes(*details_) : ByteSpan{}});
+  sink_.send_message(
+      queued.reader, Channel::kData,
+      {to_bytes(reply), std::as_bytes(std::span(records_)),
+       details_ ? to_bytes(*details_) : ByteSpan{}, trace_ ? to_bytes(*trace_) : ByteSpan{}});
 }
 
 const Partition* RecordScanner::find_owned_partition(RingPosition position) const {
@@ -86,6 +88,10 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
     const Partition* partition = find_owned_partition(position);
     if (partition == nullptr || !acquire_read_access(*partition, now)) {
       break;
+    }
+    if ((request.header.flags & ScanRequest::kTraceFlag) != 0) {
+      trace_packet(*partition, request.trace, now);
+      return request.range.end;
     }
     const std::uint64_t entry_count = std::max(partition->copy.get_entry_count(), 1U);
     const RingPosition end =
@@ -132,24 +138,33 @@ void RecordScanner::scan_table(const Partition& partition, const RecordTable<Add
       continue;
     }
     if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
-      details_ = make_details(partition.id, find_admitting_rule<Address>(*slot, rules));
+      details_ = make_details(partition.id);
+      details_->rule =
+          describe_rule(*rules.policy, find_admitting_rule<Address>(*slot, rules), true);
     }
     records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
   }
 }
 
-RecordDetails RecordScanner::make_details(PartitionId id, std::uint32_t rule_index) const {
+void RecordScanner::trace_packet(const Partition& partition, const TraceRequest& trace,
+                                 TimePoint now) {
+  const auto trace_in_table = [&]<typename Address>(const Request<Address>& request,
+                                                    const auto& table) {
+    return trace_request<Address>(request, trace.device_path, partition,
+                                  table.get_view().find_slot(request.key, request.hash),
+                                  policy_.get_rules(), now);
+  };
+  details_ = make_details(partition.id);
+  trace_ = trace.is_ipv6 ? trace_in_table(trace.ipv6_request, partition.copy.tables.ipv6)
+                         : trace_in_table(trace.ipv4_request, partition.copy.tables.ipv4);
+}
+
+RecordDetails RecordScanner::make_details(PartitionId id) const {
   const Assignment& assignment = state_.get_assignment(id);
   RecordDetails details{.owner = state_.find_member(assignment.owner.holder)->card_id};
   for (const Copy& replica : assignment.replicas) {
     details.replicas.at(details.replica_count++) = state_.find_member(replica.holder)->card_id;
   }
-  const Policy& policy = *policy_.get_rules().policy;
-  if (rule_index < policy.get_rule_count()) {
-    details.rule_line = static_cast<std::uint32_t>(policy.get_rule_line(rule_index));
-  }
-  details.rule_text = decltype(details.rule_text)(
-      details.rule_line != 0 ? policy.get_rule_text(rule_index) : "policy accept");
   return details;
 }
 

@@ -36,7 +36,8 @@ class RecordScanner {
   template <typename Address>
   void scan_table(const Partition& partition, const RecordTable<Address>& table,
                   PositionRange range, const ScanRequest& request, TimePoint now);
-  RecordDetails make_details(PartitionId id, std::uint32_t rule_index) const;
+  void trace_packet(const Partition& partition, const TraceRequest& trace, TimePoint now);
+  RecordDetails make_details(PartitionId id) const;
   void answer_request(const QueuedRequest& queued, TimePoint now);
 
   const ClusterState& state_;
@@ -51,6 +52,7 @@ class RecordScanner {
   // The result of the current step.
   std::vector<RecordSummary> records_;
   std::optional<RecordDetails> details_;
+  std::optional<PacketTrace> trace_;
 };
 
 }  // namespace flowring

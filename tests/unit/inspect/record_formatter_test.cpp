@@ -62,8 +62,8 @@ TEST(RecordFormatter, longest_line_leaves_room_for_the_overrun) {
 }
 
 TEST(RecordFormatter, escapes_rule_text) {
-  RecordDetails details{.owner = 1, .replica_count = 2, .replicas = {2, 3}, .rule_line = 4};
-  details.rule_text = decltype(details.rule_text)("accept \\\ncomment \"\xC3\"");
+  RecordDetails details{.owner = 1, .replica_count = 2, .replicas = {2, 3}, .rule = {4}};
+  details.rule.text = decltype(details.rule.text)("accept \\\ncomment \"\xC3\"");
   EXPECT_THAT(RecordFormatter({}).format_details(make_record(50), details),
               testing::EndsWith(R"( owner=1 replica=2,3 rule_line=4 rule="accept \\\ncomment \")"
                                 "\uFFFD\\\"\"\n"));
