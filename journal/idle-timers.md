@@ -118,3 +118,5 @@ at most 1.1% above the mean.
 
 The simulator's new expiry check failed 2 of 100,000 seeds. In one that was traced, a re-sent packet's write waited 124 ms for a
 paused replica, which was then promoted. Cards share no clock, so an age does not advance in transit; the check now allows that.
+A later seed found a real fault: a replica noted the end of rule 3's wait, and restarted its timers from that time once a
+planned move made it the owner. Only an owner notes it now.

@@ -6,6 +6,28 @@
 #include "simulation/checks/linearizability.h"
 
 namespace flowring::simulation {
+namespace {
+
+/// A closed record ignores a SYN or SYN-ACK, and so can expire before that verdict arrives.
+bool may_be_ignored(const Flow& flow, const Operation& operation) {
+  const PacketKind kind = operation.packet.kind;
+  if (operation.verdict != kAcceptEstablished ||
+      (kind != PacketKind::kTcpSyn && kind != PacketKind::kTcpSynAck)) {
+    return false;
+  }
+  TimePoint open_time;
+  for (const Operation& other : flow.operations) {
+    if (other.verdict == kAcceptNew && other.end_time <= operation.start_time) {
+      open_time = other.start_time;
+    }
+  }
+  return std::ranges::any_of(flow.operations, [&](const Operation& other) {
+    return (other.packet.kind == PacketKind::kTcpFin || other.packet.kind == PacketKind::kTcpRst) &&
+           (other.end_time >= open_time || !other.is_decided());
+  });
+}
+
+}  // namespace
 
 Simulation::Simulation(Environment& environment, const ClusterConfig& config)
     : environment(environment), cluster(environment, config) {
@@ -115,7 +137,8 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
       operation.end_time - operation.start_time < cluster.config.settings.max_hold &&
       !is_concurrent(timeline.single_copy) && !is_concurrent(timeline.losses) &&
       !is_concurrent(monitor.get_policy_timeline(flow.port).denials) &&
-      std::none_of(flow.operations.begin(), flow.operations.end(), is_concurrent_delete)) {
+      std::none_of(flow.operations.begin(), flow.operations.end(), is_concurrent_delete) &&
+      !may_be_ignored(flow, operation)) {
     throw Violation("accepted without a record on two cards: {}",
                     format_operation(flow, operation));
   }

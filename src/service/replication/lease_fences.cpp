@@ -50,8 +50,9 @@ bool LeaseFences::has_ended(const Fence& fence, TimePoint now) const {
 void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
   for (PartitionId id = range.begin; id < range.end; ++id) {
     Partition* partition = store_.find_partition(id);
-    // A later transfer brings idle ages from an owner whose own fence has ended.
-    if (partition != nullptr && partition->term == state_.get_assignment(id).repair_version) {
+    // A transfer brings idle ages from an owner whose own fence has ended.
+    if (partition != nullptr && partition->role == PartitionRole::kOwner &&
+        partition->term == state_.get_assignment(id).repair_version) {
       partition->promoted_at = now;
     }
   }

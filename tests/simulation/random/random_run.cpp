@@ -64,9 +64,10 @@ void start_operator_command(Simulation& simulation, Profile profile) {
       cluster.add_member(role);
       break;
     case 1:
-      // The removal of a card that is down for a restart would be a second fault.
-      if (profile != Profile::kSingleFaults ||
-          cluster.get_state().find_member(card.node_id) != nullptr) {
+      // The removal of a restarting card would be a second fault.
+      if (const Member* member = cluster.get_state().find_member(card.node_id);
+          profile != Profile::kSingleFaults ||
+          (member != nullptr && member->state == MemberState::kActive)) {
         cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
       }
       break;
