@@ -49,7 +49,7 @@ def measure_operation(flowring: list[str], operation: str, packet_rate: str) -> 
 
 def measure_loads(flowring: list[str], repeat_count: int) -> None:
     """Lists the table into a file, and loads that into the emptied table."""
-    for output_options in ([], ["-o", "save"]):
+    for output_options in map(str.split, ["", "-o save"]):
         with tempfile.NamedTemporaryFile() as listing:
             errors = subprocess.run([*flowring, "conntrack", "-L", *output_options], stdout=listing,
                                     stderr=subprocess.PIPE, text=True, check=True).stderr

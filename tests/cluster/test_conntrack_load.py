@@ -67,7 +67,8 @@ def test_saved_table_survives_a_round_trip_through_linux(cluster):
         f"-t 99 {ADDRESSES} -p gre --srckey 0 --dstkey 26",
         f"-t 99 {ADDRESSES} -p 50 -u SEEN_REPLY",
     ]
-    assert load_content(cluster, "".join(f"-I {line}\n" for line in records).encode()).returncode == 0
+    commands = "".join(f"-I {line}\n" for line in records)
+    assert load_content(cluster, commands.encode()).returncode == 0
     expected_records = list_records(cluster)
     assert len(expected_records) == len(records)
     kernel_listing = subprocess.check_output(
@@ -87,7 +88,8 @@ def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
     for message in ("listing:3: the policy denies", "listing:4: --src is missing",
                     "1 flow entries have been created", "2 flow entries have been rejected"):
         assert message in result.stderr
-    for content, message in [(text.encode("utf-16"), "UTF-16"), (gzip.compress(b"-A"), "compressed"),
+    for content, message in [(text.encode("utf-16"), "UTF-16"),
+                             (gzip.compress(b"-A"), "compressed"),
                              (b"x" * 3_000_000, "listing:1: the line exceeds")]:
         result = load_content(cluster, content)
         assert result.returncode == 1 and message in result.stderr
@@ -95,6 +97,19 @@ def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
     assert load_content(cluster, b"").returncode == 0
     assert load_content(cluster, build_listing(10).encode(), "-f", "ipv6").returncode == 0
     assert len(list_records(cluster)) == 6
+
+
+def test_policy_sees_the_devices_of_a_loaded_record(start_cluster, tmp_path):
+    policy = tmp_path / "policy.nft"
+    chain = "type filter hook forward priority 0; policy drop; iifname inside accept;"
+    policy.write_text(f"table inet firewall {{\nchain forward {{ {chain} }}\n}}\n")
+    cluster = start_cluster("--policy", policy)
+    listing = build_listing(10).encode()
+    assert "10 flow entries have been rejected" in load_content(cluster, listing).stderr
+    assert load_content(cluster, listing, "--iifname", "inside").returncode == 0
+    policy.write_text(policy.read_text().replace("accept", "counter accept"))
+    cluster.run("policy", "load", policy)
+    assert len(list_records(cluster)) == 10
 
 
 def test_full_table_rejects_the_remaining_records(start_cluster):
