@@ -86,8 +86,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         flowring = [arguments.executable, f"--directory={directory}"]
         try:
-            subprocess.run([*flowring, "up", f"--capacity={arguments.capacity}", *up_arguments],
-                           stdout=sys.stderr, check=True)
+            subprocess.run([*flowring, "up", "--no-restart", f"--capacity={arguments.capacity}",
+                            *up_arguments], stdout=sys.stderr, check=True)
             measure_operations(flowring, arguments)
         finally:
             subprocess.run([*flowring, "down"], stdout=sys.stderr, check=True)

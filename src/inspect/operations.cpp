@@ -13,8 +13,6 @@ namespace {
 
 constexpr PositionRange kWholeRing{0, kPartitionCount* kPositionsPerPartition};
 constexpr Duration kLastEventsTimeout = std::chrono::seconds(2);
-/// Deletions queue with packets, so few are outstanding.
-constexpr std::size_t kMaxPendingDeletionCount = 512;
 
 /// A reader's transport, and the addresses from which it learns the cluster.
 struct ReaderEndpoint {
@@ -116,8 +114,7 @@ std::uint64_t delete_matching_records(const Query& query, bool is_printed) {
   RecordFormatter formatter(query.format);
   return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter},
                   [&](const TableScan& scan) {
-                    run_record_commands(client, PacketKind::kDeleteRecord, scan.get_records(),
-                                        kMaxPendingDeletionCount);
+                    run_record_commands(client, PacketKind::kDeleteRecord, scan.get_records());
                     if (is_printed) {
                       write_standard_output(formatter.format_records(scan.get_records()));
                     }

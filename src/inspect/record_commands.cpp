@@ -11,7 +11,8 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kResultsPerPoll = 512;
+/// Commands queue with packets, so few are outstanding. More load no faster (journal/cutover.md).
+constexpr std::size_t kMaxPendingCount = 512;
 constexpr std::size_t kCommandsPerIngress = 64;
 constexpr std::chrono::milliseconds kRetryDelay(10);
 constexpr std::chrono::seconds kProgressTimeout(30);
@@ -24,8 +25,7 @@ bool is_transient_failure(Verdict verdict) {
 }  // namespace
 
 std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
-                                         std::span<const RecordSummary> records,
-                                         std::size_t max_pending_count) {
+                                         std::span<const RecordSummary> records) {
   std::vector<Verdict> verdicts(records.size());
   std::vector<bool> has_timed_out(records.size());
   std::vector<std::size_t> unsent_indexes(records.size());
@@ -36,7 +36,7 @@ std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
     });
   };
 
-  std::array<PacketResult, kResultsPerPoll> results;
+  std::array<PacketResult, kMaxPendingCount> results;
   ProgressTimer progress_timer;
   TimePoint next_submit_time = TimePoint::min();
   while (!unsent_indexes.empty() || client.get_pending_count() != 0) {
@@ -47,8 +47,7 @@ std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
           unsent_indexes.size() + client.get_pending_count(), kProgressTimeout.count()));
     }
     while (now >= next_submit_time && !unsent_indexes.empty() &&
-           client.get_pending_count() < max_pending_count &&
-           submit_command(unsent_indexes.back())) {
+           client.get_pending_count() < kMaxPendingCount && submit_command(unsent_indexes.back())) {
       unsent_indexes.pop_back();
     }
     const std::size_t count = client.wait(results, kRetryDelay);

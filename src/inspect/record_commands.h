@@ -35,7 +35,6 @@ auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& vi
 /// follow replication. A command is repeated if it times out, or is refused for another reason than
 /// lack of room. Throws std::runtime_error if that keeps happening.
 std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
-                                         std::span<const RecordSummary> records,
-                                         std::size_t max_pending_count);
+                                         std::span<const RecordSummary> records);
 
 }  // namespace flowring

@@ -15,10 +15,9 @@
 namespace flowring {
 namespace {
 
-// See journal/cutover.md for the measurements of these three.
+/// Four threads load 3.4 times as fast as one (journal/cutover.md).
 constexpr unsigned kMaxThreadCount = 4;
 constexpr std::size_t kBlockSize = 1U << 20U;
-constexpr std::size_t kMaxPendingCount = 4096;
 constexpr std::uint64_t kMaxReportedLineCount = 10;
 
 constexpr Verdict kCreatedVerdict = make_verdict(Action::kAccept, Reason::kNew);
@@ -140,7 +139,7 @@ class FileLoader {
     }
 
     const std::vector<Verdict> verdicts =
-        run_record_commands(client, PacketKind::kLoadRecord, records, kMaxPendingCount);
+        run_record_commands(client, PacketKind::kLoadRecord, records);
     LoadCounts counts;
     for (std::size_t index = 0; index < records.size(); ++index) {
       const std::string rejection = describe_rejection(records[index], verdicts[index]);
@@ -170,7 +169,7 @@ class FileLoader {
 }  // namespace
 
 LoadCounts load_record(Client& client, const RecordSummary& record) {
-  const Verdict verdict = run_record_commands(client, PacketKind::kLoadRecord, {&record, 1}, 1)[0];
+  const Verdict verdict = run_record_commands(client, PacketKind::kLoadRecord, {&record, 1})[0];
   if (const std::string rejection = describe_rejection(record, verdict); !rejection.empty()) {
     throw std::runtime_error(rejection);
   }
