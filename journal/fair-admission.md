@@ -89,7 +89,7 @@ bound or a delay that did not scale with the card's partitions. Each row gives t
 | The quota was at least that of 1/(4 × members + 1) of the partitions | At least 512 records | Cluster, as above | 1.23 | 1.01 |
 | The heavy count was at least 128 | At least 16; below 256 the sketch samples more | Unit test, 48 cards | 3.80 | 1.00; 1.08 with the old sampling |
 | A returning card started from 128 | 128 for a card of mean size | Cluster, peak of each run | 1.89, 1.90, 1.97 | 1.11, 1.18, 1.21 |
-| A shrinking card's threshold fell in 16 s, while its counts were below it or fell in 4 s | Both fall at once | The same | 0.99, 1.48, 1.67; once 4.36 | 1.02, 1.10, 1.16 |
+| A shrinking card's threshold fell in 16 s, while its counts were below it or fell in 4 s | Both fall at once | The same | 1.02, 1.48, 1.67; once 4.36 | 1.02, 1.10, 1.16 |
 
 The last two rows: 60,000 SYN/s, a timeout of 6 s, `overload_queue_length=1`, and 70% of all records from the flood. The card is
 reweighted after 4 s, another is killed after 14 s, and it is killed itself after 22 s. Those two causes showed only in that run, after

@@ -21,6 +21,7 @@ from random_flows import (
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
 from synthetic_packets import RST, pack_capture
+from test_devices import ESTABLISHED_RULE, load_rules
 
 requires_kernel = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/net/tun"),
@@ -117,6 +118,21 @@ def test_random_flows_get_the_kernel_verdicts(conformance_directory, start_clust
             max_count = len(packets) // 200 if generator is generate_lossy_tcp else 0
             assert len(differences) <= max_count, (generator.__name__, policy.name, differences)
         cluster.run("down")
+
+
+@requires_kernel
+def test_device_rules_get_the_kernel_verdicts(cluster, run_kernel):
+    """The kernel routes both directions from ingress0 to sink0."""
+    policy = load_rules(
+        cluster, 'iifname "sink0" drop', 'iifname "ingress*" ip6 saddr 2001:db8:1::1 drop',
+        ESTABLISHED_RULE, "ct state invalid drop", 'iifgroup 0 oifname "sink0" th dport 443 accept',
+    )
+    disable_expiry(cluster)
+    packets = list(chain(*generate_flows(Random(1), [generate_tcp_flags] * 200)))
+    kernel_output = run_kernel(packets, policy)[0]
+    devices = "--iifname=ingress0", "--iifgroup=0", "--oifname=sink0"
+    assert not find_differences(kernel_output, replay_packets(cluster, packets, *devices))
+    assert find_differences(kernel_output, replay_packets(cluster, packets, "--zone=1"))
 
 
 def move_every_record(cluster):

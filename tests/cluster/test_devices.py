@@ -27,6 +27,7 @@ def load_rules(cluster, *rules):
         "table inet firewall {", "chain forward {",
         "type filter hook forward priority 0; policy drop;", *rules, "}", "}", ""]))
     cluster.run("policy", "load", path)
+    return path
 
 
 def kill_card(cluster, card_id):
