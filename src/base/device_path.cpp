@@ -12,6 +12,9 @@ Device make_device(std::string_view name, std::uint32_t group) {
     throw std::invalid_argument(
         fmt::format("device name '{}' exceeds {} bytes", name, kMaxDeviceNameLength));
   }
+  if (name.find('\0') != std::string_view::npos) {
+    throw std::invalid_argument("a device name must not contain a null character");
+  }
   if (group > kMaxDeviceGroup && group != kNoDeviceGroup) {
     throw std::invalid_argument(fmt::format("device group={} exceeds {}", group, kMaxDeviceGroup));
   }

@@ -60,7 +60,7 @@ bool ClusterConnection::run_check(TimePoint now) {
   return false;
 }
 
-bool ClusterConnection::replace_client() {
+void ClusterConnection::replace_client() {
   try {
     Credentials credentials = load_credentials();
     Client client(directory_, options_);
@@ -68,12 +68,10 @@ bool ClusterConnection::replace_client() {
     client_ = std::move(client);
     credentials_ = std::move(credentials);
     has_answer_ = true;
-    return true;
   } catch (const std::runtime_error& error) {
     set_outage_reason(error.what());
     // Frames that need no verdict are forwarded between the attempts.
     next_check_time_ = Clock::now() + kReconnectTimeout;
-    return false;
   }
 }
 

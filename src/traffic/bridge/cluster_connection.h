@@ -35,8 +35,8 @@ class ClusterConnection {
   /// call replace_client().
   bool check_cluster(TimePoint now) { return now >= next_check_time_ && run_check(now); }
 
-  /// Blocks for up to a few seconds. Returns false, and keeps the client, if the new one fails.
-  bool replace_client();
+  /// Blocks for up to a few seconds. Keeps the client if the new one fails.
+  void replace_client();
 
   /// Returns an empty string while the cluster answers.
   std::string get_outage_reason() const;
