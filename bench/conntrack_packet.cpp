@@ -22,7 +22,7 @@ template <typename Address>
 void measure_make_requests(benchmark::State& state) {
   const FlowHasher hasher(HashKey{1});
   std::vector<Descriptor<Address>> descriptors(static_cast<std::size_t>(state.range(0)));
-  std::vector<Request<Address>> requests(descriptors.size());
+  std::vector<StoredRequest<Address>> requests(descriptors.size());
   for ([[maybe_unused]] auto iteration : state) {
     hasher.make_requests<Address>(descriptors, requests.data());
     benchmark::ClobberMemory();
@@ -61,7 +61,7 @@ void measure_decide_packet(benchmark::State& state) {
                                        {kData, false}}) {
     const auto flags = static_cast<std::uint8_t>(
         static_cast<int>(kind) | (is_reply ? FlowKey<Ipv4Address>::kReversedFlag : 0));
-    requests.push_back({{{100, 64, 0, 1}, {203, 0, 113, 1}, 40000, 443, 0, 6, flags}, 1, 0});
+    requests.push_back({{{100, 64, 0, 1}, {203, 0, 113, 1}, 40000, 443, 0, 6, flags}, {}, 1});
   }
   std::array<RecordValue, 256> values{};
   std::array<std::size_t, 256> step_indexes{};

@@ -44,7 +44,8 @@ std::vector<Descriptor<Address>> make_packets(Pattern pattern, const Address& su
       packet.source_port = random();
       packet.destination_port = random() | 1024U;
     }
-    if (pattern != kColliding || (other_hasher.make_request(packet).hash & kCollidingBits) == 0) {
+    if (pattern != kColliding ||
+        (other_hasher.make_request(packet).id.get_hash() & kCollidingBits) == 0) {
       packets.push_back(packet);
     }
   }

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include <fmt/core.h>
@@ -15,6 +16,7 @@
 #include "client/client_core.h"
 #include "interface/client_sessions.h"
 #include "steering/packet_router.h"
+#include "support/request_decoder.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/worker.h"
 #include "transport/duty_cycle.h"
@@ -76,19 +78,14 @@ class ServiceCards {
     ByteReader reader(message.bytes);
     const RequestsHeader& header = *reader.read_value<RequestsHeader>();
     verdicts_.clear();
-    const auto decide_requests = [&](auto requests) {
-      for (const auto& request : requests) {
-        const auto port = request.is_reversed() ? request.key.low_port : request.key.high_port;
-        const bool is_first = port == 443 && request.sequence == 0;
+    if (is_opening) {
+      for (const Lookup& request : decode_requests(header, reader)) {
+        const bool is_first = known_ids_.insert(request.id->words).second;
         verdicts_.push_back(is_first ? make_verdict(Action::kAccept, Reason::kNew)
                                      : kEstablishedVerdict);
       }
-    };
-    if (is_opening) {
-      decide_requests(reader.read_array<Ipv6Request>(header.ipv6_count));
-      decide_requests(reader.read_array<Ipv4Request>(header.ipv4_count));
     }
-    verdicts_.resize(header.ipv6_count + header.ipv4_count, kEstablishedVerdict);
+    verdicts_.resize(header.count, kEstablishedVerdict);
     const RepliesHeader reply{
         {MessageType::kReplies}, header.batch_id, static_cast<std::uint16_t>(verdicts_.size())};
     transport.send_message(message.sender, Channel::kData,
@@ -98,6 +95,7 @@ class ServiceCards {
   std::size_t cycle_count_ = 0;
   TimePoint now_;
   std::vector<Verdict> verdicts_;
+  std::set<decltype(FlowId::words)> known_ids_;
 };
 
 /// An InterfaceCard without its MemberAgent.

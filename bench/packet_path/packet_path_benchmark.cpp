@@ -131,7 +131,7 @@ class PacketPath {
 
   void answer_requests(const InboundMessage& message) {
     const RequestsHeader& request = *ByteReader(message.bytes).read_value<RequestsHeader>();
-    std::vector<Verdict> verdicts(request.ipv6_count + request.ipv4_count, kAccept);
+    std::vector<Verdict> verdicts(request.count, kAccept);
     std::vector<DeferredReply> deferred_replies;
     for (std::size_t index = 0; index < verdicts.size(); ++index) {
       if (random_() % 100 < deferred_percent_) {

@@ -21,9 +21,18 @@ namespace flowring {
 
 inline constexpr std::size_t kTracePrefetchDistance = 512;
 
+template <typename Address>
+struct DpdkRequest {
+  FlowKey<Address> key;
+  std::uint32_t sequence;
+  FlowHash hash;
+
+  bool is_reversed() const { return (key.flags & FlowKey<Address>::kReversedFlag) != 0; }
+};
+
 /// Both tables find their requests in the cache, as a card does after receiving them.
 template <typename Address>
-void prefetch_trace(const Request<Address>& current_request) {
+void prefetch_trace(const DpdkRequest<Address>& current_request) {
   prefetch_line(&current_request + kTracePrefetchDistance);
 }
 
@@ -46,7 +55,7 @@ inline int initialize_dpdk(Arena& arena, std::size_t heap_size) {
 template <typename Address>
 class DpdkTable {
  public:
-  DpdkTable(Arena& arena, int socket_id, std::span<const Request<Address>> keys,
+  DpdkTable(Arena& arena, int socket_id, std::span<const DpdkRequest<Address>> keys,
             double capacity_factor)
       : records_(keys.size(), &arena) {
     const std::string name = std::to_string(capacity_factor);
@@ -54,7 +63,8 @@ class DpdkTable {
     parameters.name = name.c_str();
     parameters.entries =
         static_cast<std::uint32_t>(capacity_factor * static_cast<double>(keys.size()));
-    parameters.key_len = sizeof(Address) == 4 ? sizeof(FlowKey<Address>) : sizeof(Request<Address>);
+    parameters.key_len =
+        sizeof(Address) == 4 ? sizeof(FlowKey<Address>) : sizeof(DpdkRequest<Address>);
     parameters.socket_id = socket_id;
     table_ = rte_hash_create(&parameters);
     FLOWRING_CHECK(table_ != nullptr);
@@ -74,12 +84,18 @@ class DpdkTable {
   DpdkTable& operator=(const DpdkTable&) = delete;
   ~DpdkTable() { rte_hash_free(table_); }
 
+  static void prepare_trace(std::span<DpdkRequest<Address>> trace) {
+    for (DpdkRequest<Address>& request : trace) {
+      request.hash = compute_hash(request.key);
+    }
+  }
+
   static FlowHash compute_hash(const FlowKey<Address>& key) {
     return rte_hash_crc(&key, sizeof key, 0);
   }
 
   /// Returns the number of records updated. The size of `trace` is a multiple of the burst size.
-  std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
+  std::size_t update_records(std::span<const DpdkRequest<Address>> trace, std::uint32_t now_ms) {
     std::array<const void*, kBurstSize> keys;
     std::array<hash_sig_t, kBurstSize> hashes;
     std::array<std::array<void*, kBurstSize>, 2> found{};
@@ -99,7 +115,7 @@ class DpdkTable {
         }
       }
       for (std::size_t index = 0; start != 0 && index < kBurstSize; ++index) {
-        const Request<Address>& request = trace[start - kBurstSize + index];
+        const DpdkRequest<Address>& request = trace[start - kBurstSize + index];
         prefetch_trace(request);
         update_steady_record(*static_cast<RecordValue*>(found[1 - parity][index]),
                              request.is_reversed(), request.sequence, now_ms);

@@ -24,53 +24,76 @@ constexpr std::size_t kBatchSize = 512;
 constexpr std::uint32_t kTableCount = 2048;
 
 template <typename Address>
-using Requests = std::pmr::vector<Request<Address>>;
+using Requests = std::pmr::vector<DpdkRequest<Address>>;
 
 template <typename Address>
 class FlowringTable {
  public:
   /// `occupancy` is the number of records over the card's record limit.
-  FlowringTable(std::span<const Request<Address>> keys, double occupancy)
+  FlowringTable(std::span<const DpdkRequest<Address>> keys, double occupancy)
       : context_(&arena_, HashKey{7},
                  static_cast<std::uint64_t>(static_cast<double>(keys.size()) / occupancy)) {
     tables_.reserve(kTableCount);
     while (tables_.size() < kTableCount) {
-      tables_.emplace_back(context_);
+      tables_.emplace_back(context_, kIsIpv6<Address>);
     }
-    for (const Request<Address>& request : keys) {
+    for (const DpdkRequest<Address>& request : keys) {
       context_.update_plan(kTableCount);
-      const FlowHash hash = compute_hash(request.key);
-      RecordTable<Address>& table = tables_[get_partition(hash, kTableCount)];
-      table.insert_entry(table.get_view().find_slot(request.key, hash),
-                         {request.key, {{}, 0, RecordState::kReplied, 0, 0, 0}}, hash);
+      const StoredRequest<Address> stored = make_stored_request(request);
+      const KeyRemainder* remainder = nullptr;
+      if constexpr (kIsIpv6<Address>) {
+        remainder = &stored.remainder;
+      }
+      RecordTable& table = tables_[get_partition(stored.id.get_hash(), kTableCount)];
+      table.insert_entry(table.get_view().find_slot(stored.id), stored.id, remainder,
+                         {{}, 0, RecordState::kReplied, 0, 0, 0});
     }
-    for (const RecordTable<Address>& table : tables_) {
-      views_.push_back(table.get_view());
+    for (const RecordTable& table : tables_) {
+      views_.insert(views_.end(), 2, table.get_view());
     }
   }
 
-  FlowHash compute_hash(const FlowKey<Address>& key) const {
-    return context_.get_hasher().compute_hash(key);
+  /// Encodes the messages that a router would send.
+  void prepare_trace(std::span<const DpdkRequest<Address>> trace) {
+    messages_.resize(trace.size() * kMaxRequestSize);
+    std::byte* end = messages_.data();
+    for (; !trace.empty(); trace = trace.subspan(kMessageRequestCount)) {
+      std::array<StoredRequest<Address>, kMessageRequestCount> requests;
+      for (std::size_t index = 0; index < requests.size(); ++index) {
+        requests[index] = make_stored_request(trace[index]);
+        requests[index].needs_remainder = 0;  // Keeps the next message aligned.
+      }
+      const auto get_request = [&](std::size_t index) {
+        return std::pair<const ShortRequest*, bool>(&requests[index], kIsIpv6<Address>);
+      };
+      end = write_request_columns(requests.size(), get_request, false, end);
+    }
   }
   double get_bytes_per_record() const {
     return static_cast<double>(arena_.get_used_size()) /
            static_cast<double>(context_.get_entry_count());
   }
 
-  std::size_t update_records(std::span<const Request<Address>> trace, std::uint32_t now_ms) {
-    const auto update_record = [now_ms](const Lookup<Address>& lookup) {
-      prefetch_trace(*lookup.request);
-      RecordValue& value = lookup.slot->value;
-      if (!value.is_live()) {
-        return false;
-      }
-      update_steady_record(value, lookup.request->is_reversed(), lookup.request->sequence, now_ms);
-      return true;
+  std::size_t update_records(std::span<const DpdkRequest<Address>> trace, std::uint32_t now_ms) {
+    const auto make_visitor = [now_ms](const std::byte* next_messages) {
+      return [=](const Lookup& lookup) {
+        prefetch_line(next_messages + lookup.tag * kRequestSize);
+        RecordValue& value = lookup.slot->value;
+        if (!value.is_live()) {
+          return false;
+        }
+        update_steady_record(value, lookup.is_reversed(), lookup.sequence, now_ms);
+        return true;
+      };
     };
+    ByteReader reader(messages_);
     std::size_t hit_count = 0;
     for (std::size_t start = 0; start < trace.size(); start += kBatchSize) {
-      batch_.add_requests(trace.subspan(start, kBatchSize), views_, 0);
-      run_lookups(update_record, batch_);
+      for (std::uint32_t tag = 0; tag < kBatchSize; tag += kMessageRequestCount) {
+        batch_.add_requests(read_request_columns(reader, kMessageRequestCount).value(), views_,
+                            tag);
+      }
+      batch_.run_lookups(make_visitor(reader.get_remaining_bytes().data()));
       hit_count += kBatchSize - batch_.get_lookups().size();
       batch_.clear();
     }
@@ -78,19 +101,29 @@ class FlowringTable {
   }
 
  private:
+  static constexpr std::size_t kMessageRequestCount = kBatchSize / 2;
+  static constexpr std::size_t kRequestSize = 21;
+
+  StoredRequest<Address> make_stored_request(const DpdkRequest<Address>& request) const {
+    const auto descriptor = std::bit_cast<Descriptor<Address>>(request);
+    StoredRequest<Address> stored;
+    context_.get_hasher().template make_requests<Address>({&descriptor, 1}, &stored);
+    return stored;
+  }
+
   Arena arena_{std::size_t{16} << 30U};
+  Arena message_arena_{std::size_t{1} << 30U};
+  std::pmr::vector<std::byte> messages_{&message_arena_};
   TableContext context_;
-  std::vector<RecordTable<Address>> tables_;
-  std::vector<TableView<Address>> views_;
-  LookupBatch<Address> batch_;
+  std::vector<RecordTable> tables_;
+  std::vector<TableView> views_;
+  LookupBatch batch_;
 };
 
 /// Returns millions of lookups per second. Hashing is not timed: the interface card does it.
 template <typename Table, typename Address>
 double measure_rate(Table& table, Requests<Address>& trace) {
-  for (Request<Address>& request : trace) {
-    request.hash = table.compute_hash(request.key);
-  }
+  table.prepare_trace(trace);
   const TimePoint start_time = Clock::now();
   FLOWRING_CHECK(table.update_records(trace, to_tick_ms(start_time)) == trace.size());
   return static_cast<double>(trace.size()) / to_seconds(Clock::now() - start_time) / 1e6;
@@ -109,11 +142,12 @@ template <typename Address>
 double compare_tables(Arena& arena, int socket_id, std::size_t record_count) {
   std::mt19937_64 random(std::random_device{}());
   Requests<Address> keys(record_count, &arena);
-  for (Request<Address>& request : keys) {
+  for (DpdkRequest<Address>& request : keys) {
     std::array<std::uint64_t, sizeof request.key / sizeof(std::uint64_t)> words;
     std::generate(words.begin(), words.end(), std::ref(random));
     request.key = std::bit_cast<FlowKey<Address>>(words);
     request.key.flags = 0;
+    request.sequence = 1;
   }
   Requests<Address> trace(&arena);
   trace.reserve(kTraceLength + kTracePrefetchDistance);

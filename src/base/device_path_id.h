@@ -7,7 +7,7 @@ namespace flowring {
 /// The index of a DevicePath in the cluster's list. 0 is the path of a client that names no device.
 using DevicePathId = std::uint16_t;
 
-/// Limited by the bits that Entry has for an id.
-inline constexpr DevicePathId kMaxDevicePathId = 31;
+/// Limited by the bits that RecordTable has for an id.
+inline constexpr DevicePathId kMaxDevicePathId = 127;
 
 }  // namespace flowring

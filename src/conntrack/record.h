@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 
 #include "base/device_path_id.h"
@@ -31,6 +30,9 @@ enum class RecordState : std::uint8_t {
   kSctpAssured = 24,
 };
 
+constexpr bool is_tcp_state(RecordState state) {
+  return state >= RecordState::kSynSent && state <= RecordState::kClosed;
+}
 constexpr bool is_sctp_state(RecordState state) { return state >= RecordState::kSctpUnassured; }
 constexpr bool is_sctp_assured(RecordState state) { return state >= RecordState::kSctpAssured; }
 
@@ -101,20 +103,10 @@ struct Entry {
   FlowKey<Address> key;
   RecordValue value;
 
-  /// Returns the devices of the connection's first packet. Replicated.
-  DevicePathId get_device_path_id() const {
-    return std::rotl(key.flags, kDevicePathRotation) & kMaxDevicePathId;
-  }
-  void set_device_path_id(DevicePathId id) {
-    const auto difference = static_cast<std::uint8_t>(id ^ get_device_path_id());
-    key.flags ^= std::rotr(difference, kDevicePathRotation);
-  }
-
- private:
-  /// The id is in bits 6, 7 and 0 to 2 of the key's `flags`, which only a packet uses otherwise.
-  static constexpr int kDevicePathRotation = 2;
+  /// The devices of the connection's first packet. Replicated.
+  DevicePathId device_path_id = 0;
 };
 
-static_assert(sizeof(Entry<Ipv4Address>) == 32 && sizeof(Entry<Ipv6Address>) == 56);
+static_assert(sizeof(RecordValue) == 16);
 
 }  // namespace flowring

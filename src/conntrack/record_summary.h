@@ -79,7 +79,8 @@ bool is_assured(const RecordSummary& replied_record) {
 /// `entry` must be a connection. Leaves `timeout_s` and `event` zero.
 template <typename Address>
 RecordSummary summarize_record(const Entry<Address>& entry) {
-  const auto& [key, value] = entry;
+  const FlowKey<Address>& key = entry.key;
+  const RecordValue& value = entry.value;
   const std::array addresses = {&key.low_address, &key.high_address};
   const std::array ports = {key.low_port, key.high_port};
   const auto source_index = static_cast<std::size_t>(value.is_origin_reversed());

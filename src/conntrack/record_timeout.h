@@ -10,8 +10,6 @@
 
 namespace flowring {
 
-inline constexpr std::uint16_t kDnsPort = 53;
-
 /// Returns the idle timeout of a live record.
 template <typename Address>
 inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,

@@ -432,7 +432,7 @@ template <typename Address>
 
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules) {
-  return revalidate_value(entry.key, entry.value, entry.get_device_path_id(), rules);
+  return revalidate_value(entry.key, entry.value, entry.device_path_id, rules);
 }
 
 bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
@@ -444,7 +444,7 @@ bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
 
 template <typename Address>
 std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRules& rules) {
-  const DevicePath& path = rules.get_device_path(entry.get_device_path_id());
+  const DevicePath& path = rules.get_device_path(entry.device_path_id);
   return rules.policy->evaluate(make_opening_query(entry.key, entry.value, path)).rule_index;
 }
 

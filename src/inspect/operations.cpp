@@ -56,7 +56,7 @@ TraceResult trace_steps(const std::filesystem::path& directory, PacketSteps<Addr
                         const DevicePath& device_path) {
   ReaderEndpoint endpoint(directory);
   const Request<Address> packet = endpoint.hasher.make_request(steps.get_descriptor());
-  ScanRequest request{.range = get_position_range(packet.hash),
+  ScanRequest request{.range = get_position_range(packet.id.get_hash()),
                       .trace = {.device_path = device_path}};
   request.header.flags = ScanRequest::kTraceFlag;
   if constexpr (std::is_same_v<Address, Ipv6Address>) {
@@ -96,9 +96,10 @@ std::uint64_t list_records(const Query& query) {
 
 std::uint64_t show_record_details(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
-  const FlowHash hash = visit_descriptor(
-      query.filter.value, PacketKind::kData,
-      [&](const auto& descriptor) { return endpoint.hasher.make_request(descriptor).hash; });
+  const FlowHash hash =
+      visit_descriptor(query.filter.value, PacketKind::kData, [&](const auto& descriptor) {
+        return endpoint.hasher.make_request(descriptor).id.get_hash();
+      });
   ScanRequest request{.range = get_position_range(hash), .filter = query.filter};
   request.header.flags = ScanRequest::kDetailsFlag;
   RecordFormatter formatter(query.format);

@@ -1,273 +1,127 @@
 #include "packet/flow_hasher.h"
 
-#include <cpuid.h>
+#include <bit>
 
-#include <utility>
-
-#include "base/prefetch.h"
-
-// GCC 12 warns about the deliberately undefined operands inside its own AVX-512 intrinsics.
-#pragma GCC diagnostic ignored "-Wuninitialized"
-#ifndef __clang__
-#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
-#endif
-
-#define FLOWRING_AVX512_AES \
-  __attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,vaes,vpclmulqdq")))
+#include "packet/ip_protocol.h"
+#include "packet/key_layout.h"
 
 namespace flowring {
 namespace {
 
-/// The descriptors that one 512-bit vector processes, one in each 128-bit lane.
-constexpr std::size_t kLaneCount = 4;
-/// Descriptors usually come from another core, and the next batch follows them in memory.
-constexpr std::size_t kPrefetchDistance = 64 * sizeof(Ipv6Descriptor);
+using namespace key_layout;
 
-template <int RoundConstant>
-__m128i expand_round_key(__m128i key) {
-  const __m128i mixed = _mm_shuffle_epi32(_mm_aeskeygenassist_si128(key, RoundConstant), 0xFF);
-  key ^= _mm_slli_si128(key, 4);
-  key ^= _mm_slli_si128(key, 8);
-  return key ^ mixed;
+template <typename Value>
+Value load_value(const void* object, std::size_t offset = 0) {
+  Value value;
+  std::memcpy(&value, static_cast<const char*>(object) + offset, sizeof value);
+  return value;
 }
 
-template <int... RoundConstants>
-void expand_key(__m128i key, __m128i* round_keys) {
-  *round_keys = key;
-  ((*++round_keys = key = expand_round_key<RoundConstants>(key)), ...);
+__m128i derive_secret(const HashKey& key, std::uint64_t ip_version) {
+  return Aes128(load_value<__m128i>(key.data())).encrypt_block(make_block(ip_version, 0));
 }
 
-__m128i derive_secret(const HashKey& key, std::uint64_t ip_version, std::uint64_t index) {
-  const Aes128 cipher(_mm_loadu_si128(reinterpret_cast<const __m128i*>(key.data())));
-  return cipher.encrypt_block(FlowHasher::make_block(ip_version, index));
-}
-
-bool has_avx512_aes() {
-  // CPUID traps in a virtual machine, so it runs once.
-  static const bool is_supported = [] {
-    unsigned eax = 0;
-    unsigned ebx = 0;
-    unsigned ecx = 0;
-    unsigned edx = 0;
-    __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx);
-    return (ecx & bit_VAES) != 0 && (ecx & bit_VPCLMULQDQ) != 0 &&
-           __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
-           __builtin_cpu_supports("avx512vl");
-  }();
-  return is_supported;
-}
-
-FLOWRING_AVX512_AES inline __m512i broadcast_block(__m128i block) {
-  return _mm512_broadcast_i32x4(block);
-}
-
-FLOWRING_AVX512_AES inline __m512i broadcast_words(std::uint64_t low_word,
-                                                   std::uint64_t high_word) {
-  return broadcast_block(FlowHasher::make_block(low_word, high_word));
-}
-
-/// Aes128 on four blocks at once. The round keys stay in registers for a whole batch.
-class WideAes128 {
- public:
-  FLOWRING_AVX512_AES explicit WideAes128(const Aes128& cipher) {
-#pragma GCC unroll 11
-    for (int round = 0; round <= Aes128::kRoundCount; ++round) {
-      round_keys_[round] = broadcast_block(cipher.get_round_key(round));
-    }
-  }
-
-  /// Encrypts in place, interleaving the rounds of all `vectors`.
-  template <typename... Vectors>
-  FLOWRING_AVX512_AES void encrypt_blocks(Vectors&... vectors) const {
-    ((vectors ^= round_keys_[0]), ...);
-#pragma GCC unroll 9
-    for (int round = 1; round < Aes128::kRoundCount; ++round) {
-      (apply_round(vectors, round), ...);
-    }
-    ((vectors = _mm512_aesenclast_epi128(vectors, round_keys_[Aes128::kRoundCount])), ...);
-  }
-
- private:
-  FLOWRING_AVX512_AES void apply_round(__m512i& blocks, int round) const {
-    blocks = _mm512_aesenc_epi128(blocks, round_keys_[round]);
-    asm volatile("" : "+v"(blocks));  // Keeps the compiler from undoing the interleaving.
-  }
-
-  __m512i round_keys_[Aes128::kRoundCount + 1];
+/// The input of CBC-MAC. IPv4 has only the first block.
+struct KeyBlocks {
+  __m128i first;
+  __m128i second;
+  __m128i third;
 };
 
-/// The secrets of one address family, in every lane. Only IPv6 uses the last two.
-struct WideSecrets {
-  WideAes128 cipher;
-  __m512i low_secret;
-  __m512i high_secret;
-};
-
-FLOWRING_AVX512_AES inline void make_four_requests(const WideSecrets& secrets,
-                                                   const Ipv4Descriptor* input,
-                                                   Ipv4Request* output) {
-  // The 96 input bytes are 12 words. The tuples are words 0-1, 3-4, 6-7 and 9-10.
-  const __m512i front = _mm512_loadu_si512(input);
-  const __m512i back =
-      _mm512_zextsi256_si512(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(input) + 2));
-  const __m512i reversed_bit = broadcast_words(0, FlowHasher::kTailReversedBit);
-  const __m512i tuples = _mm512_andnot_si512(
-      reversed_bit,
-      _mm512_permutex2var_epi64(front, _mm512_setr_epi64(0, 1, 3, 4, 6, 7, 9, 10), back));
-
-  const __mmask8 is_reversed = _mm512_cmpgt_epi64_mask(
-      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_source_shuffle())),
-      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_destination_shuffle())));
-  const __m512i swapped =
-      _mm512_shuffle_epi8(tuples, broadcast_block(FlowHasher::get_swap_shuffle()));
-  const __m512i keys = _mm512_mask_or_epi64(tuples, is_reversed, swapped, reversed_bit);
-  __m512i hashes = keys & broadcast_words(UINT64_MAX, FlowHasher::kTailKeyMask);
-  secrets.cipher.encrypt_blocks(hashes);
-
-  // Indexes from 16 select hashes. The blends keep each descriptor's `sequence`.
-  const __m512i front_indexes =
-      _mm512_setr_epi32(0, 1, 2, 3, 0, 16, 4, 5, 6, 7, 0, 20, 8, 9, 10, 11);
-  const __m512i back_indexes =
-      _mm512_setr_epi32(0, 24, 12, 13, 14, 15, 0, 28, 0, 0, 0, 0, 0, 0, 0, 0);
-  _mm512_storeu_si512(output,
-                      _mm512_mask_blend_epi32(
-                          0x0410, _mm512_permutex2var_epi32(keys, front_indexes, hashes), front));
-  _mm256_storeu_si256(reinterpret_cast<__m256i*>(output) + 2,
-                      _mm512_castsi512_si256(_mm512_mask_blend_epi32(
-                          0x0041, _mm512_permutex2var_epi32(keys, back_indexes, hashes), back)));
+/// Fills all of `request` but its id.
+KeyBlocks order_endpoints(const Ipv4Descriptor& descriptor, StoredRequest<Ipv4Address>& request) {
+  const __m128i reversed_bit = make_block(0, kTailReversedBit);
+  const __m128i tuple = _mm_andnot_si128(reversed_bit, load_value<__m128i>(&descriptor));
+  const __m128i is_reversed = _mm_cmpgt_epi64(_mm_shuffle_epi8(tuple, get_source_shuffle()),
+                                              _mm_shuffle_epi8(tuple, get_destination_shuffle()));
+  const __m128i swapped = _mm_shuffle_epi8(tuple, get_swap_shuffle()) | reversed_bit;
+  const __m128i ordered = _mm_blendv_epi8(tuple, swapped, is_reversed);
+  request.sequence = descriptor.sequence;
+  request.flags = _mm_extract_epi8(ordered, 15);
+  request.reserved = request.needs_remainder = 0;
+  return {ordered & make_block(UINT64_MAX, kTailKeyMask), __m128i{}, __m128i{}};
 }
 
-/// Returns four of the 12 blocks of three vectors.
-template <int A, int B, int C, int D>
-FLOWRING_AVX512_AES inline __m512i select_blocks(__m512i first, __m512i second, __m512i third) {
-  constexpr __mmask8 kThirdMask = A / 8 * 0x03 | B / 8 * 0x0C | C / 8 * 0x30 | D / 8 * 0xC0;
-  const __m512i indexes = _mm512_setr_epi64(2L * A, 2L * A + 1, 2L * B, 2L * B + 1, 2L * C,
-                                            2L * C + 1, 2L * D, 2L * D + 1);
-  return _mm512_mask_permutexvar_epi64(_mm512_permutex2var_epi64(first, indexes, second),
-                                       kThirdMask, indexes, third);
+KeyBlocks order_endpoints(const Ipv6Descriptor& descriptor, StoredRequest<Ipv6Address>& request) {
+  // Bit i of a mask is set if that address has the greater or equal byte i, so comparing the
+  // masks compares the addresses at their last differing byte.
+  const auto source = load_value<__m128i>(&descriptor);
+  const auto destination = load_value<__m128i>(&descriptor, 16);
+  const __m128i maximum = _mm_max_epu8(source, destination);
+  const auto compute_rank = [&](__m128i address, std::uint16_t port) {
+    return static_cast<std::uint32_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(address, maximum))) << 16U |
+           port;
+  };
+  const auto is_reversed =
+      static_cast<std::uint64_t>(compute_rank(source, descriptor.source_port) >
+                                 compute_rank(destination, descriptor.destination_port));
+
+  const auto low_address = load_value<__m128i>(&descriptor, 16 * is_reversed);
+  const auto high_address = load_value<__m128i>(&descriptor, 16 - 16 * is_reversed);
+  auto tail = load_value<std::uint64_t>(&descriptor, 32);
+  const std::uint32_t ports =
+      std::rotl(static_cast<std::uint32_t>(tail), static_cast<int>(16 * is_reversed));
+  tail = (tail & ~(kTailReversedBit | UINT32_MAX)) | is_reversed * kTailReversedBit | ports;
+  request.sequence = descriptor.sequence;
+  request.flags = tail >> 56U;
+  request.reserved = 0;
+  request.needs_remainder = static_cast<std::uint16_t>(descriptor.source_port == kDnsPort ||
+                                                       descriptor.destination_port == kDnsPort);
+  _mm_storeu_si64(&request.remainder.high_address_prefix, high_address);
+  std::memcpy(&request.remainder.low_address, &low_address, sizeof low_address);
+  return {low_address, _mm_move_epi64(high_address),
+          _mm_insert_epi64(high_address, tail & kTailKeyMask, 0)};
 }
 
-/// Returns two set bits for each lane whose source endpoint is greater than its destination.
-FLOWRING_AVX512_AES inline __mmask8 compare_endpoints(__m512i sources, __m512i destinations,
-                                                      __m512i tails) {
-  const __m512i port_mask = broadcast_words(UINT16_MAX, 0);
-  const unsigned is_port_greater =
-      _mm512_cmpgt_epu64_mask(tails & port_mask, _mm512_srli_epi64(tails, 16) & port_mask);
-  const unsigned is_greater = _mm512_cmpgt_epu64_mask(sources, destinations);
-  const unsigned is_equal = _mm512_cmpeq_epu64_mask(sources, destinations);
-  const unsigned low_result = is_greater | (is_equal & is_port_greater);
-  const unsigned result = (is_greater >> 1U | (is_equal >> 1U & low_result)) & 0x55U;
-  return static_cast<__mmask8>(result * 3);
-}
-
-/// Four IPv6 requests, with one block of each in every vector.
-struct Ipv6Group {
-  __m512i lows;
-  __m512i highs;
-  __m512i tails;
-  __m512i hashes;
-};
-
-FLOWRING_AVX512_AES inline __m512i multiply_halves(__m512i blocks) {
-  return _mm512_clmulepi64_epi128(blocks, blocks, 1);
-}
-
-/// Orders the endpoints, and sets `hashes` to the blocks that are to be encrypted.
-FLOWRING_AVX512_AES inline Ipv6Group load_group(const WideSecrets& secrets,
-                                                const Ipv6Descriptor* input) {
-  const auto* input_vectors = reinterpret_cast<const __m512i*>(input);
-  const __m512i first = _mm512_loadu_si512(input_vectors);
-  const __m512i second = _mm512_loadu_si512(input_vectors + 1);
-  const __m512i third = _mm512_loadu_si512(input_vectors + 2);
-  const __m512i reversed_bit = broadcast_words(FlowHasher::kTailReversedBit, 0);
-  const __m512i sources = select_blocks<0, 3, 6, 9>(first, second, third);
-  const __m512i destinations = select_blocks<1, 4, 7, 10>(first, second, third);
-  __m512i tails =
-      _mm512_andnot_si512(reversed_bit, select_blocks<2, 5, 8, 11>(first, second, third));
-
-  const __mmask8 is_reversed = compare_endpoints(sources, destinations, tails);
-  const __m512i lows = _mm512_mask_blend_epi64(is_reversed, sources, destinations);
-  const __m512i highs = _mm512_mask_blend_epi64(is_reversed, destinations, sources);
-  const __m512i swapped_tails = _mm512_rolv_epi32(tails, broadcast_words(16, 0));
-  tails = _mm512_mask_or_epi64(tails, is_reversed, swapped_tails, reversed_bit);
-  return {lows, highs, tails,
-          multiply_halves(lows ^ secrets.low_secret) ^
-              multiply_halves(highs ^ secrets.high_secret) ^
-              (tails & broadcast_words(FlowHasher::kTailKeyMask, 0))};
-}
-
-FLOWRING_AVX512_AES inline void store_requests(const Ipv6Group& group, Ipv6Request* output) {
-  const __m512i tails = _mm512_mask_shuffle_epi32(group.tails, 0x8888, group.hashes, _MM_PERM_AAAA);
-  auto* vectors = reinterpret_cast<__m512i*>(output);
-  _mm512_storeu_si512(vectors, select_blocks<0, 4, 8, 1>(group.lows, group.highs, tails));
-  _mm512_storeu_si512(vectors + 1, select_blocks<5, 9, 2, 6>(group.lows, group.highs, tails));
-  _mm512_storeu_si512(vectors + 2, select_blocks<10, 3, 7, 11>(group.lows, group.highs, tails));
-}
-
-/// The rounds of one group depend on each other, so only several groups fill the AES units.
-template <std::size_t... Indexes>
-FLOWRING_AVX512_AES inline void make_ipv6_groups(const WideSecrets& secrets,
-                                                 const Ipv6Descriptor* input, Ipv6Request* output) {
-  std::array groups{load_group(secrets, input + Indexes * kLaneCount)...};
-  secrets.cipher.encrypt_blocks(groups[Indexes].hashes...);
-  (store_requests(groups[Indexes], output + Indexes * kLaneCount), ...);
-}
-
-FLOWRING_AVX512_AES inline void make_four_requests(const WideSecrets& secrets,
-                                                   const Ipv6Descriptor* input,
-                                                   Ipv6Request* output) {
-  make_ipv6_groups<0>(secrets, input, output);
-}
-
-/// Converts whole groups of kLaneCount descriptors. Returns the number converted.
-template <typename Address>
-[[gnu::flatten]] FLOWRING_AVX512_AES std::size_t make_wide_requests(
-    const Aes128& cipher, __m128i low_secret, __m128i high_secret,
-    std::span<const Descriptor<Address>> descriptors, Request<Address>* output) {
-  const WideSecrets secrets{WideAes128(cipher), broadcast_block(low_secret),
-                            broadcast_block(high_secret)};
-  std::size_t index = 0;
-  if constexpr (std::is_same_v<Address, Ipv6Address>) {
-    for (; index + 4 * kLaneCount <= descriptors.size(); index += 4 * kLaneCount) {
-      prefetch_bytes(reinterpret_cast<const std::byte*>(&descriptors[index]) + kPrefetchDistance,
-                     4 * kLaneCount * sizeof(Ipv6Descriptor));
-      make_ipv6_groups<0, 1, 2, 3>(secrets, &descriptors[index], output + index);
-    }
+/// The rounds of one key depend on each other, so only several keys fill the AES units.
+template <std::size_t... Indexes, typename Address>
+[[gnu::flatten]] void convert_descriptors(const Aes128& cipher, const Descriptor<Address>* input,
+                                          StoredRequest<Address>* output) {
+  std::array keys{order_endpoints(input[Indexes], output[Indexes])...};
+  cipher.encrypt_blocks(keys[Indexes].first...);
+  if constexpr (kIsIpv6<Address>) {
+    cipher.encrypt_blocks((keys[Indexes].first ^= keys[Indexes].second)...);
+    cipher.encrypt_blocks((keys[Indexes].first ^= keys[Indexes].third)...);
   }
-  for (; index + kLaneCount <= descriptors.size(); index += kLaneCount) {
-    make_four_requests(secrets, &descriptors[index], output + index);
-  }
-  return index;
+  (std::memcpy(&output[Indexes].id, &keys[Indexes].first, sizeof(FlowId)), ...);
 }
 
 }  // namespace
 
-Aes128::Aes128(__m128i key) {
-  expand_key<0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1B, 0x36>(key, round_keys_);
-}
-
 FlowHasher::FlowHasher(const HashKey& key)
-    : ipv4_cipher_(derive_secret(key, 4, 0)),
-      ipv6_cipher_(derive_secret(key, 6, 0)),
-      low_secret_(derive_secret(key, 6, 1)),
-      high_secret_(derive_secret(key, 6, 2)),
-      has_avx512_aes_(has_avx512_aes()) {}
+    : ipv4_cipher_(derive_secret(key, 4)), ipv6_cipher_(derive_secret(key, 6)) {}
 
 template <typename Address>
 void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
-                               Request<Address>* output) const {
-  std::size_t index = 0;
-  if (has_avx512_aes_ && descriptors.size() >= kLaneCount) {
-    index = make_wide_requests(sizeof(Address) == 4 ? ipv4_cipher_ : ipv6_cipher_, low_secret_,
-                               high_secret_, descriptors, output);
+                               StoredRequest<Address>* output) const {
+  const Aes128& cipher = kIsIpv6<Address> ? ipv6_cipher_ : ipv4_cipher_;
+  std::size_t index = make_wide_requests(cipher, descriptors, output);
+  for (; index + 4 <= descriptors.size(); index += 4) {
+    convert_descriptors<0, 1, 2, 3>(cipher, &descriptors[index], output + index);
   }
   for (; index < descriptors.size(); ++index) {
-    output[index].hash = make_key(descriptors[index], output[index].key);
-    output[index].sequence = descriptors[index].sequence;
+    convert_descriptors<0>(cipher, &descriptors[index], output + index);
   }
 }
 
-template void FlowHasher::make_requests(std::span<const Ipv4Descriptor>, Ipv4Request*) const;
-template void FlowHasher::make_requests(std::span<const Ipv6Descriptor>, Ipv6Request*) const;
+template <typename Address>
+Request<Address> FlowHasher::make_request(const Descriptor<Address>& descriptor) const {
+  StoredRequest<Address> stored;
+  make_requests<Address>({&descriptor, 1}, &stored);
+  const KeyRemainder* remainder = nullptr;
+  if constexpr (kIsIpv6<Address>) {
+    remainder = &stored.remainder;
+  }
+  Request<Address> request{restore_key<Address>(stored.id, remainder), stored.id, stored.sequence};
+  request.key.flags = stored.flags;
+  return request;
+}
+
+template void FlowHasher::make_requests(std::span<const Ipv4Descriptor>,
+                                        StoredRequest<Ipv4Address>*) const;
+template void FlowHasher::make_requests(std::span<const Ipv6Descriptor>,
+                                        StoredRequest<Ipv6Address>*) const;
+template Ipv4Request FlowHasher::make_request(const Ipv4Descriptor&) const;
+template Ipv6Request FlowHasher::make_request(const Ipv6Descriptor&) const;
 
 }  // namespace flowring

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <cstring>
 
-#include "base/partition.h"
 #include "flowring/descriptor.h"
+#include "packet/flow_id.h"
 
 namespace flowring {
 
@@ -53,12 +53,19 @@ inline bool is_same_flow(const FlowKey<Address>& left, const FlowKey<Address>& r
   }
 }
 
-/// A descriptor after the interface card has ordered its endpoints and hashed it.
+inline KeyRemainder get_remainder(const FlowKey<Ipv6Address>& key) {
+  KeyRemainder remainder{{}, key.low_address};
+  std::memcpy(&remainder.high_address_prefix, &key.high_address,
+              sizeof remainder.high_address_prefix);
+  return remainder;
+}
+
+/// A packet with its whole key, as the tracker decides it.
 template <typename Address>
 struct Request {
   FlowKey<Address> key;
+  FlowId id;
   std::uint32_t sequence;
-  FlowHash hash;
 
   PacketKind get_kind() const {
     return static_cast<PacketKind>(key.flags & FlowKey<Address>::kKindMask);
@@ -70,6 +77,5 @@ struct Request {
 using Ipv4Request = Request<Ipv4Address>;
 using Ipv6Request = Request<Ipv6Address>;
 static_assert(sizeof(FlowKey<Ipv4Address>) == 16 && sizeof(FlowKey<Ipv6Address>) == 40);
-static_assert(sizeof(Ipv4Request) == 24 && sizeof(Ipv6Request) == 48);
 
 }  // namespace flowring

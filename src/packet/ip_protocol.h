@@ -22,3 +22,9 @@ template <typename Address>
 inline constexpr std::uint8_t kIcmpOf = sizeof(Address) == 4 ? kIcmp : kIcmpv6;
 
 }  // namespace flowring::ip_protocol
+
+namespace flowring {
+
+inline constexpr std::uint16_t kDnsPort = 53;
+
+}  // namespace flowring

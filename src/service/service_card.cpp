@@ -108,7 +108,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     policy_sweeper_.fill_statistics(statistics);
     replies_.fill_statistics(statistics);
     backlog_.fill_statistics(statistics);
-    sampler_.fill_statistics(store_.get_partition_count(), statistics);
+    sampler_.fill_statistics(store_, statistics);
     if (!statistics.is_detailed) {
       return;
     }
@@ -119,6 +119,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"expired_record_count",
          sweeper_.get_deleted_record_count() + policy_sweeper_.get_deleted_record_count()},
         {"orphan_fragment_count", executor_.get_orphan_fragment_count()},
+        {"flow_id_collision_count", executor_.get_collision_count()},
         {"stream_item_count", peers_.get_sent_item_count()},
         {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
         {"rejected_message_count", rejected_message_count_},
@@ -178,6 +179,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     switch (get_message_type(message)) {
       case MessageType::kRequests:
         return batch_processor_.add_batch(message);
+      case MessageType::kRemainders:
+        return executor_.handle_remainders(message.bytes, now);
       case MessageType::kSessionFences:
         for (const SessionFence& fence : read_fences(message.bytes)) {
           if (peers_.add_session_fence(fence, now) && fenced_cards_.add_fence(fence)) {

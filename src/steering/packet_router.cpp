@@ -48,8 +48,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
                                  std::uint32_t session_index, const ClientHeader& header,
                                  TimePoint now) {
   const auto packet_count = static_cast<std::uint32_t>(descriptors.size());
-  const PendingPacket first_packet =
-      context_.pool.allocate_batch(packet_count, std::is_same_v<Address, Ipv6Address>);
+  const PendingPacket first_packet = context_.pool.allocate_batch(packet_count, kIsIpv6<Address>);
   RequestBatch& batch = context_.pool.get_batch(first_packet);
   batch.session_index = session_index;
   batch.batch_id = header.batch_id;
@@ -60,7 +59,8 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
   backlog_detector_.record_packets(packet_count);
-  const std::span requests(reinterpret_cast<Request<Address>*>(batch.storage.get()), packet_count);
+  const std::span requests(reinterpret_cast<StoredRequest<Address>*>(batch.storage.get()),
+                           packet_count);
   coalescing_limit_.record_batch(packet_count == StoredBatch::kCapacity);
   hasher_.make_requests(descriptors, requests.data());
 
@@ -71,14 +71,14 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   std::uint8_t combined_flags = 0;
   for (std::size_t offset = 0; offset < packet_count; ++offset) {
     link_indexes[offset] =
-        narrow_indexes[get_partition(requests[offset].hash, narrow_indexes.size())];
+        narrow_indexes[get_partition(requests[offset].id.get_hash(), narrow_indexes.size())];
     max_link_index = std::max(max_link_index, link_indexes[offset]);
-    combined_flags |= requests[offset].key.flags;
+    combined_flags |= requests[offset].flags;
   }
   if (max_link_index == SteeringTable::kWideIndex) {
     for (std::size_t offset = 0; offset < packet_count; ++offset) {
-      link_indexes[offset] =
-          steering_table_.get_link(get_partition(requests[offset].hash, narrow_indexes.size()));
+      link_indexes[offset] = steering_table_.get_link(
+          get_partition(requests[offset].id.get_hash(), narrow_indexes.size()));
       max_link_index = std::max(max_link_index, link_indexes[offset]);
     }
   }
@@ -93,7 +93,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
 }
 
 template <typename Address>
-void PacketRouter::admit_all_packets(std::span<const Request<Address>> requests,
+void PacketRouter::admit_all_packets(std::span<const StoredRequest<Address>> requests,
                                      PendingPacket first_packet, const LinkIndex* link_indexes) {
   context_.pool.admit_packets(requests.size());
   has_unsent_packets_ = true;
@@ -101,17 +101,17 @@ void PacketRouter::admit_all_packets(std::span<const Request<Address>> requests,
   const std::span unsent_flags(unsent_flags_);
   for (std::size_t offset = 0; offset < requests.size(); ++offset) {
     const LinkIndex link_index = link_indexes[offset];
-    links[link_index].enqueue_packet(first_packet.select_packet(offset, requests[offset].hash),
-                                     std::is_same_v<Address, Ipv6Address>);
+    links[link_index].enqueue_packet(
+        first_packet.select_packet(offset, requests[offset].id.get_hash()));
     unsent_flags[link_index] = 1;
   }
 }
 
 template <typename Address>
-void PacketRouter::admit_each_packet(std::span<const Request<Address>> requests,
+void PacketRouter::admit_each_packet(std::span<const StoredRequest<Address>> requests,
                                      PendingPacket first_packet) {
   for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
-    const PendingPacket packet = first_packet.select_packet(offset, requests[offset].hash);
+    const PendingPacket packet = first_packet.select_packet(offset, requests[offset].id.get_hash());
     if (has_room(get_packet_partition(packet), requests[offset].get_kind())) {
       context_.pool.admit_packets(1);
       steer_packet(packet);
@@ -230,6 +230,10 @@ void PacketRouter::send_requests(TimePoint now) {
     const Duration latency = now - link.get_first_arrival_time(context_.pool).value_or(now);
     is_expected =
         link.apply_replies(*header, verdicts, context_.pool, holds_.empty(), handle_reply);
+    if (link.has_unsent_keys()) {
+      unsent_flags_[found->second] = 1;
+      has_unsent_packets_ = true;
+    }
     coalescing_limit_.record_reply_time(latency);
     verdict_latency_.record_duration(latency, pending_count - link.get_pending_count());
   }

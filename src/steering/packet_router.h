@@ -95,10 +95,11 @@ class PacketRouter {
 
   // packet_router.cpp: the path of a packet.
   template <typename Address>
-  void admit_each_packet(std::span<const Request<Address>> requests, PendingPacket first_packet);
+  void admit_each_packet(std::span<const StoredRequest<Address>> requests,
+                         PendingPacket first_packet);
   template <typename Address>
-  void admit_all_packets(std::span<const Request<Address>> requests, PendingPacket first_packet,
-                         const LinkIndex* link_indexes);
+  void admit_all_packets(std::span<const StoredRequest<Address>> requests,
+                         PendingPacket first_packet, const LinkIndex* link_indexes);
   bool has_room(PartitionId partition, PacketKind kind) const;
   bool has_room_for_batch() const;
   void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);

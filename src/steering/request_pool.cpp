@@ -33,7 +33,8 @@ PendingPacket RequestPool::allocate_batch(std::size_t packet_count, bool is_ipv6
   const PendingPacket first_packet(batches_.allocate_batch(), is_ipv6);
   RequestBatch& batch = get_batch(first_packet);
   batch.pending_mask = make_prefix_mask(packet_count);
-  batch.packet_size = is_ipv6 ? sizeof(Ipv6Request) : sizeof(Ipv4Request);
+  batch.packet_size =
+      is_ipv6 ? sizeof(StoredRequest<Ipv6Address>) : sizeof(StoredRequest<Ipv4Address>);
   return first_packet;
 }
 

@@ -6,7 +6,7 @@
 #include "base/clock.h"
 #include "base/device_path_id.h"
 #include "base/fifo.h"
-#include "packet/flow_key.h"
+#include "packet/request_columns.h"
 #include "steering/pending_packet.h"
 #include "steering/verdict_sink.h"
 
@@ -70,10 +70,9 @@ class RequestPool {
   /// Returns the latest time for the next call.
   TimePoint flush_verdicts(Duration max_age, TimePoint now);
 
-  /// Copies `packets` to `copied_packets`, and their requests to `output`. Returns its end.
-  template <typename Address>
-  std::byte* copy_requests(std::span<const PendingPacket> packets, PendingPacket* copied_packets,
-                           std::byte* output);
+  /// See write_request_columns().
+  std::byte* write_requests(std::span<const PendingPacket> packets, bool sends_all_remainders,
+                            std::byte* output);
 
   RequestBatch& get_batch(PendingPacket packet) {
     return batches_.get_batch(packet.get_batch_index());
@@ -81,9 +80,9 @@ class RequestPool {
   const RequestBatch& get_batch(PendingPacket packet) const {
     return batches_.get_batch(packet.get_batch_index());
   }
-  template <typename Address>
-  Request<Address>& get_request(PendingPacket packet) const {
-    return *reinterpret_cast<Request<Address>*>(
+  /// The result is the base of a StoredRequest.
+  ShortRequest& get_request(PendingPacket packet) const {
+    return *reinterpret_cast<ShortRequest*>(
         get_batch(packet).get_packet_bytes(packet.get_offset()));
   }
   /// Unique within a card, so it also gives the arrival order.
@@ -98,10 +97,7 @@ class RequestPool {
  private:
   static constexpr std::uint8_t kResentFlag = FlowKey<Ipv4Address>::kResentFlag;
 
-  std::uint8_t& get_flags(PendingPacket packet) const {
-    return packet.is_ipv6() ? get_request<Ipv6Address>(packet).key.flags
-                            : get_request<Ipv4Address>(packet).key.flags;
-  }
+  std::uint8_t& get_flags(PendingPacket packet) const { return get_request(packet).flags; }
 
   std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask) const;
   /// These act on the batch of `packet`.
@@ -156,17 +152,15 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
   return count;
 }
 
-template <typename Address>
-std::byte* RequestPool::copy_requests(std::span<const PendingPacket> packets,
-                                      PendingPacket* copied_packets, std::byte* output) {
-  const std::span<RequestBatch> batches = batches_.get_batches();
-  for (const PendingPacket packet : packets) {
-    std::memcpy(output, batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()),
-                sizeof(Request<Address>));
-    *copied_packets++ = packet;
-    output += sizeof(Request<Address>);
-  }
-  return output;
+inline std::byte* RequestPool::write_requests(std::span<const PendingPacket> packets,
+                                              bool sends_all_remainders, std::byte* output) {
+  const auto get_request = [batches = batches_.get_batches(), packets](std::size_t index) {
+    const PendingPacket packet = packets[index];
+    return std::pair(reinterpret_cast<const ShortRequest*>(
+                         batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset())),
+                     packet.is_ipv6());
+  };
+  return write_request_columns(packets.size(), get_request, sends_all_remainders, output);
 }
 
 }  // namespace flowring

@@ -8,7 +8,10 @@
 namespace flowring {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = kMaxMessageSize - sizeof(RequestsHeader);
+// The last term covers the padding.
+static_assert(sizeof(RequestsHeader) +
+                  kMaxRequestsPerMessage * (kMaxRequestSize + sizeof(DevicePathId)) + 16 <=
+              kMaxMessageSize);
 
 constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
@@ -30,37 +33,21 @@ TimePoint find_oldest_arrival_time(PacketSpan packets, bool is_ordered, const Re
   return oldest_time;
 }
 
-/// Returns the IPv6 packets' share of a full batch, which takes the older front packet each time.
-std::size_t count_ipv6_share(PacketSpan ipv6_packets, PacketSpan ipv4_packets,
-                             std::size_t max_count, const RequestPool& pool) {
-  std::size_t low = max_count - std::min(max_count, ipv4_packets.size());
-  std::size_t high = std::min(max_count, ipv6_packets.size());
-  while (low < high) {
-    const std::size_t middle = (low + high) / 2;
-    if (pool.get_arrival_time(ipv6_packets[middle]) <
-        pool.get_arrival_time(ipv4_packets[max_count - 1 - middle])) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  return low;
-}
-
 }  // namespace
 
 std::optional<TimePoint> ServiceLink::find_unanswered_arrival_time(const RequestPool& pool) {
-  for (Fifo<PendingPacket>* packets : {&sent_packets_, &ipv6_queue_, &ipv4_queue_}) {
-    for (const PendingPacket packet : packets->get_values()) {
-      if (!packet.is_cancelled()) {
-        return pool.get_arrival_time(packet);
-      }
+  for (const PendingPacket packet : packets_.get_values()) {
+    if (!packet.is_cancelled()) {
+      return pool.get_arrival_time(packet);
     }
   }
   return std::nullopt;
 }
 
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
+  if (remainders_.has_unsent_keys() && !remainders_.send_keys(context.sink, node_id_)) {
+    return false;
+  }
   // A service card that has yet to answer would not read another small batch any sooner.
   const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;
   if ((is_suspended_ || is_paced) && !batch_sizes_.is_empty()) {
@@ -70,8 +57,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
     is_suspended_ = false;
     late_arrival_time_ = TimePoint::min();
     fence_number_ = next_fence_number_;
-    context.pool.sort_by_arrival_time(ipv6_queue_.get_values());
-    context.pool.sort_by_arrival_time(ipv4_queue_.get_values());
+    context.pool.sort_by_arrival_time(get_unsent_packets());
   }
   while (has_unsent_packets()) {
     if (is_blocked() || !send_batch(context, now)) {
@@ -86,20 +72,10 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
 }
 
 [[gnu::flatten]] bool ServiceLink::send_batch(Context& context, TimePoint now) {
-  PacketSpan ipv6_packets = ipv6_queue_.get_values();
-  PacketSpan ipv4_packets = ipv4_queue_.get_values();
-  const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
-  const std::size_t max_count = has_device_paths
-                                    ? kMaxBatchBytes / (sizeof(Ipv6Request) + sizeof(DevicePathId))
-                                    : kMaxBatchBytes / sizeof(Ipv6Request);
-  if (get_unsent_count() > max_count) {
-    ipv6_packets =
-        ipv6_packets.first(count_ipv6_share(ipv6_packets, ipv4_packets, max_count, context.pool));
-    ipv4_packets = ipv4_packets.first(max_count - ipv6_packets.size());
-  }
+  const std::size_t packet_count = std::min(get_unsent_count(), kMaxRequestsPerMessage);
+  const PacketSpan packets = get_unsent_packets().first(packet_count);
   const TimePoint oldest_arrival_time =
-      std::min(find_oldest_arrival_time(ipv6_packets, is_ordered_, context.pool),
-               find_oldest_arrival_time(ipv4_packets, is_ordered_, context.pool));
+      find_oldest_arrival_time(packets, is_ordered_, context.pool);
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
   // A copy of a local header would stall on its narrow stores.
   new (message.data()) RequestsHeader{
@@ -108,30 +84,23 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                  .fence_number = fence_number_,
                  .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
-      .ipv6_count = static_cast<std::uint16_t>(ipv6_packets.size()),
-      .ipv4_count = static_cast<std::uint16_t>(ipv4_packets.size()),
+      .count = static_cast<std::uint16_t>(packet_count),
       .deadline_ns =
           clock_.compute_deadline(std::min(now, oldest_arrival_time) + context.max_hold, now)};
-  const std::size_t packet_count = ipv6_packets.size() + ipv4_packets.size();
-  PendingPacket* sent_packets = sent_packets_.extend_back(packet_count);
-  std::byte* end = context.pool.copy_requests<Ipv6Address>(ipv6_packets, sent_packets,
-                                                           &message[sizeof(RequestsHeader)]);
-  end = context.pool.copy_requests<Ipv4Address>(ipv4_packets, sent_packets + ipv6_packets.size(),
-                                                end);
-  if (has_device_paths) {
-    for (const PendingPacket packet : std::span(sent_packets, packet_count)) {
+  std::byte* end = context.pool.write_requests(packets, remainders_.sends_all_remainders(),
+                                               &message[sizeof(RequestsHeader)]);
+  if ((context.request_flags & RequestsHeader::kDevicePathsFlag) != 0) {
+    for (const PendingPacket packet : packets) {
       end = std::ranges::copy(to_bytes(context.pool.get_batch(packet).device_path_id), end).out;
     }
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, now) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
-    sent_packets_.pop_back(packet_count);
-    max_sent_count_ = sent_packets_.get_size();
+    max_sent_count_ = sent_count_;
     return false;
   }
 
-  ipv6_queue_.pop_front(ipv6_packets.size());
-  ipv4_queue_.pop_front(ipv4_packets.size());
+  sent_count_ += packet_count;
   batch_sizes_.push_back(static_cast<std::uint16_t>(packet_count));
   round_trip_.record_request(next_batch_id_, now);
   next_send_time_ = now + round_trip_.get_estimate() / kBatchesPerRoundTrip;
@@ -141,15 +110,15 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
 
 void ServiceLink::take_packets(const PacketFilter& filter) {
   deferred_packets_.take_packets([&](PendingPacket packet) { return filter(packet, true); });
-  for (PendingPacket& packet : sent_packets_.get_values()) {
+  for (PendingPacket& packet : packets_.get_values().first(sent_count_)) {
     if (!packet.is_cancelled() && filter(packet, true)) {
       packet.cancel_attempt();
       ++cancelled_count_;
     }
   }
-  const auto unsent_filter = [&](PendingPacket packet) { return filter(packet, false); };
-  ipv6_queue_.erase_if(unsent_filter);
-  ipv4_queue_.erase_if(unsent_filter);
+  packets_.pop_back(std::ranges::remove_if(get_unsent_packets(), [&](PendingPacket packet) {
+                      return filter(packet, false);
+                    }).size());
 }
 
 void ServiceLink::discard_batches() {
@@ -202,9 +171,7 @@ void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   if (draining_duration_ <= max_opening_delay) {
     return;
   }
-  const TimePoint oldest_arrival_time =
-      std::min(get_front_arrival_time(ipv6_queue_.get_values(), context.pool),
-               get_front_arrival_time(ipv4_queue_.get_values(), context.pool));
+  const TimePoint oldest_arrival_time = get_front_arrival_time(get_unsent_packets(), context.pool);
   // Packets that came from a failed card are old, but have not waited for this one.
   const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
   // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.

@@ -6,6 +6,7 @@
 
 #include "base/fifo.h"
 #include "steering/deferred_packets.h"
+#include "steering/remainder_sender.h"
 #include "steering/request_pool.h"
 #include "steering/round_trip_estimator.h"
 #include "wire/peer_clock.h"
@@ -39,32 +40,31 @@ class alignas(64) ServiceLink {
 
   NodeId get_node_id() const { return node_id_; }
   std::size_t get_pending_count() const {
-    return get_unsent_count() + sent_packets_.get_size() - cancelled_count_ +
-           deferred_packets_.get_count();
+    return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
   }
   Congestion get_congestion() const { return congestion_; }
   /// Returns the arrival time of the packet that the next kReplies message answers first.
   std::optional<TimePoint> get_first_arrival_time(const RequestPool& pool) {
-    if (sent_packets_.is_empty() || sent_packets_.get_values().front().is_cancelled()) {
+    if (sent_count_ == 0 || packets_.get_values().front().is_cancelled()) {
       return std::nullopt;
     }
-    return pool.get_arrival_time(sent_packets_.get_values().front());
+    return pool.get_arrival_time(packets_.get_values().front());
   }
   /// Returns that of the first packet which is not answered, deferred or cancelled.
   std::optional<TimePoint> find_unanswered_arrival_time(const RequestPool& pool);
 
   /// Queues a packet that is younger than all others.
-  [[gnu::always_inline]] void enqueue_packet(PendingPacket packet, bool is_ipv6) {
-    (is_ipv6 ? ipv6_queue_ : ipv4_queue_).push_back(packet);
-  }
+  [[gnu::always_inline]] void enqueue_packet(PendingPacket packet) { packets_.push_back(packet); }
 
   /// Queues a packet of any age.
   void enqueue_stored_packet(PendingPacket packet) {
     is_ordered_ = false;
-    enqueue_packet(packet, packet.is_ipv6());
+    enqueue_packet(packet);
   }
 
-  /// Sends the queued packets. Returns false if some remain.
+  bool has_unsent_keys() const { return remainders_.has_unsent_keys(); }
+
+  /// Sends the queued packets and keys. Returns false if some remain.
   bool send_requests(Context& context, TimePoint now);
 
   /// Stops sending until every batch is answered, then restores the arrival order of the queue.
@@ -140,27 +140,29 @@ class alignas(64) ServiceLink {
     return std::max<std::uint32_t>(packet_count, 1);
   }
 
-  std::size_t get_unsent_count() const { return ipv6_queue_.get_size() + ipv4_queue_.get_size(); }
+  std::size_t get_unsent_count() const { return packets_.get_size() - sent_count_; }
+  std::span<PendingPacket> get_unsent_packets() {
+    return packets_.get_values().subspan(sent_count_);
+  }
   bool has_unsent_packets() const { return get_unsent_count() != 0; }
   bool is_blocked() const {
     // Whatever a failed card is sent must be withdrawn and sent again during the failover.
     const std::uint32_t max_count = liveness_.get_silent_tick_count() > 1 ? 0 : max_sent_count_;
-    return sent_packets_.get_size() >= max_count && !batch_sizes_.is_empty();
+    return sent_count_ >= max_count && !batch_sizes_.is_empty();
   }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
   Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
-  Fifo<PendingPacket> ipv6_queue_;
-  Fifo<PendingPacket> ipv4_queue_;
-  /// They await a kReplies, and are in the order of their requests.
-  Fifo<PendingPacket> sent_packets_;
+  /// The first `sent_count_` await a kReplies, and are in the order of their requests.
+  Fifo<PendingPacket> packets_;
+  std::uint32_t sent_count_ = 0;
   std::uint32_t cancelled_count_ = 0;
   Congestion congestion_ = Congestion::kNone;
-  /// Both queues are certainly in arrival order.
+  /// The unsent packets are certainly in arrival order.
   bool is_ordered_ = true;
   bool is_suspended_ = false;
-  /// The size of `sent_packets_` when the sink refused a batch. No attempt is made at this size
+  /// `sent_count_` when the sink refused a batch. No attempt is made at this count
   /// until the next tick, because a refused message is assembled in vain.
   std::uint32_t max_sent_count_ = UINT32_MAX;
   PeerLiveness liveness_;
@@ -185,6 +187,7 @@ class alignas(64) ServiceLink {
   /// get_pending_count() shortly after the start of the backlog.
   std::size_t early_pending_count_ = 0;
   DeferredPackets deferred_packets_;
+  RemainderSender remainders_;
 };
 
 template <typename Handler>
@@ -195,7 +198,7 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
       verdicts.size() != batch_sizes_.get_values().front()) {
     return false;
   }
-  const auto packets = sent_packets_.get_values().first(verdicts.size());
+  const auto packets = packets_.get_values().first(verdicts.size());
   for (std::size_t index = 0; index < packets.size(); ++index) {
     if (can_bypass_handler && cancelled_count_ == 0 &&
         verdicts[index] == RequestBatch::kCommonVerdict) [[likely]] {
@@ -208,14 +211,19 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
     const Verdict verdict = verdicts[index];
     if (packet.is_cancelled()) [[unlikely]] {
       --cancelled_count_;
-    } else if (verdict == kDeferredReply) [[unlikely]] {
+    } else if (verdict == kDeferredReply || verdict == kRemainderNeededReply) [[unlikely]] {
+      if (verdict == kRemainderNeededReply && packet.is_ipv6()) {
+        remainders_.add_request(static_cast<StoredRequest<Ipv6Address>&>(pool.get_request(packet)));
+      }
       deferred_packets_.insert_packet(oldest_batch_id_ + index, packet);
       pool.record_deferral(packet);
     } else {
       handle_reply(packet, verdict);
     }
   }
-  sent_packets_.pop_front(packets.size());
+  packets_.pop_front(packets.size());
+  sent_count_ -= packets.size();
+  remainders_.record_replies(packets.size());
   batch_sizes_.pop_front(1);
   oldest_batch_id_ += get_id_count(packets.size());
   return true;

@@ -7,53 +7,114 @@
 #include <boost/container/vector.hpp>
 
 #include "base/prefetch.h"
+#include "packet/request_columns.h"
 #include "table/table_view.h"
 
 namespace flowring {
 
-template <typename Address>
+/// A decoded request. It points into its message.
 struct Lookup {
-  const Request<Address>* request;
+  const FlowId* id;
   /// The probe's position, and finally the result of TableView::find_slot().
-  Slot<Address>* slot;
+  Slot* slot;
+  std::uint32_t sequence;
   /// For the caller.
   std::uint32_t tag;
   TableTags table_tags;
+  /// As FlowKey::flags.
+  std::uint8_t flags;
+  bool is_ipv6;
+  /// In bytes from `id`, or 0 if the request has no remainder.
+  std::uint16_t remainder_offset;
+
+  bool is_reversed() const { return (flags & request_format::kReversed) != 0; }
+  bool is_resent() const { return (flags & FlowKey<Ipv4Address>::kResentFlag) != 0; }
+  const KeyRemainder* find_remainder() const {
+    return remainder_offset == 0 ? nullptr
+                                 : reinterpret_cast<const KeyRemainder*>(
+                                       reinterpret_cast<const std::byte*>(id) + remainder_offset);
+  }
 };
 
 /// The buckets that a long probe loads at once, after its first two.
 inline constexpr std::size_t kBucketsPerRound = 3;
 
-/// Looks up many requests of one family with overlapping cache misses. Not thread-safe. No entry
+/// Looks up many requests with overlapping cache misses. Not thread-safe. No entry
 /// may be inserted or erased from add_requests() until the end of run_lookups().
-template <typename Address>
 class LookupBatch {
  public:
-  /// Adds lookups with consecutive tags, and returns them. `tables` is indexed by partition.
-  std::span<Lookup<Address>> add_requests(std::span<const Request<Address>> requests,
-                                          std::span<const TableView<Address>> tables,
-                                          std::uint32_t first_tag) {
+  /// Adds lookups with consecutive tags, and returns them. See get_table_index() for `tables`.
+  [[gnu::noinline]] std::span<Lookup> add_requests(RequestColumns requests,
+                                                   std::span<const TableView> tables,
+                                                   std::uint32_t first_tag) {
+    using namespace request_format;
     const std::size_t first_index = lookups_.size();
-    lookups_.resize(first_index + requests.size(), boost::container::default_init);
-    const std::span added(lookups_.data() + first_index, requests.size());
-    const auto partition_count = static_cast<std::uint32_t>(tables.size());
-    for (const Request<Address>& request : requests) {
-      prefetch_line(&tables[get_partition(request.hash, partition_count)]);
+    lookups_.resize(first_index + requests.ids.size(), boost::container::default_init);
+    const std::span added(lookups_.data() + first_index, requests.ids.size());
+    const auto partition_count = static_cast<std::uint32_t>(tables.size() / 2);
+    for (const FlowId& id : requests.ids) {
+      prefetch_line(&tables[get_table_index(get_partition(id.get_hash(), partition_count), false)]);
     }
-    Lookup<Address>* lookup = added.data();
-    for (const Request<Address>& request : requests) {
-      const TableView<Address>& table = tables[get_partition(request.hash, partition_count)];
-      *lookup++ = {&request, table.get_home_slot(request.hash), first_tag++, table.tags};
+    Lookup* lookup = added.data();
+    for (const FlowId& id : requests.ids) {
+      const unsigned format = *requests.formats++;
+      const bool is_ipv6 = (format & kIpv6) != 0;
+      const std::uint32_t has_sequence = format / kHasSequence & 1U;
+      requests.sequences += has_sequence;
+      const TableView& table =
+          tables[get_table_index(get_partition(id.get_hash(), partition_count), is_ipv6)];
+      *lookup = {.id = &id,
+                 .slot = table.get_home_slot(id.get_position()),
+                 .sequence = requests.sequences[-1] & -has_sequence,
+                 .tag = first_tag++,
+                 .table_tags = table.tags,
+                 .flags = static_cast<std::uint8_t>(format & kReversed),
+                 .is_ipv6 = is_ipv6,
+                 .remainder_offset = 0};
+      if ((format & kFull) != 0) [[unlikely]] {
+        lookup->flags = *requests.details++;
+        lookup->remainder_offset =
+            (requests.details - reinterpret_cast<const std::uint8_t*>(&id)) * (format & kIpv6);
+        requests.details += sizeof(KeyRemainder) * (format & kIpv6);
+      }
+      ++lookup;
     }
     return added;
   }
 
-  std::span<const Lookup<Address>> get_lookups() const {
-    return {lookups_.data(), lookups_.size()};
+  /// Calls `bool visit(const Lookup&)` for each lookup in order, and removes those for which it
+  /// returns true. It may change the slot's value.
+  template <typename Visitor>
+  void run_lookups(const Visitor& visit) {
+    prefetch_first_buckets();
+    probe_home_buckets();
+    probe_next_buckets(1);
+    while (!unfinished_.empty()) {
+      probe_next_buckets(kBucketsPerRound);
+    }
+    visit_lookups(visit);
   }
+
+  /// The last step of run_lookups(), which may be repeated.
+  template <typename Visitor>
+  [[gnu::noinline]] void visit_lookups(Visitor visit) {
+    Lookup* unhandled_end = lookups_.data();
+    const Lookup* lookup = lookups_.data();
+    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
+      if (count > kRefetchDistance) {
+        prefetch_line(lookup[kRefetchDistance].slot);
+      }
+      if (!visit(*lookup)) [[unlikely]] {
+        *unhandled_end++ = *lookup;
+      }
+    }
+    lookups_.resize(unhandled_end - lookups_.data());
+  }
+
+  std::span<const Lookup> get_lookups() const { return {lookups_.data(), lookups_.size()}; }
   void clear() { lookups_.clear(); }
 
-  /// This and the following methods are the steps of run_lookups().
+ private:
   void prefetch_first_buckets() const {
     for (const auto& lookup : get_lookups().first(std::min(lookups_.size(), kPrefetchDistance))) {
       prefetch_line(lookup.slot);
@@ -64,15 +125,14 @@ class LookupBatch {
   /// buffer spans this loop. Keep it short. See journal/table-layout.md.
   [[gnu::noinline]] void probe_home_buckets() {
     unfinished_.resize(lookups_.size(), boost::container::default_init);
-    Lookup<Address>** unfinished_end = unfinished_.data();
-    Lookup<Address>* lookup = lookups_.data();
+    Lookup** unfinished_end = unfinished_.data();
+    Lookup* lookup = lookups_.data();
     for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
       if (count > kPrefetchDistance) {
         prefetch_line(lookup[kPrefetchDistance].slot);
       }
       if (!probe_bucket(*lookup)) [[unlikely]] {
-        lookup->slot += lookup->slot->get_probe_step(lookup->request->hash);
-        prefetch_line(lookup->slot);
+        prefetch_line(++lookup->slot);
         *unfinished_end++ = lookup;
       }
     }
@@ -82,15 +142,15 @@ class LookupBatch {
   /// Advances each unfinished probe by up to `bucket_count` buckets, and prefetches the next
   /// kBucketsPerRound.
   void probe_next_buckets(std::size_t bucket_count) {
-    Lookup<Address>** unfinished_end = unfinished_.data();
-    for (Lookup<Address>* lookup : unfinished_) {
+    Lookup** unfinished_end = unfinished_.data();
+    for (Lookup* lookup : unfinished_) {
       std::size_t remaining_count = bucket_count;
       for (; remaining_count != 0 && !probe_bucket(*lookup); --remaining_count) {
         ++lookup->slot;
       }
       if (remaining_count == 0) {
         for (std::size_t index = 0; index < kBucketsPerRound; ++index) {
-          prefetch_line(lookup->slot + index * kSlotsPerBucket<Address>);
+          prefetch_line(lookup->slot + index * kSlotsPerBucket);
         }
         *unfinished_end++ = lookup;
       }
@@ -98,63 +158,34 @@ class LookupBatch {
     unfinished_.resize(unfinished_end - unfinished_.data());
   }
 
-  bool has_unfinished_probes() const { return !unfinished_.empty(); }
-
-  template <typename Visitor>
-  [[gnu::noinline]] void visit_lookups(Visitor visit) {
-    Lookup<Address>* unhandled_end = lookups_.data();
-    const Lookup<Address>* lookup = lookups_.data();
-    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
-      if (count > kRefetchDistance) {
-        prefetch_line(lookup[kRefetchDistance].slot);
-        prefetch_line(&lookup[kRefetchDistance].request->sequence);
-      }
-      if (!visit(*lookup)) [[unlikely]] {
-        *unhandled_end++ = *lookup;
-      }
-    }
-    lookups_.resize(unhandled_end - lookups_.data());
-  }
-
- private:
   static constexpr std::size_t kPrefetchDistance = 96;
   /// The lines of a large batch leave the first-level cache before they are visited.
   static constexpr std::size_t kRefetchDistance = 8;
 
   /// Moves `lookup.slot` from the start of a bucket to the end of the probe and returns true, or
   /// else to the bucket's last slot.
-  [[gnu::always_inline]] static bool probe_bucket(Lookup<Address>& lookup) {
-    static_assert(kSlotsPerBucket<Address> <= 2);
-    const FlowKey<Address>& key = lookup.request->key;
-    Slot<Address>* const first_slot = lookup.slot;
-    Slot<Address>* const last_slot = first_slot + (kSlotsPerBucket<Address> - 1);
-    // An empty slot has a key of zeros, and is the right result for that key too.
-    const auto is_first = static_cast<unsigned>(is_same_flow(first_slot->key, key));
-    const auto is_last = static_cast<unsigned>(is_same_flow(last_slot->key, key));
+  [[gnu::always_inline]] static bool probe_bucket(Lookup& lookup) {
+    static_assert(kSlotsPerBucket == 2);
+    const auto id = _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(lookup.id));
+    const auto holds_id = [&](const Slot* slot) {
+      const __m128i difference = id ^ _mm_load_si128(reinterpret_cast<const __m128i*>(slot));
+      return static_cast<unsigned>(_mm_testz_si128(difference, difference));
+    };
+    Slot* const first_slot = lookup.slot;
+    Slot* const last_slot = first_slot + (kSlotsPerBucket - 1);
+    // An empty slot has an id of zeros, and is the right result for that id too.
+    const auto is_first = holds_id(first_slot);
+    const auto is_last = holds_id(last_slot);
     if (is_first + is_last != 0) [[likely]] {
       lookup.slot = last_slot - (last_slot - first_slot) * is_first;
       return true;
     }
-    lookup.slot = first_slot->value.state == RecordState::kEmpty ? first_slot : last_slot;
-    return last_slot->value.state == RecordState::kEmpty;
+    lookup.slot = first_slot->is_empty() ? first_slot : last_slot;
+    return last_slot->is_empty();
   }
 
-  boost::container::vector<Lookup<Address>> lookups_;
-  boost::container::vector<Lookup<Address>*> unfinished_;
+  boost::container::vector<Lookup> lookups_;
+  boost::container::vector<Lookup*> unfinished_;
 };
-
-/// Calls `bool visit(const Lookup&)` for each lookup of `batches` in order, and removes those for
-/// which it returns true. It may change the slot's value. The batches take turns, so that one
-/// computes while the other's lines arrive.
-template <typename Visitor, typename... Addresses>
-void run_lookups(const Visitor& visit, LookupBatch<Addresses>&... batches) {
-  (batches.prefetch_first_buckets(), ...);
-  (batches.probe_home_buckets(), ...);
-  (batches.probe_next_buckets(1), ...);
-  while ((batches.has_unfinished_probes() || ...)) {
-    (batches.probe_next_buckets(kBucketsPerRound), ...);
-  }
-  (batches.visit_lookups(visit), ...);
-}
 
 }  // namespace flowring

@@ -5,100 +5,95 @@
 #include <utility>
 
 namespace flowring {
-namespace {
 
-template <typename Address>
-void fill_slot(const TableView<Address>& table, Slot<Address>& slot, const Entry<Address>& entry,
-               FlowHash hash) {
-  static_cast<Entry<Address>&>(slot) = entry;
-  if constexpr (requires { slot.hints; }) {
-    slot.hash = hash;
-    Slot<Address>* home = table.get_home_slot(hash);
-    home->hints.add_entry(hash, &slot - home);
-  }
-}
-
-template <typename Address>
-void remove_hint(const TableView<Address>& table, const Slot<Address>& slot) {
-  if constexpr (requires { slot.hints; }) {
-    Slot<Address>* home = table.get_home_slot(slot.hash);
-    home->hints.remove_entry(slot.hash, &slot - home);
-  }
-}
-
-}  // namespace
-
-template <typename Address>
-RecordTable<Address>::RecordTable(RecordTable&& other) noexcept
+RecordTable::RecordTable(RecordTable&& other) noexcept
     : view_(std::exchange(other.view_, {})),
       slot_count_(std::exchange(other.slot_count_, 0)),
       entry_count_(std::exchange(other.entry_count_, 0)),
-      context_(other.context_) {}
+      attributes_(std::exchange(other.attributes_, nullptr)),
+      context_(other.context_),
+      is_ipv6_(other.is_ipv6_) {}
 
-template <typename Address>
-RecordTable<Address>::~RecordTable() {
+RecordTable::~RecordTable() {
   add_entry_count(-std::int64_t{entry_count_});
-  free_slots(get_slots());
+  free_slots();
 }
 
-template <typename Address>
-Slot<Address>& RecordTable<Address>::insert_entry(Slot<Address>& empty_slot,
-                                                  const Entry<Address>& entry, FlowHash hash) {
-  Slot<Address>* slot = &empty_slot;
+Slot& RecordTable::insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
+                                const RecordValue& value) {
+  Slot* slot = &empty_slot;
   if (exceeds_max_load(entry_count_ + 1)) [[unlikely]] {
     grow_table();
-    slot = &view_.find_slot(entry.key, hash);
+    slot = &view_.find_slot(id);
   }
-  while (slot == &get_slots().back()) [[unlikely]] {
-      resize_table(view_.get_home_slot_count(), 2 * (slot_count_ - view_.get_home_slot_count()));
-      slot = &view_.find_slot(entry.key, hash);
-    }
-  fill_slot(view_, *slot, entry, hash);
-  slot->key.flags &= FlowKey<Address>::kFragmentFlag;
+  while (slot == &get_slots().back()) {
+    resize_table(view_.get_home_slot_count(), 2 * (slot_count_ - view_.get_home_slot_count()));
+    slot = &view_.find_slot(id);
+  }
+  slot->id = id;
+  slot->value = value;
+  if (is_ipv6_) {
+    *view_.get_remainder(*slot) = *remainder;
+  }
   add_entry_count(1);
   return *slot;
 }
 
-template <typename Address>
-void RecordTable<Address>::erase_entry(Slot<Address>& slot) {
-  remove_hint(view_, slot);
-  Slot<Address>* gap = &slot;
-  for (Slot<Address>* next = gap + 1; next->value.state != RecordState::kEmpty; ++next) {
-    const FlowHash hash = get_hash(*next);
-    if (view_.get_home_slot(hash) <= gap) {
-      remove_hint(view_, *next);
-      fill_slot<Address>(view_, *std::exchange(gap, next), *next, hash);
+inline void RecordTable::copy_entry(const RecordTable& source, const Slot& source_slot,
+                                    Slot& slot) {
+  slot = source_slot;
+  if (is_ipv6_) {
+    *view_.get_remainder(slot) = *source.view_.get_remainder(source_slot);
+  }
+  set_attributes(slot, source.get_attributes(source_slot));
+}
+
+void RecordTable::erase_entry(Slot& slot) {
+  Slot* gap = &slot;
+  for (Slot* next = gap + 1; !next->is_empty(); ++next) {
+    if (view_.get_home_slot(next->id.get_position()) <= gap) {
+      copy_entry(*this, *next, *std::exchange(gap, next));
     }
   }
   *gap = {};
+  set_attributes(*gap, 0);
   add_entry_count(-1);
 }
 
-template <typename Address>
-void RecordTable<Address>::reserve_entries(std::uint32_t added_count) {
+void RecordTable::clear_marks() {
+  if (attributes_ == nullptr) {
+    return;
+  }
+  std::uint8_t remaining_bits = 0;
+  for (std::uint8_t& attributes : std::span(attributes_, slot_count_)) {
+    attributes &= ~kMarkBit;
+    remaining_bits |= attributes;
+  }
+  if (remaining_bits == 0) {
+    free_attributes();
+  }
+}
+
+void RecordTable::reserve_entries(std::uint32_t added_count) {
   if (exceeds_max_load(entry_count_ + added_count)) {
     resize_for_entries(entry_count_ + added_count, context_->get_copy_load_factor());
   }
 }
 
-template <typename Address>
-void RecordTable<Address>::shrink_if_sparse() {
+void RecordTable::shrink_if_sparse() {
   constexpr std::uint32_t kMaxSlotsPerEntry = 8;
-  if (context_->get_planned_slot_count<Address>() != 0) {
+  if (context_->get_planned_slot_count(is_ipv6_) != 0) {
     return;
   }
   if (entry_count_ == 0) {
-    free_slots(get_slots());
-    view_ = {};
-    slot_count_ = 0;
+    free_slots();
   } else if (entry_count_ < view_.get_home_slot_count() / kMaxSlotsPerEntry) {
     resize_for_entries(entry_count_, context_->choose_growth_load_factor());
   }
 }
 
-template <typename Address>
-bool RecordTable<Address>::resize_to_plan() {
-  const std::uint32_t planned_count = context_->get_planned_slot_count<Address>();
+bool RecordTable::resize_to_plan() {
+  const std::uint32_t planned_count = context_->get_planned_slot_count(is_ipv6_);
   const bool has_room = entry_count_ + 1 < 0.85 * planned_count * context_->get_max_load_factor();
   if (has_room) {
     resize_table(planned_count);
@@ -106,20 +101,18 @@ bool RecordTable<Address>::resize_to_plan() {
   return has_room;
 }
 
-template <typename Address>
-bool RecordTable<Address>::exceeds_max_load(std::uint32_t entry_count) const {
+bool RecordTable::exceeds_max_load(std::uint32_t entry_count) const {
   return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
 }
 
 /// Takes a small step while resident memory is scarce, so that new connections need not wait.
 /// Beyond a fifth of the planned size, such steps would fragment the arena.
-template <typename Address>
-void RecordTable<Address>::grow_table() {
+void RecordTable::grow_table() {
   // An incomplete copy has only the latest writes, and its backfill will choose its size.
-  const double mean_count = context_->get_mean_entry_count<Address>();
+  const double mean_count = context_->get_mean_entry_count(is_ipv6_);
   const bool prefers_small_step =
       context_->get_resident_headroom() < kMinHeadroomForResizing &&
-      view_.get_home_slot_count() < context_->get_planned_slot_count<Address>() / 5;
+      view_.get_home_slot_count() < context_->get_planned_slot_count(is_ipv6_) / 5;
   if (entry_count_ >= mean_count / 8 && entry_count_ < mean_count / 2 && !prefers_small_step) {
     resize_for_entries(static_cast<std::uint32_t>(mean_count) + 1,
                        context_->get_copy_load_factor());
@@ -129,72 +122,83 @@ void RecordTable<Address>::grow_table() {
   }
 }
 
-template <typename Address>
-void RecordTable<Address>::resize_for_entries(std::uint32_t entry_count, double load_factor) {
+void RecordTable::resize_for_entries(std::uint32_t entry_count, double load_factor) {
   // Spare room in a small table saves several allocations.
   constexpr std::uint32_t kMaxSpareCount = 8;
   entry_count += std::min(entry_count, kMaxSpareCount);
   resize_table(1 + static_cast<std::uint32_t>(entry_count / load_factor));
 }
 
-template <typename Address>
-void RecordTable<Address>::resize_table(std::uint32_t home_slot_count,
-                                        std::uint32_t min_overflow_count) {
-  const auto count_buckets = [](std::uint32_t slot_count) {
-    return (slot_count + kSlotsPerBucket<Address> - 1) / kSlotsPerBucket<Address>;
-  };
-  TableView<Address> target;
-  target.bucket_count = count_buckets(home_slot_count);
+void RecordTable::resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count) {
   std::uint32_t overflow_count =
       std::max(min_overflow_count, std::min(2 + home_slot_count / 10, 24U));
   for (;; overflow_count *= 2) {
-    // A batched probe reads whole buckets, so the empty last slot must end one.
-    const std::uint32_t slot_count =
-        (target.bucket_count + count_buckets(overflow_count)) * kSlotsPerBucket<Address>;
-    const std::size_t size = slot_count * sizeof(Slot<Address>);
-    void* memory = context_->get_memory().allocate(size, kCacheLineSize);
-    context_->add_counts<Address>(0, slot_count);
-    target.slots = static_cast<Slot<Address>*>(std::memset(memory, 0, size));
-    if (copy_entries(target, slot_count)) {
-      free_slots(get_slots());
-      view_ = target;
-      slot_count_ = slot_count;
+    RecordTable target(*context_, is_ipv6_);
+    target.allocate_slots(home_slot_count, overflow_count);
+    if (target.copy_entries(*this)) {
+      std::swap(view_, target.view_);
+      std::swap(slot_count_, target.slot_count_);
+      std::swap(attributes_, target.attributes_);
       return;
     }
-    free_slots({target.slots, slot_count});
   }
 }
 
-/// Returns false if the entries need the last slot of `target`.
-template <typename Address>
-bool RecordTable<Address>::copy_entries(const TableView<Address>& target,
-                                        std::uint32_t target_slot_count) const {
+/// Returns false if the entries need the last slot. Counts none of them.
+bool RecordTable::copy_entries(const RecordTable& source) {
   bool has_room = true;
-  visit_entries([&](const Slot<Address>& slot) {
-    const FlowHash hash = get_hash(slot);
-    Slot<Address>* destination = target.get_home_slot(hash);
-    destination += destination->value.state != RecordState::kEmpty ? 1 : 0;
-    while (destination->value.state != RecordState::kEmpty) {
-      ++destination;
+  const auto insert_copy = [&](const Slot& source_slot) {
+    Slot* slot = view_.get_home_slot(source_slot.id.get_position());
+    slot += slot->is_empty() ? 0 : 1;
+    while (!slot->is_empty()) {
+      ++slot;
     }
-    if (destination == target.slots + target_slot_count - 1) {
+    if (slot == &get_slots().back()) {
       has_room = false;
     } else {
-      fill_slot<Address>(target, *destination, slot, hash);
+      copy_entry(source, source_slot, *slot);
     }
-  });
+  };
+  source.visit_entries(insert_copy, /*reads_keys=*/true);
   return has_room;
 }
 
-template <typename Address>
-void RecordTable<Address>::free_slots(std::span<Slot<Address>> slots) {
-  if (!slots.empty()) {
-    context_->get_memory().deallocate(slots.data(), slots.size_bytes(), kCacheLineSize);
-    context_->add_counts<Address>(0, -std::ssize(slots));
+void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t overflow_count) {
+  // The slots then start on a cache line, and the empty last slot ends a bucket.
+  constexpr std::uint32_t kSlotCountUnit = 8;
+  const std::uint32_t unit = is_ipv6_ ? kSlotCountUnit : kSlotsPerBucket;
+  view_.bucket_count = (home_slot_count + kSlotsPerBucket - 1) / kSlotsPerBucket;
+  const std::uint32_t slot_count =
+      (view_.get_home_slot_count() + overflow_count + unit - 1) / unit * unit;
+  const std::size_t size = slot_count * get_slot_size(is_ipv6_);
+  auto* bytes = static_cast<std::byte*>(context_->get_memory().allocate(size, kCacheLineSize));
+  const std::size_t slots_size = slot_count * sizeof(Slot);
+  view_.slots = static_cast<Slot*>(std::memset(bytes + size - slots_size, 0, slots_size));
+  slot_count_ = slot_count;
+  context_->add_counts(is_ipv6_, 0, slot_count_);
+}
+
+void RecordTable::free_slots() {
+  if (slot_count_ != 0) {
+    free_attributes();
+    const std::size_t size = slot_count_ * get_slot_size(is_ipv6_);
+    context_->get_memory().deallocate(
+        reinterpret_cast<std::byte*>(view_.slots + slot_count_) - size, size, kCacheLineSize);
+    context_->add_counts(is_ipv6_, 0, -std::int64_t{std::exchange(slot_count_, 0)});
+    view_ = {};
   }
 }
 
-template class RecordTable<Ipv4Address>;
-template class RecordTable<Ipv6Address>;
+void RecordTable::allocate_attributes() {
+  attributes_ = static_cast<std::uint8_t*>(
+      std::memset(context_->get_memory().allocate(slot_count_, kCacheLineSize), 0, slot_count_));
+}
+
+void RecordTable::free_attributes() {
+  if (attributes_ != nullptr) {
+    context_->get_memory().deallocate(std::exchange(attributes_, nullptr), slot_count_,
+                                      kCacheLineSize);
+  }
+}
 
 }  // namespace flowring

@@ -10,31 +10,35 @@
 
 namespace flowring {
 
-/// The entries of one address family in one copy of a partition: linear probing over inline
-/// records, so most lookups read one cache line and nearly all stay within one page. Probes do not
-/// wrap; they run on into overflow slots, the last of which is always empty.
+/// The entries of one address family in one copy of a partition: linear probing over slots
+/// of an id and a value, so most lookups read one cache line and nearly all stay within one page.
+/// Probes do not wrap; they run on into overflow slots, the last of which is always empty.
+///
+/// What a lookup does not need is in parallel arrays: an IPv6 key's remainder, and one byte of
+/// attributes. The attributes take memory only while one is not 0.
 ///
 /// Not thread-safe. Every mutation invalidates references to slots.
-template <typename Address>
 class RecordTable {
  public:
   /// Allocates nothing. `context` must outlive the table.
-  explicit RecordTable(TableContext& context) : context_(&context) {}
+  RecordTable(TableContext& context, bool is_ipv6) : context_(&context), is_ipv6_(is_ipv6) {}
   RecordTable(RecordTable&& other) noexcept;
   RecordTable& operator=(RecordTable&&) = delete;
   ~RecordTable();
 
-  const TableView<Address>& get_view() const { return view_; }
+  bool is_ipv6() const { return is_ipv6_; }
+  const TableView& get_view() const { return view_; }
   std::uint32_t get_entry_count() const { return entry_count_; }
   /// Includes the empty slots.
-  std::span<Slot<Address>> get_slots() const { return {view_.slots, slot_count_}; }
+  std::span<Slot> get_slots() const { return {view_.slots, slot_count_}; }
 
-  /// Inserts an absent key. `empty_slot` is the result of find_slot() for it.
-  Slot<Address>& insert_entry(Slot<Address>& empty_slot, const Entry<Address>& entry,
-                              FlowHash hash);
+  /// Inserts an absent `id`. `empty_slot` is the result of find_slot() for it. Only an IPv6 table
+  /// reads `*remainder`.
+  Slot& insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
+                     const RecordValue& value);
 
   /// Erases `slot`, and may move a later entry into it.
-  void erase_entry(Slot<Address>& slot);
+  void erase_entry(Slot& slot);
 
   /// Makes room for `added_count` more entries. Without it, inserting another table's entries in
   /// slot order takes quadratic time.
@@ -46,17 +50,21 @@ class RecordTable {
   /// Gives the table its planned size. Returns false if that is too small for its entries.
   bool resize_to_plan();
 
-  /// Calls `visit(Slot<Address>&)` for each entry, in slot order. It must not insert or erase.
+  /// Calls `visit(Slot&)` for each entry, in slot order. It must not insert or erase.
+  /// `reads_keys` prefetches the remainders.
   template <typename Visitor>
-  void visit_entries(Visitor&& visit) const {
+  void visit_entries(Visitor&& visit, bool reads_keys = false) const {
     // Whether a slot is used is unpredictable, so a mask of each chunk is built without branches.
     constexpr std::uint32_t kChunkSize = 64;
     for (std::uint32_t start = 0; start < slot_count_; start += kChunkSize) {
-      Slot<Address>* chunk = view_.slots + start;
+      Slot* chunk = view_.slots + start;
       std::uint64_t mask = 0;
       for (std::uint32_t index = 0; index < std::min(kChunkSize, slot_count_ - start); ++index) {
         prefetch_line(view_.slots + std::min(start + index + kChunkSize, slot_count_));
-        mask |= std::uint64_t{chunk[index].value.state != RecordState::kEmpty} << index;
+        mask |= std::uint64_t{!chunk[index].is_empty()} << index;
+      }
+      if (reads_keys) {
+        prefetch_remainders(start + kChunkSize, kChunkSize);
       }
       for (; mask != 0; mask &= mask - 1) {
         visit(chunk[std::countr_zero(mask)]);
@@ -64,33 +72,77 @@ class RecordTable {
     }
   }
 
-  FlowHash get_hash(const Slot<Address>& slot) const {
-    if constexpr (requires { slot.hash; }) {
-      return slot.hash;
-    } else {
-      return context_->get_hasher().compute_hash(slot.key);
+  /// Starts loading the remainders of up to `count` slots from `first_index`.
+  void prefetch_remainders(std::uint32_t first_index, std::uint32_t count) const {
+    if (is_ipv6_ && first_index + count <= slot_count_) {
+      prefetch_bytes(reinterpret_cast<const std::byte*>(
+                         view_.get_remainder(view_.slots[first_index + count - 1])),
+                     count * sizeof(KeyRemainder));
     }
   }
 
+  /// Returns `visit(Entry<Address>)` for the entry in `slot`, whose key it decrypts.
+  template <typename Visitor>
+  auto read_entry(const Slot& slot, const Visitor& visit) const {
+    const FlowHasher& hasher = context_->get_hasher();
+    if (is_ipv6_) {
+      return visit(
+          Entry<Ipv6Address>{hasher.restore_key<Ipv6Address>(slot.id, view_.get_remainder(slot)),
+                             slot.value, get_device_path_id(slot)});
+    }
+    return visit(Entry<Ipv4Address>{hasher.restore_key<Ipv4Address>(slot.id, nullptr), slot.value,
+                                    get_device_path_id(slot)});
+  }
+
+  /// See Entry::device_path_id. It is 0 for an empty slot.
+  DevicePathId get_device_path_id(const Slot& slot) const {
+    return get_attributes(slot) & ~kMarkBit;
+  }
+  void set_device_path_id(const Slot& slot, DevicePathId id) {
+    set_attributes(slot, (get_attributes(slot) & kMarkBit) | (id & ~kMarkBit));
+  }
+
+  /// Each entry has one bit for the caller, which is clear after its insertion.
+  bool is_marked(const Slot& slot) const { return (get_attributes(slot) & kMarkBit) != 0; }
+  void mark_entry(const Slot& slot) { set_attributes(slot, get_attributes(slot) | kMarkBit); }
+  void clear_marks();
+
  private:
+  static constexpr std::uint8_t kMarkBit = 0x80;
+  static_assert(kMaxDevicePathId < kMarkBit);
+
+  std::uint8_t get_attributes(const Slot& slot) const {
+    return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;
+  }
+  void set_attributes(const Slot& slot, std::uint8_t attributes) {
+    if (attributes_ == nullptr && attributes != 0) [[unlikely]] {
+      allocate_attributes();
+    }
+    if (attributes_ != nullptr) {
+      attributes_[&slot - view_.slots] = attributes;
+    }
+  }
+  void allocate_attributes();
+  void free_attributes();
   void add_entry_count(std::int64_t count) {
     entry_count_ += count;
-    context_->add_counts<Address>(count, 0);
+    context_->add_counts(is_ipv6_, count, 0);
   }
   bool exceeds_max_load(std::uint32_t entry_count) const;
   void grow_table();
   void resize_for_entries(std::uint32_t entry_count, double load_factor);
   void resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count = 0);
-  bool copy_entries(const TableView<Address>& target, std::uint32_t target_slot_count) const;
-  void free_slots(std::span<Slot<Address>> slots);
+  void copy_entry(const RecordTable& source, const Slot& source_slot, Slot& slot);
+  bool copy_entries(const RecordTable& source);
+  void allocate_slots(std::uint32_t home_slot_count, std::uint32_t overflow_count);
+  void free_slots();
 
-  TableView<Address> view_;
+  TableView view_;
   std::uint32_t slot_count_ = 0;
   std::uint32_t entry_count_ = 0;
+  std::uint8_t* attributes_ = nullptr;
   TableContext* context_;
+  bool is_ipv6_;
 };
-
-extern template class RecordTable<Ipv4Address>;
-extern template class RecordTable<Ipv6Address>;
 
 }  // namespace flowring

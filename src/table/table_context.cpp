@@ -18,8 +18,8 @@ void TableContext::update_plan(std::uint32_t table_count) {
         table_slot_count < kMinPlannedSlotCount ? 0 : static_cast<std::uint32_t>(table_slot_count);
     return slot_count * slot_size;
   };
-  planned_bytes_ =
-      plan_family(ipv4_, sizeof(Slot<Ipv4Address>)) + plan_family(ipv6_, sizeof(Slot<Ipv6Address>));
+  planned_bytes_ = plan_family(families_[0], get_slot_size(false)) +
+                   plan_family(families_[1], get_slot_size(true));
 }
 
 double TableContext::choose_growth_load_factor() {

@@ -31,24 +31,21 @@ class TableContext {
   bool has_plan() const { return has_plan_; }
   /// Returns true if `table` would have to grow before `entry_limit`, or if it is one of the tables
   /// that make the card exceed 1.5 slots per entry at `entry_limit`.
-  template <typename Address>
-  bool deviates_from_plan(const TableView<Address>& table) const {
+  bool deviates_from_plan(const TableView& table, bool is_ipv6) const {
     constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
-    const double planned_count = get_planned_slot_count<Address>();
+    const double planned_count = get_planned_slot_count(is_ipv6);
     const double slot_count = table.get_home_slot_count();
     return slot_count < 0.84 * planned_count ||
            (has_plan_ && slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount &&
             static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_);
   }
   /// Returns the planned number of home slots, or 0 if the table is to grow with its entries.
-  template <typename Address>
-  std::uint32_t get_planned_slot_count() const {
-    return (std::is_same_v<Address, Ipv4Address> ? ipv4_ : ipv6_).planned_slot_count;
+  std::uint32_t get_planned_slot_count(bool is_ipv6) const {
+    return get_family(is_ipv6).planned_slot_count;
   }
   /// Returns the entries per planned table, or 0 without a plan.
-  template <typename Address>
-  double get_mean_entry_count() const {
-    return get_planned_slot_count<Address>() * kFinalLoadFactor * get_occupancy();
+  double get_mean_entry_count(bool is_ipv6) const {
+    return get_planned_slot_count(is_ipv6) * kFinalLoadFactor * get_occupancy();
   }
 
   /// Returns the load factor above which a table grows.
@@ -58,9 +55,8 @@ class TableContext {
   /// Returns the load factor for a table that receives a copy of another one.
   double get_copy_load_factor() const { return std::max(0.52, kFinalLoadFactor * get_occupancy()); }
 
-  template <typename Address>
-  void add_counts(std::int64_t entry_count, std::int64_t slot_count) {
-    Family& family = std::is_same_v<Address, Ipv4Address> ? ipv4_ : ipv6_;
+  void add_counts(bool is_ipv6, std::int64_t entry_count, std::int64_t slot_count) {
+    Family& family = families_[static_cast<std::size_t>(is_ipv6)];
     family.entry_count += entry_count;
     family.slot_count += slot_count;
   }
@@ -73,11 +69,13 @@ class TableContext {
     return arena_ != nullptr ? arena_->get_resident_headroom() : 1;
   }
   std::uint64_t get_entry_limit() const { return entry_limit_; }
-  std::uint64_t get_entry_count() const { return ipv4_.entry_count + ipv6_.entry_count; }
-  std::uint64_t get_slot_count() const { return ipv4_.slot_count + ipv6_.slot_count; }
+  std::uint64_t get_entry_count() const {
+    return families_[0].entry_count + families_[1].entry_count;
+  }
+  std::uint64_t get_slot_count() const { return families_[0].slot_count + families_[1].slot_count; }
   std::uint64_t get_allocated_bytes() const {
-    return ipv4_.slot_count * sizeof(Slot<Ipv4Address>) +
-           ipv6_.slot_count * sizeof(Slot<Ipv6Address>);
+    return families_[0].slot_count * get_slot_size(false) +
+           families_[1].slot_count * get_slot_size(true);
   }
 
  private:
@@ -95,8 +93,12 @@ class TableContext {
     return std::min(1.0, static_cast<double>(get_entry_count()) * occupancy_per_entry_);
   }
 
-  Family ipv4_;
-  Family ipv6_;
+  const Family& get_family(bool is_ipv6) const {
+    return families_[static_cast<std::size_t>(is_ipv6)];
+  }
+
+  /// IPv4, then IPv6.
+  std::array<Family, 2> families_;
   std::uint64_t entry_limit_;
   double occupancy_per_entry_;
   Arena* arena_;

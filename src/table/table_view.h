@@ -1,67 +1,78 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "conntrack/record.h"
-#include "table/displacement_hints.h"
+#include "packet/flow_id.h"
 
 namespace flowring {
 
 inline constexpr std::size_t kCacheLineSize = 64;
 
-template <typename Address>
-struct alignas(32) Slot : Entry<Address> {
-  /// Returns how far a probe for `hash` advances from this slot, the last of its home bucket.
-  static std::uint32_t get_probe_step(FlowHash /*hash*/) { return 1; }
+struct alignas(32) Slot {
+  FlowId id;
+  RecordValue value;
+
+  bool is_empty() const { return value.state == RecordState::kEmpty; }
 };
 
-/// An IPv6 slot uses what would be padding for its hash, so that moving it needs no hashing, and
-/// for hints.
-template <>
-struct alignas(kCacheLineSize) Slot<Ipv6Address> : Entry<Ipv6Address> {
-  FlowHash hash;
-  /// They belong to the position, and do not move with the entry.
-  DisplacementHints hints;
+/// A bucket is one cache line.
+inline constexpr std::uint32_t kSlotsPerBucket = kCacheLineSize / sizeof(Slot);
 
-  std::uint32_t get_probe_step(FlowHash probe_hash) const {
-    return std::max(hints.get_distance(probe_hash), 1U);
-  }
-};
+/// Returns the bytes that a table takes for each slot.
+constexpr std::size_t get_slot_size(bool is_ipv6) {
+  return sizeof(Slot) + (is_ipv6 ? sizeof(KeyRemainder) : 0);
+}
+
+/// A partition has one table for each address family.
+constexpr std::uint32_t get_table_index(PartitionId partition, bool is_ipv6) {
+  return 2 * partition + static_cast<std::uint32_t>(is_ipv6);
+}
 
 using TableTags = std::array<std::uint16_t, 2>;
 
-/// A bucket is one cache line.
-template <typename Address>
-inline constexpr std::uint32_t kSlotsPerBucket = kCacheLineSize / sizeof(Slot<Address>);
-
 /// All that a lookup needs of a RecordTable. Resizing the table invalidates it.
-template <typename Address>
 struct TableView {
   /// The slots of every table without an allocation. Never written.
-  static inline std::array<Slot<Address>, 3 * kSlotsPerBucket<Address>> empty_slots{};
+  alignas(kCacheLineSize) static inline std::array<Slot, kSlotsPerBucket> empty_slots{};
 
-  Slot<Address>* slots = empty_slots.data();
+  Slot* slots = empty_slots.data();
   std::uint32_t bucket_count = 0;
   /// For the caller: read with the same cache line as the fields above.
   TableTags tags{};
 
-  std::uint32_t get_home_slot_count() const { return bucket_count * kSlotsPerBucket<Address>; }
-  Slot<Address>* get_home_slot(FlowHash hash) const {
-    return slots + (std::uint64_t{hash & 0xFFFFU} * bucket_count >> 16U) * kSlotsPerBucket<Address>;
+  std::uint32_t get_home_slot_count() const { return bucket_count * kSlotsPerBucket; }
+  /// See FlowId::get_position().
+  Slot* get_home_slot(std::uint32_t position) const {
+    return slots + (std::uint64_t{position} * bucket_count >> 32U) * kSlotsPerBucket;
   }
 
-  /// Returns the slot that holds `key`, or else the empty slot where it would be inserted.
-  Slot<Address>& find_slot(const FlowKey<Address>& key, FlowHash hash) const {
-    Slot<Address>* slot = get_home_slot(hash);
-    while (slot->value.state != RecordState::kEmpty && !is_same_flow(slot->key, key)) {
+  /// Returns the slot that holds `id`, or else the empty slot where it would be inserted.
+  Slot& find_slot(const FlowId& id) const {
+    Slot* slot = get_home_slot(id.get_position());
+    while (!slot->is_empty() && slot->id != id) {
       ++slot;
     }
     return *slot;
   }
+
+  /// The remainders of an IPv6 table precede its slots, in reverse order.
+  KeyRemainder* get_remainder(const Slot& slot) const {
+    return reinterpret_cast<KeyRemainder*>(slots) - 1 - (&slot - slots);
+  }
+  /// `slot` may belong to a previous allocation of the table.
+  void prefetch_remainder(const Slot& slot) const {
+    const auto start = reinterpret_cast<std::uintptr_t>(slots);
+    const std::uintptr_t end = start - (reinterpret_cast<std::uintptr_t>(&slot) - start) /
+                                           sizeof(Slot) * sizeof(KeyRemainder);
+    prefetch_line(std::bit_cast<const void*>(end - sizeof(KeyRemainder)));
+    prefetch_line(std::bit_cast<const void*>(end - 1));
+  }
 };
 
-static_assert(sizeof(Slot<Ipv4Address>) == 32 && sizeof(Slot<Ipv6Address>) == 64);
-static_assert(sizeof(TableView<Ipv4Address>) == 16);
+static_assert(sizeof(Slot) == 32 && sizeof(TableView) == 16);
 
 }  // namespace flowring

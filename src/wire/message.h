@@ -10,7 +10,7 @@
 namespace flowring {
 
 /// Links refuse a peer whose version differs.
-inline constexpr std::uint16_t kWireProtocolVersion = 2;
+inline constexpr std::uint16_t kWireProtocolVersion = 3;
 
 /// The index of a cluster log entry. The first entry has version 1.
 using RingVersion = std::uint32_t;
@@ -36,6 +36,7 @@ enum class MessageType : std::uint8_t {
   kRequests = 32,
   kReplies,
   kDeferredReplies,
+  kRemainders,
 
   // Along the path of a packet, and back to a fenced interface card (wire/session_fences.h).
   kSessionFences = 40,

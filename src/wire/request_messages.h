@@ -18,9 +18,11 @@ inline constexpr Verdict kRedirectReply{0xF1};
 inline constexpr Verdict kRedirectAppliedReply{0xF2};
 /// As kRedirectReply, for each request of a batch that has missed its deadline.
 inline constexpr Verdict kLateReply{0xF3};
+/// As kDeferredReply, for a short IPv6 request without an entry. The interface card answers with
+/// kRemainders: a MessageHeader and any number of SplitKey.
+inline constexpr Verdict kRemainderNeededReply{0xF4};
 
-/// kRequests. Followed by `ipv6_count` Ipv6Request, then `ipv4_count` Ipv4Request. A request's
-/// index is its position in that order.
+/// kRequests. Followed by the columns of `count` requests (packet/request_columns.h).
 struct RequestsHeader {
   /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
   static constexpr std::uint8_t kBacklogFlag = 1;
@@ -31,8 +33,8 @@ struct RequestsHeader {
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
-  std::uint16_t ipv6_count = 0;
-  std::uint16_t ipv4_count = 0;
+  std::uint16_t count = 0;
+  std::uint16_t reserved = 0;
   /// On the service card's clock. A batch that arrives later gets kLateReply.
   std::int64_t deadline_ns = 0;
 };

@@ -52,20 +52,19 @@ MUTATIONS = {
         "item.term == assignment.previous_term", "false"),
     "complete_miss": Edit(
         "service/datapath/request_executor.cpp",
-        "slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()", "false"),
+        "slot.is_empty() && !partition->copy.is_complete()", "false"),
     "complete_backfill": Edit(
         "service/migration/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
     "dirty_after_repair": Edit(
-        "service/partition/assignment_applier.cpp", "partition.is_repairing = role",
-        "partition.is_repairing = false && role"),
+        "service/partition/assignment_applier.cpp", "partition.set_repairing(role",
+        "partition.set_repairing(false && role"),
     "dirty_after_promotion": Edit(
         "service/partition/assignment_applier.cpp",
         "return state_.is_confirmed_dead(retired.copy.holder);",
         "return retired.copy.holder != kNoNode;"),
     "dirty_during_backfill": Edit(
         "service/datapath/request_executor.cpp",
-        "is_written = false; slot.value.local_flags |= RecordValue::kDirtyFlag;",
-        "is_written = false;"),
+        "slot.value.local_flags |= RecordValue::kDirtyFlag; } else {", "} else {"),
     "late_merge_data": Edit(
         "service/replication/stream_receiver.cpp",
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
@@ -99,6 +98,11 @@ MUTATIONS = {
         "service/replication/replicator.h", "] = partition.last_write_number;", "] = 0;"),
     "ring_balance": Edit(
         "ring/load_model.cpp", "kPreferredFraction = 0.018", "kPreferredFraction = 0.3"),
+    "unkeyed_order": Edit(
+        "service/datapath/request_executor.cpp", "unkeyed_.may_have_requests(request.id)", "false"),
+    "unkeyed_fence": Edit(
+        "service/datapath/unkeyed_requests.h", "cancel_requests(interface_card);",
+        "cancel_requests(interface_card * 0);"),
     "session_fence": Edit(
         "service/datapath/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
     "fence_in_stream": Edit(

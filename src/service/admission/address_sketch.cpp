@@ -20,8 +20,7 @@ constexpr Duration kMaxIdleDuration = std::chrono::seconds(4);
 constexpr std::uint64_t kKeyLabel = 0x736B65746368;
 
 __m128i derive_key(const HashKey& hash_key) {
-  return Aes128(std::bit_cast<__m128i>(hash_key))
-      .encrypt_block(FlowHasher::make_block(kKeyLabel, kKeyLabel));
+  return Aes128(std::bit_cast<__m128i>(hash_key)).encrypt_block(make_block(kKeyLabel, kKeyLabel));
 }
 
 }  // namespace
@@ -30,7 +29,7 @@ AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_
 
 AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) const {
   const auto words = std::bit_cast<std::array<std::uint32_t, kRowCount>>(
-      cipher_.encrypt_block(FlowHasher::make_block(key.prefix, key.domain)));
+      cipher_.encrypt_block(make_block(key.prefix, key.domain)));
   CounterIndexes indexes{};
   for (std::size_t row = 0; row < kRowCount; ++row) {
     indexes[row] = static_cast<std::uint16_t>(row * kRowSize + words[row] % kRowSize);

@@ -55,7 +55,7 @@ class AdmissionControl {
                            now)) [[unlikely]] {
       return Reason::kTableFull;
     }
-    const int weight = get_sample_weight(request.hash);
+    const int weight = get_sample_weight(request.id.get_hash());
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
       return std::nullopt;
     }
@@ -80,7 +80,7 @@ class AdmissionControl {
   template <typename Address>
   void record_transition(const Request<Address>& request, const RecordValue& before,
                          const RecordValue& after, TimePoint now) {
-    const int weight = get_sample_weight(request.hash);
+    const int weight = get_sample_weight(request.id.get_hash());
     if (weight != 0 && is_unconfirmed(before.state) &&
         (after.state == RecordState::kReplied || after.state == RecordState::kEstablished ||
          is_sctp_assured(after.state))) {

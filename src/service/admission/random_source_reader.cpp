@@ -9,12 +9,14 @@ namespace {
 constexpr int kMaxSlotCount = 8;
 constexpr int kMaxPartitionCount = 1024;
 
-template <typename Address>
-std::optional<SketchKey> read_source(const Entry<Address>& entry) {
-  if (!is_connection(entry.value.state)) {
+std::optional<SketchKey> read_source(const RecordTable& table, std::size_t slot_index) {
+  const Slot& slot = table.get_slots()[slot_index];
+  if (!is_connection(slot.value.state)) {
     return std::nullopt;
   }
-  return make_sketch_key(entry.key, entry.value.is_origin_reversed(), true);
+  return table.read_entry(slot, [](const auto& entry) {
+    return make_sketch_key(entry.key, entry.value.is_origin_reversed(), true);
+  });
 }
 
 }  // namespace
@@ -30,12 +32,12 @@ std::optional<SketchKey> RandomSourceReader::operator()() {
       continue;
     }
     ++slot_count;
-    const std::span ipv4_slots = partition->copy.tables.ipv4.get_slots();
-    const std::span ipv6_slots = partition->copy.tables.ipv6.get_slots();
+    const auto& [ipv4, ipv6] = partition->copy.tables;
+    const std::size_t ipv4_slot_count = ipv4.get_slots().size();
     if (partition->copy.counts.live_count != 0) {
-      const std::size_t index = random_() % (ipv4_slots.size() + ipv6_slots.size());
-      source = index < ipv4_slots.size() ? read_source(ipv4_slots[index])
-                                         : read_source(ipv6_slots[index - ipv4_slots.size()]);
+      const std::size_t index = random_() % (ipv4_slot_count + ipv6.get_slots().size());
+      source = index < ipv4_slot_count ? read_source(ipv4, index)
+                                       : read_source(ipv6, index - ipv4_slot_count);
     }
   }
   return source;

@@ -45,24 +45,43 @@ class BatchProcessor {
   struct Batch {
     NodeId interface_card;
     const RequestsHeader* header;
-    std::span<const Ipv6Request> ipv6_requests;
-    std::span<const Ipv4Request> ipv4_requests;
+    RequestColumns requests;
     /// The index of its first request in `verdicts_`.
     std::uint32_t first_index;
     /// By request, or empty.
     std::span<const DevicePathId> device_path_ids = {};
 
-    std::uint32_t get_request_count() const { return header->ipv6_count + header->ipv4_count; }
+    std::uint32_t get_request_count() const { return header->count; }
   };
 
+  /// A request that the steady path has left to the executor.
   template <typename Address>
-  void add_lookups(std::span<const Request<Address>> requests, std::uint32_t first_tag,
-                   std::optional<RingVersion> old_version, TimePoint now);
+  struct KeyedLookup {
+    Request<Address> request;
+    Slot* slot;
+    /// In `verdicts_`.
+    std::uint32_t index;
+    PeerIndex replica;
+    /// Otherwise only the flags of the key are valid.
+    bool has_key;
+  };
+  template <typename Address>
+  using KeyedLookups = Fifo<KeyedLookup<Address>>;
+
+  // The stages, in order.
+  void add_lookups(const Batch& batch, RingVersion latest_term, TimePoint now);
   void answer_steady_lookups(TimePoint now);
-  void refuse_flood_lookups(Reason reason, TimePoint now);
+  void revalidate_lookups(TimePoint now);
+  void restore_keys();
   template <typename Address>
-  void execute_lookups(std::span<const Lookup<Address>> lookups, WriteNumber lookup_write_number,
+  void refuse_flood_lookups(KeyedLookups<Address>& lookups, Reason reason, TimePoint now);
+  template <typename Address>
+  void execute_lookups(KeyedLookups<Address>& keyed_lookups, WriteNumber lookup_write_number,
                        TimePoint now);
+
+  void prefetch_keys(std::size_t first_index) const;
+  template <typename Address>
+  void restore_key(const Lookup& lookup, KeyedLookups<Address>& output);
 
   PartitionStore& store_;
   PeerTable& peers_;
@@ -77,7 +96,9 @@ class BatchProcessor {
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;
   bool has_ingress_backlog_ = false;
-  PerFamily<LookupBatch> lookups_;
+  LookupBatch lookups_;
+  KeyedLookups<Ipv4Address> ipv4_lookups_;
+  KeyedLookups<Ipv6Address> ipv6_lookups_;
   std::vector<Verdict> verdicts_;
 };
 

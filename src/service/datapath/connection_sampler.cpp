@@ -20,10 +20,9 @@ constexpr std::size_t kMaxReportedCount = 16;
 
 template <typename Address>
 std::string format_endpoint(const Address& address, std::uint16_t port) {
-  constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
   std::array<char, INET6_ADDRSTRLEN> text{};
-  inet_ntop(kIsIpv6 ? AF_INET6 : AF_INET, address.data(), text.data(), text.size());
-  return fmt::format(fmt::runtime(kIsIpv6 ? "[{}]:{}" : "{}:{}"), text.data(), port);
+  inet_ntop(kIsIpv6<Address> ? AF_INET6 : AF_INET, address.data(), text.data(), text.size());
+  return fmt::format(fmt::runtime(kIsIpv6<Address> ? "[{}]:{}" : "{}:{}"), text.data(), port);
 }
 
 template <typename Address>
@@ -38,23 +37,37 @@ std::string format_connection(const FlowKey<Address>& key) {
 // A fixed gap would always, or never, sample a connection whose packets arrive periodically.
 std::size_t ConnectionSampler::draw_gap() { return 1 + random_() % (2 * kMeanGap - 1); }
 
-ConnectionSampler::Candidate* ConnectionSampler::count_sample(FlowHash hash) {
+void ConnectionSampler::count_sample(const Lookup& lookup) {
   if (window_sample_count_++ == 0) {
     candidates_.resize(std::size_t{1} << kBucketBitCount);
   }
-  Candidate& candidate = candidates_[hash * bucket_multiplier_ >> (32 - kBucketBitCount)];
-  if (candidate.hash == hash && candidate.sample_count != 0) {
-    ++candidate.vote_count;
-    ++candidate.sample_count;
-    return nullptr;
-  }
-  if (candidate.vote_count != 0) {
+  Candidate& candidate =
+      candidates_[lookup.id->get_hash() * bucket_multiplier_ >> (32 - kBucketBitCount)];
+  if (candidate.id != *lookup.id && candidate.vote_count != 0) {
     --candidate.vote_count;
-    return nullptr;
+    return;
   }
-  candidate.hash = hash;
-  candidate.vote_count = candidate.sample_count = 1;
-  return &candidate;
+  if (candidate.id != *lookup.id) {
+    candidate = {*lookup.id, 0, 0, lookup.is_ipv6, std::nullopt};
+  }
+  ++candidate.vote_count;
+  ++candidate.sample_count;
+  if (const KeyRemainder* remainder = lookup.find_remainder()) {
+    candidate.remainder = *remainder;
+  }
+}
+
+std::string ConnectionSampler::format_candidate(const Candidate& candidate,
+                                                const PartitionStore& store) {
+  const FlowHasher& hasher = store.get_table_context().get_hasher();
+  if (!candidate.is_ipv6) {
+    return format_connection(hasher.restore_key<Ipv4Address>(candidate.id, nullptr));
+  }
+  const KeyRemainder* remainder =
+      candidate.remainder ? &*candidate.remainder : store.find_remainder(candidate.id);
+  return remainder != nullptr
+             ? format_connection(hasher.restore_key<Ipv6Address>(candidate.id, remainder))
+             : "an IPv6 connection that has ended";
 }
 
 void ConnectionSampler::finish_window() {
@@ -74,18 +87,17 @@ void ConnectionSampler::finish_window() {
   bucket_multiplier_ = static_cast<std::uint32_t>(2 * random_() + 1);
 }
 
-void ConnectionSampler::fill_statistics(std::uint32_t partition_count,
+void ConnectionSampler::fill_statistics(const PartitionStore& store,
                                         CardStatistics& statistics) const {
   statistics.packets_per_second = static_cast<std::uint64_t>(packet_rate_);
   statistics.clock_seconds = to_seconds(now_.time_since_epoch());
   for (const Candidate& candidate : hot_candidates_) {
     PartitionLoad& load = statistics.hottest_partitions.emplace_back();
-    load.partition = get_partition(candidate.hash, partition_count);
+    load.partition = store.to_partition(candidate.id);
     load.packets_per_second =
         static_cast<std::uint64_t>(candidate.sample_count * packet_rate_per_sample_);
     if (statistics.is_detailed) {
-      load.connection =
-          std::visit([](const auto& key) { return format_connection(key); }, candidate.key);
+      load.connection = format_candidate(candidate, store);
     }
   }
 }

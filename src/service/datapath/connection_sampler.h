@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <random>
 #include <span>
-#include <variant>
 #include <vector>
 
 #include "base/clock.h"
 #include "cluster/reports.h"
+#include "service/partition/partition_store.h"
 #include "table/lookup_batch.h"
 
 namespace flowring {
@@ -16,13 +17,9 @@ namespace flowring {
 /// one request in 256. Not thread-safe.
 class ConnectionSampler {
  public:
-  template <typename Address>
-  void sample_lookups(std::span<const Lookup<Address>> lookups) {
+  void sample_lookups(std::span<const Lookup> lookups) {
     for (; next_index_ < lookups.size(); next_index_ += draw_gap()) {
-      const Request<Address>& request = *lookups[next_index_].request;
-      if (Candidate* replaced = count_sample(request.hash)) {
-        replaced->key = request.key;
-      }
+      count_sample(lookups[next_index_]);
     }
     next_index_ -= lookups.size();
   }
@@ -36,23 +33,25 @@ class ConnectionSampler {
   }
 
   /// Sets `clock_seconds`, and the rates of the last finished window.
-  void fill_statistics(std::uint32_t partition_count, CardStatistics& statistics) const;
+  void fill_statistics(const PartitionStore& store, CardStatistics& statistics) const;
 
  private:
   static constexpr Duration kWindowDuration = std::chrono::milliseconds(500);
 
   /// One bucket of a table in which connections compete by majority vote.
   struct Candidate {
-    FlowHash hash = 0;
+    FlowId id{};
     /// Its samples minus those of other connections in this bucket.
     std::uint32_t vote_count = 0;
     std::uint32_t sample_count = 0;
-    std::variant<FlowKey<Ipv4Address>, FlowKey<Ipv6Address>> key;
+    bool is_ipv6 = false;
+    /// Of any sample that had one. Otherwise only the connection's record has it.
+    std::optional<KeyRemainder> remainder;
   };
 
   std::size_t draw_gap();
-  /// Returns the candidate if `hash` has just become one, so that the caller stores its key.
-  Candidate* count_sample(FlowHash hash);
+  void count_sample(const Lookup& lookup);
+  static std::string format_candidate(const Candidate& candidate, const PartitionStore& store);
   void finish_window();
 
   /// The index of the next sampled request, from the start of the next span.

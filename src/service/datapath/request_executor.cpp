@@ -16,7 +16,7 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
 
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
-Verdict answer_without_replica(const Request<Address>& request, Slot<Address>& slot,
+Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
                                const Decision& decision, bool has_expired) {
   if (has_expired && !slot.value.has_exact_age()) {
     slot.value.shared_flags |= RecordValue::kExactAgeFlag;  // No later repair may revive it.
@@ -67,22 +67,71 @@ bool RequestExecutor::can_write_records(const Partition& partition, TimePoint no
 
 template <typename Address>
 [[gnu::flatten]] Verdict RequestExecutor::execute_request(const Request<Address>& request,
-                                                          Slot<Address>* slot,
+                                                          Slot* slot,
                                                           WriteNumber lookup_write_number,
                                                           const RequestOrigin& origin,
                                                           TimePoint now) {
-  Partition* partition = store_.find_partition(store_.to_partition(request.hash));
+  Partition* partition = store_.find_partition(store_.to_partition(request.id));
   if (partition == nullptr) [[unlikely]] {
     return kRedirectReply;
   }
   if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
     execute_older_requests(*partition, now);
   }
+  if constexpr (kIsIpv6<Address>) {
+    if (unkeyed_.may_have_requests(request.id)) [[unlikely]] {
+      release_unkeyed_requests(request.id, request.key, now);
+    }
+  }
   // Only a write moves the entries of an owned partition while requests run.
   if (partition->last_write_number > lookup_write_number) {
-    slot = &store_.find_slot(request.key, request.hash);
+    slot = &store_.find_slot(request.id, kIsIpv6<Address>);
   }
   return run_request(partition, request, *slot, origin, now);
+}
+
+Verdict RequestExecutor::execute_unkeyed_request(Ipv6Request request, const RequestOrigin& origin,
+                                                 TimePoint now) {
+  const Partition* partition = store_.find_partition(store_.to_partition(request.id));
+  if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
+    return kRedirectReply;
+  }
+  // An earlier request of this duty cycle may have created the entry.
+  const KeyRemainder* remainder = store_.find_remainder(request.id);
+  if (remainder == nullptr) {
+    unkeyed_.add_request(request, origin);
+    return kRemainderNeededReply;
+  }
+  const std::uint8_t flags = request.key.flags;
+  request.key =
+      store_.get_table_context().get_hasher().restore_key<Ipv6Address>(request.id, remainder);
+  request.key.flags = flags;
+  return execute_request(request, &store_.find_slot(request.id, true), partition->last_write_number,
+                         origin, now);
+}
+
+bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
+  const FlowHasher& hasher = store_.get_table_context().get_hasher();
+  ByteReader reader(message);
+  reader.read_value<MessageHeader>();
+  for (const SplitKey& key :
+       reader.read_array<SplitKey>(reader.get_remaining_bytes().size() / sizeof(SplitKey))) {
+    if (unkeyed_.may_have_requests(key.id)) {
+      release_unkeyed_requests(key.id, hasher.restore_key<Ipv6Address>(key.id, &key.remainder),
+                               now);
+    }
+  }
+  return reader.get_remaining_bytes().empty();
+}
+
+[[gnu::noinline]] void RequestExecutor::release_unkeyed_requests(const FlowId& id,
+                                                                 const FlowKey<Ipv6Address>& key,
+                                                                 TimePoint now) {
+  Partition* partition = store_.find_partition(store_.to_partition(id));
+  if (partition != nullptr && partition->hold_state == HoldState::kAwaitingAuthority) {
+    execute_older_requests(*partition, now);
+  }
+  execute_held_requests(unkeyed_.take_requests(id, key), now);
 }
 
 /// Held requests precede a new one, even if the retry has not reached their partition yet.
@@ -98,8 +147,7 @@ template <typename Address>
 
 template <typename Address>
 Verdict RequestExecutor::run_request(Partition* partition, const Request<Address>& request,
-                                     Slot<Address>& slot, const RequestOrigin& origin,
-                                     TimePoint now) {
+                                     Slot& slot, const RequestOrigin& origin, TimePoint now) {
   if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
     return kRedirectReply;
   }
@@ -108,9 +156,17 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (!acquire_authority(*partition, now)) {
     return hold_request(*partition, HoldState::kAwaitingAuthority, {origin, request});
   }
+  const RecordTable& table = partition->copy.get_table(kIsIpv6<Address>);
+  if constexpr (kIsIpv6<Address>) {
+    if (!slot.is_empty() && *table.get_view().get_remainder(slot) != get_remainder(request.key))
+        [[unlikely]] {
+      ++collision_count_;
+      return make_refusal(request, Reason::kTableFull);
+    }
+  }
   // A miss waits for recovery (rule 10), and for any held request, which may create its record.
   if (needs_record && !is_live &&
-      ((slot.value.state == RecordState::kEmpty && !partition->copy.is_complete()) ||
+      ((slot.is_empty() && !partition->copy.is_complete()) ||
        partition->hold_state != HoldState::kNone)) {
     return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
   }
@@ -120,8 +176,9 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
     slot.value = partition->get_current_value(slot.value, now);
   }
-  Decision decision = decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(),
-                                    now_ms, {origin.device_path_id, slot.get_device_path_id()});
+  Decision decision =
+      decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms,
+                    {origin.device_path_id, table.get_device_path_id(slot)});
   if (decision.change == RecordChange::kAwaitFragment) {
     if (now - origin.arrival_time < state_.get_settings().fragment_timeout) {
       return hold_fragment(request, origin);
@@ -149,7 +206,7 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (!has_replica) [[unlikely]] {
     return answer_without_replica(
         request, slot, decision,
-        is_live && is_expired(slot.key, slot.value, *policy_.get_rules().timeouts, now_ms));
+        is_live && is_expired(request.key, slot.value, *policy_.get_rules().timeouts, now_ms));
   }
   return commit_decision(*partition, request, slot, decision, origin, now);
 }
@@ -157,48 +214,59 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
 /// Applies `decision` to the table, and defers its verdict if it depends on a dirty entry.
 template <typename Address>
 Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
-                                         Slot<Address>& slot, const Decision& decision,
+                                         Slot& slot, const Decision& decision,
                                          const RequestOrigin& origin, TimePoint now) {
-  const auto write_value = [&](const RecordValue& value, std::optional<DevicePathId> path_id = {}) {
-    replicator_.write_entry(partition, slot, request.key, request.hash, value, now, path_id);
-  };
-  const bool has_entry = slot.value.state != RecordState::kEmpty;
+  const RecordTable& table = partition.copy.get_table(kIsIpv6<Address>);
+  const bool has_entry = !slot.is_empty();
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
   }
 
-  const bool is_unsent = partition.is_unsent(slot);
+  const bool is_unsent = partition.is_unsent(table, slot);
   const auto may_lack_fence = [&](const RemoteCopy& remote) {
     return peers_.may_lack_session_fence(remote.peer, now);
   };
-  bool is_written = true;
+  static constexpr RecordValue kTombstone = PartitionStore::make_tombstone();
+  const RecordValue* written_value = nullptr;
+  DevicePathId device_path_id = 0;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
-    write_value(decision.value, decision.device_path_id);
-    if (decision.value.state == RecordState::kFragment && fragments_.has_group(request.hash)) {
-      written_fragment_hashes_.push_back(request.hash);
+    written_value = &decision.value;
+    device_path_id = decision.device_path_id;
+    if (decision.value.state == RecordState::kFragment &&
+        fragments_.has_group(request.id.get_hash())) {
+      written_fragment_hashes_.push_back(request.id.get_hash());
     }
   } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
-    write_value(PartitionStore::make_tombstone());  // Rules 4 and 6.
+    written_value = &kTombstone;  // Rules 4 and 6.
   } else if (has_entry && ((is_unsent && !partition.is_backfill_sent) ||
                            (request.is_resent() &&
                             std::ranges::any_of(partition.remote_copies, may_lack_fence)))) {
-    write_value(slot.value);  // Rules 9 and 15.
+    written_value = &slot.value;  // Rules 9 and 15.
+    device_path_id = table.get_device_path_id(slot);
   } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
-    is_written = false;
     slot.value.local_flags |= RecordValue::kDirtyFlag;
   } else {
     return decision.verdict;
   }
 
-  const WriteNumber write_number = is_unsent
-                                       ? partition.last_write_number
-                                       : replicator_.get_last_write_number(partition, request.hash);
+  if (written_value != nullptr) {
+    KeyRemainder remainder{};
+    if constexpr (kIsIpv6<Address>) {
+      remainder = get_remainder(request.key);
+    }
+    replicator_.write_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder,
+                            *written_value, device_path_id, now);
+  }
+  const WriteNumber write_number =
+      is_unsent ? partition.last_write_number
+                : replicator_.get_last_write_number(partition, request.id.get_hash());
   if (output_commit_.defer_verdict(partition,
                                    {origin.target, write_number, origin.ring_version,
                                     static_cast<std::uint16_t>(partition.id), decision.verdict})) {
     return kDeferredReply;
   }
-  FLOWRING_CHECK(!is_written);  // No verdict precedes the replica's copy of its record.
+  FLOWRING_CHECK(written_value ==
+                 nullptr);  // No verdict precedes the replica's copy of its record.
   slot.value.local_flags &= ~RecordValue::kDirtyFlag;
   return decision.verdict;
 }
@@ -265,13 +333,16 @@ template <typename Address>
   if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
     return make_verdict(Action::kRefused, Reason::kOverload);
   }
-  fragments_.add_request(request.hash, {origin, request});
+  fragments_.add_request(request.id.get_hash(), {origin, request});
   return kDeferredReply;
 }
 
 void RequestExecutor::redirect_held_requests(NodeId interface_card) {
-  for (const ReplyTarget& target : held_.cancel_requests(interface_card)) {
-    replies_.add_deferred_reply(target, kRedirectReply);
+  for (const auto& targets :
+       {held_.cancel_requests(interface_card), unkeyed_.cancel_requests(interface_card)}) {
+    for (const ReplyTarget& target : targets) {
+      replies_.add_deferred_reply(target, kRedirectReply);
+    }
   }
 }
 
@@ -282,7 +353,16 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
   if (fragments_.get_request_count() != 0) {
     retry_fragments(now);
   }
-  return std::min(held_.get_next_step_time(now), fragments_.get_next_step_time(now));
+  if (unkeyed_.get_request_count() != 0) {
+    for (const HeldRequest& late :
+         unkeyed_.take_late_requests(state_.get_settings().max_hold, now)) {
+      if (!late.is_cancelled) {
+        replies_.add_deferred_reply(late.origin.target, kRedirectReply);
+      }
+    }
+  }
+  return std::min({held_.get_next_step_time(now), fragments_.get_next_step_time(now),
+                   unkeyed_.get_next_step_time(now)});
 }
 
 void RequestExecutor::retry_partitions(TimePoint now) {
@@ -325,7 +405,7 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
   for (const HeldRequest& held : requests) {
     std::visit(
         [&]<typename Address>(const Request<Address>& request) {
-          store_.prefetch_slot<Address>(request.hash);
+          store_.prefetch_slot(request.id, kIsIpv6<Address>, true);
         },
         held.request);
   }
@@ -333,9 +413,9 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
     if (held.is_cancelled) {
       continue;
     }
-    const auto execute = [&](const auto& request) {
-      return run_request(store_.find_partition(store_.to_partition(request.hash)), request,
-                         store_.find_slot(request.key, request.hash), held.origin, now);
+    const auto execute = [&]<typename Address>(const Request<Address>& request) {
+      return run_request(store_.find_partition(store_.to_partition(request.id)), request,
+                         store_.find_slot(request.id, kIsIpv6<Address>), held.origin, now);
     };
     // The request must not act any more. An interface card with a slower clock would send a
     // redirected one again, behind the later packets of its connection.
@@ -350,11 +430,18 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
       replies_.add_deferred_reply(held.origin.target, verdict);
     }
   }
+  // Otherwise later packets could overtake them once the record is steady.
+  for (const HeldRequest& held : requests) {
+    const auto* request = std::get_if<Ipv6Request>(&held.request);
+    if (request != nullptr && unkeyed_.may_have_requests(request->id)) {
+      release_unkeyed_requests(request->id, request->key, now);
+    }
+  }
 }
 
-template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot<Ipv4Address>*,
-                                                  WriteNumber, const RequestOrigin&, TimePoint);
-template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot<Ipv6Address>*,
-                                                  WriteNumber, const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot*, WriteNumber,
+                                                  const RequestOrigin&, TimePoint);
+template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot*, WriteNumber,
+                                                  const RequestOrigin&, TimePoint);
 
 }  // namespace flowring

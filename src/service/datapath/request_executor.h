@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "service/admission/admission_control.h"
-#include "service/datapath/held_requests.h"
+#include "service/datapath/unkeyed_requests.h"
 #include "service/policy/active_policy.h"
 #include "service/replication/output_commit.h"
 
 namespace flowring {
 
-/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10, 12 and 15), and
-/// holds those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10, 12, 15 and 16),
+/// and holds those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
 class RequestExecutor {
  public:
   RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,
@@ -30,9 +30,15 @@ class RequestExecutor {
   /// `lookup_write_number`; since then, only requests have run. Returns a verdict or a redirect,
   /// which the caller sends, or kDeferredReply.
   template <typename Address>
-  Verdict execute_request(const Request<Address>& request, Slot<Address>* slot,
+  Verdict execute_request(const Request<Address>& request, Slot* slot,
                           WriteNumber lookup_write_number, const RequestOrigin& origin,
                           TimePoint now);
+
+  /// As execute_request(), for a short request that had no entry, so that only the flags of its key
+  /// are valid. It may also return kRemainderNeededReply.
+  Verdict execute_unkeyed_request(Ipv6Request request, const RequestOrigin& origin, TimePoint now);
+  /// Handles kRemainders. Returns false if `message` is malformed.
+  bool handle_remainders(ByteSpan message, TimePoint now);
 
   /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
   bool acquire_authority(const Partition& partition, TimePoint now);
@@ -56,22 +62,25 @@ class RequestExecutor {
   /// Returns the latest time for the next call.
   TimePoint retry_held_requests(TimePoint now);
 
-  std::size_t get_held_request_count() const { return held_.get_request_count(); }
+  std::size_t get_held_request_count() const {
+    return held_.get_request_count() + unkeyed_.get_request_count();
+  }
+  std::uint64_t get_collision_count() const { return collision_count_; }
   std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
 
  private:
+  void release_unkeyed_requests(const FlowId& id, const FlowKey<Ipv6Address>& key, TimePoint now);
   void execute_older_requests(Partition& partition, TimePoint now);
   template <typename Address>
-  Verdict run_request(Partition* partition, const Request<Address>& request, Slot<Address>& slot,
+  Verdict run_request(Partition* partition, const Request<Address>& request, Slot& slot,
                       const RequestOrigin& origin, TimePoint now);
   Verdict hold_request(Partition& partition, HoldState hold_state, const HeldRequest& request);
   void set_hold_state(Partition& partition, HoldState hold_state);
   template <typename Address>
   Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin);
   template <typename Address>
-  Verdict commit_decision(Partition& partition, const Request<Address>& request,
-                          Slot<Address>& slot, const Decision& decision,
-                          const RequestOrigin& origin, TimePoint now);
+  Verdict commit_decision(Partition& partition, const Request<Address>& request, Slot& slot,
+                          const Decision& decision, const RequestOrigin& origin, TimePoint now);
   template <typename Address>
   std::optional<Verdict> check_admission(const Partition& partition,
                                          const Request<Address>& request, RecordState state,
@@ -95,7 +104,10 @@ class RequestExecutor {
   HeldRequests fragments_;
   /// Hashes of fragment records written since the last retry.
   std::vector<FlowHash> written_fragment_hashes_;
+  UnkeyedRequests unkeyed_;
   std::uint64_t orphan_fragment_count_ = 0;
+  /// Packets that were refused because another key has their id.
+  std::uint64_t collision_count_ = 0;
 };
 
 }  // namespace flowring

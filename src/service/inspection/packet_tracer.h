@@ -32,7 +32,7 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
   const bool is_live = entry.value.is_live();
   const RecordValue value = is_live ? partition.get_current_value(entry.value, now) : RecordValue{};
   const Decision decision = decide_packet(request, is_live ? &value : nullptr, rules,
-                                          to_tick_ms(now), {path_id, entry.get_device_path_id()});
+                                          to_tick_ms(now), {path_id, entry.device_path_id});
   PacketTrace trace{.rule = describe_rule(*rules.policy, decision.rule_index,
                                           get_action(decision.verdict) == Action::kAccept),
                     .verdict = decision.verdict};

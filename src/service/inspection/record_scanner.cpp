@@ -98,8 +98,9 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
         std::min({request.range.end, (partition->id + 1) * kPositionsPerPartition,
                   position + 1 + entry_budget * kPositionsPerPartition / entry_count});
     const std::size_t previous_record_count = records_.size();
-    scan_table(*partition, partition->copy.tables.ipv4, {position, end}, request, now);
-    scan_table(*partition, partition->copy.tables.ipv6, {position, end}, request, now);
+    for (const RecordTable& table : partition->copy.tables) {
+      scan_table(*partition, table, {position, end}, request, now);
+    }
     if (records_.size() > kMaxRecordsPerMessage) {
       records_.resize(previous_record_count);
       entry_budget /= 2;
@@ -114,35 +115,39 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
 
 /// Home slots ascend with the position, so the entries of `range` lie between the home slot of its
 /// first position and the first empty slot from the home slot of its last.
-template <typename Address>
-void RecordScanner::scan_table(const Partition& partition, const RecordTable<Address>& table,
+void RecordScanner::scan_table(const Partition& partition, const RecordTable& table,
                                PositionRange range, const ScanRequest& request, TimePoint now) {
-  constexpr std::size_t kPrefetchDistance = 16 * kSlotsPerBucket<Address>;
+  constexpr std::size_t kPrefetchDistance = 16 * kSlotsPerBucket;
   const TrackerRules& rules = policy_.get_rules();
   const std::uint32_t partition_count = store_.get_partition_count();
-  const TableView<Address>& view = table.get_view();
-  const Slot<Address>* last_home_slot = view.get_home_slot(static_cast<FlowHash>(range.end - 1));
-  for (const Slot<Address>* slot = view.get_home_slot(static_cast<FlowHash>(range.begin));
-       slot < last_home_slot || slot->value.state != RecordState::kEmpty; ++slot) {
-    prefetch_line(slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot));
-    if (!is_connection(slot->value.state)) {
-      continue;
-    }
-    RecordSummary summary = summarize_record<Address>(*slot);
-    if (!request.filter.matches_record(summary)) {
-      continue;
-    }
-    const RingPosition position = get_ring_position(table.get_hash(*slot), partition_count);
-    const std::uint32_t remaining_ms = compute_remaining_ms<Address>(partition, *slot, rules, now);
-    if (position < range.begin || position >= range.end || remaining_ms == 0) {
-      continue;
+  const auto add_record = [&](const auto& entry) {
+    const RecordSummary summary = summarize_record(entry);
+    const std::uint32_t remaining_ms = request.filter.matches_record(summary)
+                                           ? compute_remaining_ms(partition, entry, rules, now)
+                                           : 0;
+    if (remaining_ms == 0) {
+      return;
     }
     if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
       details_ = make_details(partition.id);
-      details_->rule =
-          describe_rule(*rules.policy, find_admitting_rule<Address>(*slot, rules), true);
+      details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
     }
     records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
+  };
+  const TableView& view = table.get_view();
+  const Slot* last_home_slot = view.get_home_slot(static_cast<std::uint32_t>(range.end << 16U) - 1);
+  for (const Slot* slot = view.get_home_slot(static_cast<std::uint32_t>(range.begin << 16U));
+       slot < last_home_slot || !slot->is_empty(); ++slot) {
+    const Slot* later_slot =
+        slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot);
+    prefetch_line(later_slot);
+    if (table.is_ipv6()) {
+      view.prefetch_remainder(*later_slot);
+    }
+    const RingPosition position = get_ring_position(slot->id.get_hash(), partition_count);
+    if (is_connection(slot->value.state) && position >= range.begin && position < range.end) {
+      table.read_entry(*slot, add_record);
+    }
   }
 }
 
@@ -150,13 +155,14 @@ void RecordScanner::trace_packet(const Partition& partition, const TraceRequest&
                                  TimePoint now) {
   const auto trace_in_table = [&]<typename Address>(const Request<Address>& request,
                                                     const auto& table) {
-    return trace_request<Address>(request, trace.device_path, partition,
-                                  table.get_view().find_slot(request.key, request.hash),
-                                  policy_.get_rules(), now);
+    const Slot& slot = table.get_view().find_slot(request.id);
+    return trace_request(request, trace.device_path, partition,
+                         Entry<Address>{request.key, slot.value, table.get_device_path_id(slot)},
+                         policy_.get_rules(), now);
   };
   details_ = make_details(partition.id);
-  trace_ = trace.is_ipv6 ? trace_in_table(trace.ipv6_request, partition.copy.tables.ipv6)
-                         : trace_in_table(trace.ipv4_request, partition.copy.tables.ipv4);
+  trace_ = trace.is_ipv6 ? trace_in_table(trace.ipv6_request, partition.copy.tables[1])
+                         : trace_in_table(trace.ipv4_request, partition.copy.tables[0]);
 }
 
 RecordDetails RecordScanner::make_details(PartitionId id) const {

@@ -33,9 +33,8 @@ class RecordScanner {
   const Partition* find_owned_partition(RingPosition position) const;
   bool acquire_read_access(const Partition& partition, TimePoint now);
   RingPosition scan_positions(const ScanRequest& request, TimePoint now);
-  template <typename Address>
-  void scan_table(const Partition& partition, const RecordTable<Address>& table,
-                  PositionRange range, const ScanRequest& request, TimePoint now);
+  void scan_table(const Partition& partition, const RecordTable& table, PositionRange range,
+                  const ScanRequest& request, TimePoint now);
   void trace_packet(const Partition& partition, const TraceRequest& trace, TimePoint now);
   RecordDetails make_details(PartitionId id) const;
   void answer_request(const QueuedRequest& queued, TimePoint now);

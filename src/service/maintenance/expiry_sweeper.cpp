@@ -38,8 +38,7 @@ MinIdleTimes compute_min_idle_times(const Timeouts& timeouts, std::uint32_t prom
 
 /// Returns a bit for each of the at most 64 `slots` that may need work.
 /// Branch-free, because the content of a slot is unpredictable.
-template <typename Address>
-std::uint64_t find_candidates(std::span<const Slot<Address>> slots, MinIdleTimes min_idle_times,
+std::uint64_t find_candidates(std::span<const Slot> slots, MinIdleTimes min_idle_times,
                               std::uint32_t now_ms) {
   // Indexed by kRestartedTimerFlag and kSteadyFlag.
   static_assert(RecordValue::kSteadyFlag == 2 * RecordValue::kRestartedTimerFlag);
@@ -62,6 +61,15 @@ std::uint64_t find_candidates(std::span<const Slot<Address>> slots, MinIdleTimes
   return mask;
 }
 
+/// Decrypts the key only if the timeout depends on it.
+std::uint32_t read_timeout_ms(const RecordTable& table, const Slot& slot,
+                              const Timeouts& timeouts) {
+  if (is_tcp_state(slot.value.state) && timeouts.port_overrides.empty()) {
+    return get_timeout_ms(FlowKey<Ipv4Address>{}, slot.value, timeouts);
+  }
+  return table.read_entry(slot, [&](const auto& entry) { return get_timeout_ms(entry, timeouts); });
+}
+
 }  // namespace
 
 TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) {
@@ -79,9 +87,8 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
     Partition* partition = store_.find_partition(table_index_ / 2);
     if (partition != nullptr && partition->role == PartitionRole::kOwner &&
         !partition->remote_copies.empty()) {
-      const bool is_finished = table_index_ % 2 == 0
-                                   ? sweep_table<Ipv4Address>(*partition, slot_budget, now)
-                                   : sweep_table<Ipv6Address>(*partition, slot_budget, now);
+      const bool is_finished =
+          sweep_table(*partition, partition->copy.tables[table_index_ % 2], slot_budget, now);
       // A replica that stays silent must not stop the expiry of the other partitions.
       if (!is_finished &&
           now - blocked_since_.value_or(now) < state_.get_settings().suspicion_timeout) {
@@ -110,9 +117,8 @@ double ExpirySweeper::estimate_pass_slot_count() const {
 }
 
 /// Returns true if the cursor has reached the end of the table.
-template <typename Address>
-bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now) {
-  const RecordTable<Address>& table = partition.copy.tables.get<Address>();
+bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table,
+                                std::int64_t& slot_budget, TimePoint now) {
   const std::span slots = table.get_slots();
   const MinIdleTimes min_idle_times =
       compute_min_idle_times(state_.get_settings().timeouts, partition.get_promotion_age_ms(now));
@@ -120,10 +126,11 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
   while (slot_index_ < slots.size() && slot_budget > 0) {
     const std::span group =
         slots.subspan(slot_index_, std::min(kGroupSlotCount, slots.size() - slot_index_));
-    for (std::uint64_t mask = find_candidates<Address>(group, min_idle_times, to_tick_ms(now));
-         mask != 0; mask &= mask - 1) {
-      Slot<Address>& slot = group[std::countr_zero(mask)];
-      if (const std::optional<RecordValue> value = examine_slot(partition, slot, now)) {
+    table.prefetch_remainders(slot_index_ + kGroupSlotCount, kGroupSlotCount);
+    for (std::uint64_t mask = find_candidates(group, min_idle_times, to_tick_ms(now)); mask != 0;
+         mask &= mask - 1) {
+      Slot& slot = group[std::countr_zero(mask)];
+      if (const std::optional<RecordValue> value = examine_slot(partition, table, slot, now)) {
         can_write = can_write || executor_.can_write_records(partition, now);
         if (!can_write) {
           blocked_since_ = blocked_since_.value_or(now);
@@ -133,7 +140,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
           ++deleted_record_count_;
           pacer_.record_deletion();
         }
-        replicator_.write_entry(partition, slot, slot.key, table.get_hash(slot), *value, now);
+        replicator_.write_value(partition, table, slot, *value, now);
       }
     }
     slot_index_ += group.size();
@@ -144,24 +151,24 @@ bool ExpirySweeper::sweep_table(Partition& partition, std::int64_t& slot_budget,
     return false;
   }
   pacer_.finish_table(table.get_entry_count());
-  store_.update_table<Address>(partition, [](auto& swept) { swept.shrink_if_sparse(); });
+  store_.update_table(partition, table.is_ipv6(), [](auto& swept) { swept.shrink_if_sparse(); });
   return true;
 }
 
 /// Drops an acknowledged tombstone. Returns the value to be written to `slot`, if any.
-template <typename Address>
-std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition, Slot<Address>& slot,
+std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
+                                                       const RecordTable& table, Slot& slot,
                                                        TimePoint now) {
   while (slot.value.state == RecordState::kTombstone &&
          replicator_.can_drop_tombstone(partition, slot.value)) {
-    store_.erase_entry(partition, slot);
+    store_.erase_entry(partition, table.is_ipv6(), slot);
   }
   if (!slot.value.is_live()) {
     return std::nullopt;
   }
   RecordValue value = partition.get_current_value(slot.value, now);
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-  const std::uint32_t timeout_ms = get_timeout_ms<Address>(slot, state_.get_settings().timeouts);
+  const std::uint32_t timeout_ms = read_timeout_ms(table, slot, state_.get_settings().timeouts);
   if (idle_ms >= timeout_ms) {
     return PartitionStore::make_tombstone();
   }
@@ -176,7 +183,7 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition, Slo
     return value;
   }
   // No data is in flight any more. Without the flag, later passes skip the record.
-  if (idle_ms >= kAckReplicationAgeMs && slot.key.protocol == ip_protocol::kTcp &&
+  if (idle_ms >= kAckReplicationAgeMs && is_tcp_state(value.state) &&
       (value.local_flags & tcp_flags::kLastWasDataPair) != 0) {
     value.local_flags &= ~tcp_flags::kLastWasDataPair;
     return value;

@@ -26,10 +26,10 @@ class ExpirySweeper {
 
  private:
   double estimate_pass_slot_count() const;
-  template <typename Address>
-  bool sweep_table(Partition& partition, std::int64_t& slot_budget, TimePoint now);
-  template <typename Address>
-  std::optional<RecordValue> examine_slot(Partition& partition, Slot<Address>& slot, TimePoint now);
+  bool sweep_table(Partition& partition, const RecordTable& table, std::int64_t& slot_budget,
+                   TimePoint now);
+  std::optional<RecordValue> examine_slot(Partition& partition, const RecordTable& table,
+                                          Slot& slot, TimePoint now);
 
   const ClusterState& state_;
   PartitionStore& store_;

@@ -65,8 +65,8 @@ Duration TableResizer::run_step() {
   for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());
        count != 0 && byte_count < kBytesPerStep; --count) {
     if (Partition* partition = store_.find_partition(next_partition_)) {
-      byte_count += resize_table<Ipv4Address>(*partition, next_partition_);
-      byte_count += resize_table<Ipv6Address>(*partition, next_partition_);
+      byte_count += resize_table(*partition, next_partition_, false);
+      byte_count += resize_table(*partition, next_partition_, true);
     }
     next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
   }
@@ -74,14 +74,14 @@ Duration TableResizer::run_step() {
 }
 
 /// Returns the new size of the table in bytes, or 0 if it is unchanged.
-template <typename Address>
-std::size_t TableResizer::resize_table(Partition& partition, PartitionId id) {
+std::size_t TableResizer::resize_table(Partition& partition, PartitionId id, bool is_ipv6) {
   std::size_t byte_count = 0;
   // The views are read in sequence, whereas each partition is a cache miss.
-  if (store_.get_table_context().deviates_from_plan(store_.get_views<Address>()[id]) &&
+  if (store_.get_table_context().deviates_from_plan(
+          store_.get_views()[get_table_index(id, is_ipv6)], is_ipv6) &&
       partition.copy.is_complete()) {
-    store_.update_table<Address>(partition, [&](RecordTable<Address>& table) {
-      byte_count = table.resize_to_plan() ? table.get_slots().size_bytes() : 0;
+    store_.update_table(partition, is_ipv6, [&](RecordTable& table) {
+      byte_count = table.resize_to_plan() ? table.get_slots().size() * get_slot_size(is_ipv6) : 0;
     });
   }
   return byte_count;

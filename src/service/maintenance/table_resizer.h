@@ -26,8 +26,7 @@ class TableResizer {
 
  private:
   Duration run_step();
-  template <typename Address>
-  std::size_t resize_table(Partition& partition, PartitionId id);
+  std::size_t resize_table(Partition& partition, PartitionId id, bool is_ipv6);
 
   PartitionStore& store_;
   double weight_;

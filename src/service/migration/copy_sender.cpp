@@ -128,13 +128,13 @@ void CopySender::send_entries(const CopyRequest& request, const PartitionCopy& c
   const auto make_header = [&item = request.item](ItemType item_type, std::uint32_t argument) {
     return make_item_header(item_type, item.partition, item.term, item.copy_version, argument);
   };
-  peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables.ipv4.get_entry_count()));
-  peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables.ipv6.get_entry_count()));
+  peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
+  peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables[1].get_entry_count()));
   const ItemHeader header = make_header(type, 0);
-  copy.visit_entries([&](const auto& table, const auto& slot) {
-    peers_.send_item(
-        peer, make_entry_item(header, slot, get_value(slot.value), table.get_hash(slot), now));
-  });
+  const auto send_slot = [&](const RecordTable& table, const Slot& slot) {
+    send_entry(peers_, peer, header, table, slot, get_value(slot.value), true, now);
+  };
+  copy.visit_entries(send_slot, /*reads_keys=*/true);
 }
 
 /// Returns false while the end marker is awaited.
@@ -146,7 +146,7 @@ bool CopySender::finish_backfill(const CopyRequest& request) {
     return false;
   }
   Partition& partition = *store_.find_partition(request.item.partition);
-  partition.is_repairing = false;
+  partition.set_repairing(false);
   reporter_.report_complete_copy({partition.id, request.requester, request.item.copy_version});
   return true;
 }

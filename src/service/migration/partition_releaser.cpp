@@ -34,7 +34,7 @@ void PartitionReleaser::release_partition(Partition& partition, TimePoint now) {
     slot.value = partition.get_current_value(slot.value, now);
     const std::uint32_t idle_ms = to_tick_ms(now) - slot.value.last_seen_ms;
     if (now - std::chrono::milliseconds(std::int64_t{idle_ms} - 1) >= new_owner.synchronized_at) {
-      peers_.send_item(peer, make_entry_item(header, slot, slot.value, table.get_hash(slot), now));
+      send_entry(peers_, peer, header, table, slot, slot.value, false, now);
     }
     // What only an owner maintains would be stale if this card owned the partition again.
     slot.value.local_flags &= RecordValue::kCarriedFlags;

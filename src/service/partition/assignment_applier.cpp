@@ -95,7 +95,10 @@ void AssignmentApplier::update_remote_copies(Partition& partition, const Assignm
       const PeerIndex peer = peers_.find_or_add_peer(copy.holder).index;
       const RemoteCopy* known = partition.find_remote_copy(peer);
       const bool is_unchanged = known != nullptr && known->created_version == copy.created_version;
-      remote_copies.push_back(is_unchanged ? *known : RemoteCopy{peer, copy.created_version});
+      remote_copies.push_back(
+          is_unchanged ? *known
+                       : RemoteCopy{.peer = peer, .created_version = copy.created_version});
+      remote_copies.back().is_complete = copy.is_complete;
     }
   }
   partition.remote_copies = remote_copies;
@@ -137,12 +140,9 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
   partition.may_lack_writes = may_lack_writes(partition, assignment);
   partition.term = assignment.term;
   partition.term_start_time = now;
-  partition.is_repairing = role == PartitionRole::kOwner &&
-                           (assignment.replicas.empty() || !assignment.replicas[0].is_complete);
+  partition.set_repairing(role == PartitionRole::kOwner &&
+                          (assignment.replicas.empty() || !assignment.replicas[0].is_complete));
   partition.is_backfill_sent = false;
-  if (partition.is_repairing) {
-    partition.advance_repair_stamp();
-  }
   store_.set_role(partition, role);
 
   if (!partition.copy.is_complete()) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
-#include <tuple>
 #include <vector>
 
 #include <boost/container/static_vector.hpp>
@@ -13,18 +13,6 @@
 #include "table/record_table.h"
 
 namespace flowring {
-
-/// One `Value<Address>` for each address family.
-template <template <typename> class Value>
-struct PerFamily {
-  Value<Ipv4Address> ipv4;
-  Value<Ipv6Address> ipv6;
-
-  template <typename Address>
-  Value<Address>& get() {
-    return std::get<Value<Address>&>(std::tie(ipv4, ipv6));
-  }
-};
 
 struct RecordCounts {
   std::int64_t live_count = 0;
@@ -39,26 +27,26 @@ struct RecordCounts {
 /// This card's entries of one partition.
 struct PartitionCopy {
   PartitionCopy(TableContext& context, RingVersion created_version)
-      : tables{RecordTable<Ipv4Address>(context), RecordTable<Ipv6Address>(context)},
+      : tables{RecordTable(context, false), RecordTable(context, true)},
         created_version(created_version),
         covers_from(created_version) {}
 
+  RecordTable& get_table(bool is_ipv6) { return tables[static_cast<std::size_t>(is_ipv6)]; }
   bool is_complete() const { return covers_from == 0; }
   std::uint32_t get_entry_count() const {
-    return tables.ipv4.get_entry_count() + tables.ipv6.get_entry_count();
+    return tables[0].get_entry_count() + tables[1].get_entry_count();
   }
 
-  /// Calls `visit(const RecordTable<Address>&, Slot<Address>&)` for each record and tombstone.
+  /// Calls `visit(const RecordTable&, Slot&)` for each record and tombstone. See RecordTable.
   template <typename Visitor>
-  void visit_entries(Visitor&& visit) const {
-    const auto visit_table = [&](const auto& table) {
-      table.visit_entries([&](auto& slot) { visit(table, slot); });
-    };
-    visit_table(tables.ipv4);
-    visit_table(tables.ipv6);
+  void visit_entries(Visitor&& visit, bool reads_keys = false) const {
+    for (const RecordTable& table : tables) {
+      table.visit_entries([&](Slot& slot) { visit(table, slot); }, reads_keys);
+    }
   }
 
-  PerFamily<RecordTable> tables;
+  /// IPv4, then IPv6.
+  std::array<RecordTable, 2> tables;
   RingVersion created_version;
   /// The copy has every write committed since this ring version.
   RingVersion covers_from;
@@ -87,6 +75,8 @@ enum class HoldState : std::uint8_t {
 /// Another card's live copy of a partition.
 struct RemoteCopy {
   PeerIndex peer = kNoPeer;
+  /// The log has marked it complete, so it has every record that the stream has carried.
+  bool is_complete = false;
   RingVersion created_version = 0;
   /// When this card, as the owner, last sent it the idle age of every record.
   TimePoint synchronized_at = TimePoint::min();
@@ -97,29 +87,19 @@ struct alignas(kCacheLineSize) Partition {
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
       : copy(context, created_version), id(id) {}
 
-  /// Stamps are the multiples of the first up to the second, which is also their mask.
-  static constexpr std::uint8_t kMinRepairStamp = 0x08;
-  static constexpr std::uint8_t kMaxRepairStamp = 0x18;
-
-  /// Rule 9: returns true if a verdict from `entry` waits for the new replica, to which no write
-  /// has sent it.
-  template <typename Address>
-  bool is_unsent(const Entry<Address>& entry) const {
+  /// Rule 9: returns true if a verdict from `slot` waits for the new replica, to which no write has
+  /// sent it. Such a write marks the entry.
+  bool is_unsent(const RecordTable& table, const Slot& slot) const {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
-    return is_repairing && (entry.key.flags & kMaxRepairStamp) != repair_stamp &&
+    return is_repairing && !table.is_marked(slot) &&
            (may_lack_writes ||
-            (entry.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
+            (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
-  template <typename Address>
-  static void set_repair_stamp(Entry<Address>& entry, std::uint8_t stamp) {
-    entry.key.flags = (entry.key.flags & ~kMaxRepairStamp) | stamp;
-  }
-  /// Afterwards no entry has the stamp.
-  void advance_repair_stamp() {
-    repair_stamp += kMinRepairStamp;
-    if (repair_stamp > kMaxRepairStamp) {
-      repair_stamp = kMinRepairStamp;
-      copy.visit_entries([](const auto& /*table*/, auto& slot) { set_repair_stamp(slot, 0); });
+  void set_repairing(bool value) {
+    if (std::exchange(is_repairing, value)) {
+      for (RecordTable& table : copy.tables) {
+        table.clear_marks();
+      }
     }
   }
 
@@ -165,9 +145,6 @@ struct alignas(kCacheLineSize) Partition {
   /// While `is_repairing`: a running card's retired copy may have writes that this copy lacks, so a
   /// record that becomes steady must reach the new replica too.
   bool may_lack_writes = false;
-  /// Entries with this stamp have been sent to that replica ahead of the backfill. It is stored in
-  /// bits of the key's `flags` that only a packet uses.
-  std::uint8_t repair_stamp = kMinRepairStamp;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent = false;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.

@@ -6,7 +6,7 @@ namespace {
 /// Address space for sparse IPv6 tables, retired copies, and backfills beyond the limit after
 /// several failures. Only what is allocated becomes resident.
 std::size_t compute_arena_size(std::uint64_t record_limit) {
-  return (std::size_t{1} << 30U) + record_limit * 16 * sizeof(Slot<Ipv6Address>);
+  return (std::size_t{1} << 30U) + record_limit * 16 * get_slot_size(true);
 }
 
 }  // namespace
@@ -20,8 +20,7 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
     return;
   }
   partitions_.reset_size(partition_count);
-  views_.ipv4.resize(partition_count);
-  views_.ipv6.resize(partition_count);
+  views_.resize(get_table_index(partition_count, false));
   terms_.resize(partition_count);
   fence_counts_.resize(partition_count);
 }
@@ -37,8 +36,8 @@ void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
   const PartitionId id = partition.id;
   get_role_counts(partition.role).add_counts(partition.copy.counts, -1);
   owned_partition_count_ -= is_assigned_owner(partition.role) ? 1 : 0;
-  views_.ipv4[id] = {};
-  views_.ipv6[id] = {};
+  views_[get_table_index(id, false)] = {};
+  views_[get_table_index(id, true)] = {};
   if (is_retired) {
     const std::pair name(id, partition.copy.created_version);
     retired_copies_.emplace(name, std::move(partition.copy));
@@ -77,21 +76,20 @@ void PartitionStore::refresh_views(Partition& partition) {
       !partition.remote_copies.empty()) {
     leases = {partition.remote_copies.front().peer, partition.remote_copies.back().peer};
   }
-  views_.ipv4[partition.id].tags = leases;
-  views_.ipv6[partition.id].tags = leases;
+  views_[get_table_index(partition.id, false)].tags = leases;
+  views_[get_table_index(partition.id, true)].tags = leases;
 }
 
 void PartitionStore::erase_tombstones(Partition& partition) {
-  const auto erase_from_table = [&](auto& table) {
-    for (auto& slot : table.get_slots()) {
+  if (partition.copy.get_entry_count() == partition.copy.counts.live_count) {
+    return;
+  }
+  for (const RecordTable& table : partition.copy.tables) {
+    for (Slot& slot : table.get_slots()) {
       while (slot.value.state == RecordState::kTombstone) {
-        erase_entry(partition, slot);
+        erase_entry(partition, table.is_ipv6(), slot);
       }
     }
-  };
-  if (partition.copy.get_entry_count() != partition.copy.counts.live_count) {
-    erase_from_table(partition.copy.tables.ipv4);
-    erase_from_table(partition.copy.tables.ipv6);
   }
 }
 

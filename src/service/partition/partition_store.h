@@ -14,6 +14,16 @@
 
 namespace flowring {
 
+/// As revalidate_policy(), for a slot of `table`.
+inline bool revalidate_slot(const RecordTable& table, Slot& slot, const TrackerRules& rules) {
+  return table.read_entry(slot, [&](auto entry) {
+    const bool is_permitted = revalidate_policy(entry, rules);
+    slot.value.local_flags = entry.value.local_flags;
+    slot.value.policy_generation = entry.value.policy_generation;
+    return is_permitted;
+  });
+}
+
 /// Owns this card's live and retired copies, and keeps the record counts and the lookup views
 /// consistent with them. All mutations of a table go through it.
 class PartitionStore {
@@ -28,6 +38,7 @@ class PartitionStore {
   PartitionId to_partition(FlowHash hash) const {
     return get_partition(hash, get_partition_count());
   }
+  PartitionId to_partition(const FlowId& id) const { return to_partition(id.get_hash()); }
   Partition* find_partition(PartitionId id) const { return partitions_.find_value(id); }
   Partition& create_partition(PartitionId id, RingVersion created_version);
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
@@ -57,68 +68,79 @@ class PartitionStore {
   bool is_fenced(PartitionId id) const { return fence_counts_[id] != 0; }
   void add_fence_count(PartitionId id, int count);
 
-  /// Returns the view of each partition. Its `tags` are the PeerIndex of two leases under which a
-  /// clean record may be answered without any other check, or kNoPeer.
-  template <typename Address>
-  const TableView<Address>* get_views() {
-    return views_.get<Address>().data();
+  /// Returns the view of each table, by get_table_index(). Its `tags` are the PeerIndex of two
+  /// leases under which a clean record may be answered without any other check, or kNoPeer.
+  std::span<const TableView> get_views() const { return views_; }
+  const TableView& get_view(const FlowId& id, bool is_ipv6) const {
+    return views_[get_table_index(to_partition(id), is_ipv6)];
   }
   /// Call after changing `hold_state` or `remote_copies`.
   void refresh_views(Partition& partition);
 
   /// See TableView::find_slot().
-  template <typename Address>
-  Slot<Address>& find_slot(const FlowKey<Address>& key, FlowHash hash) {
-    return get_views<Address>()[to_partition(hash)].find_slot(key, hash);
+  Slot& find_slot(const FlowId& id, bool is_ipv6) const {
+    return get_view(id, is_ipv6).find_slot(id);
   }
 
-  /// Starts loading the slots that a write touches.
-  template <typename Address>
-  void prefetch_slot(FlowHash hash) {
-    const Slot<Address>* home = get_views<Address>()[to_partition(hash)].get_home_slot(hash);
+  /// Returns nullptr if the IPv6 flow has no entry.
+  const KeyRemainder* find_remainder(const FlowId& id) const {
+    const Slot& slot = find_slot(id, true);
+    return slot.is_empty() ? nullptr : get_view(id, true).get_remainder(slot);
+  }
+
+  /// Starts loading what a write touches. `is_key_used` includes the remainder.
+  void prefetch_slot(const FlowId& id, bool is_ipv6, bool is_key_used) const {
+    const TableView& view = get_view(id, is_ipv6);
+    const Slot* home = view.get_home_slot(id.get_position());
     prefetch_line(home);
-    prefetch_line(home + kSlotsPerBucket<Address>);
+    prefetch_line(home + kSlotsPerBucket);
+    if (is_ipv6 && is_key_used) {
+      view.prefetch_remainder(*home);
+    }
   }
-  void prefetch_partition(PartitionId id) const { prefetch_object(partitions_.get_address(id)); }
+  /// Omits the members from `merged_sources` on, which no write uses.
+  void prefetch_partition(PartitionId id) const {
+    prefetch_bytes(reinterpret_cast<const std::byte*>(partitions_.get_address(id)),
+                   sizeof(Partition) - kCacheLineSize);
+  }
 
-  /// Stores `value` in `slot`, the result of find_slot() for `key`. Returns the entry's slot.
-  template <typename Address>
-  Slot<Address>& store_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
-                             FlowHash hash, const RecordValue& value) {
+  /// Stores `value` in `slot`, the result of find_slot() for `id`. Returns the entry's slot. Only
+  /// an insertion into an IPv6 table reads `*remainder`.
+  Slot& store_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
+                    const KeyRemainder* remainder, const RecordValue& value) {
     const RecordCounts change{
         int{value.is_live()} - int{slot.value.is_live()},
         int{is_unconfirmed(value.state)} - int{is_unconfirmed(slot.value.state)}};
     partition.copy.counts.add_counts(change);
     get_role_counts(partition.role).add_counts(change);
-    if (slot.value.state != RecordState::kEmpty) {
+    if (!slot.is_empty()) {
       slot.value = value;
       return slot;
     }
-    Slot<Address>* inserted = nullptr;
-    update_table<Address>(partition, [&](RecordTable<Address>& table) {
-      inserted = &table.insert_entry(slot, {key, value}, hash);
+    Slot* inserted = nullptr;
+    update_table(partition, is_ipv6, [&](RecordTable& table) {
+      inserted = &table.insert_entry(slot, id, remainder, value);
     });
     return *inserted;
   }
 
-  template <typename Address>
-  void erase_entry(Partition& partition, Slot<Address>& slot) {
-    store_entry(partition, slot, slot.key, 0, make_tombstone());
-    partition.copy.tables.get<Address>().erase_entry(slot);
+  void erase_entry(Partition& partition, bool is_ipv6, Slot& slot) {
+    store_entry(partition, is_ipv6, slot, slot.id, nullptr, make_tombstone());
+    partition.copy.get_table(is_ipv6).erase_entry(slot);
   }
 
-  /// Calls `update(RecordTable<Address>&)`, which may resize the table.
-  template <typename Address, typename Updater>
-  void update_table(Partition& partition, Updater&& update) {
-    RecordTable<Address>& table = partition.copy.tables.get<Address>();
-    const Slot<Address>* const previous_slots = table.get_view().slots;
+  /// Calls `update(RecordTable&)`, which may resize the table.
+  template <typename Updater>
+  void update_table(Partition& partition, bool is_ipv6, Updater&& update) {
+    RecordTable& table = partition.copy.get_table(is_ipv6);
+    const Slot* const previous_slots = table.get_view().slots;
     const std::uint32_t previous_bucket_count = table.get_view().bucket_count;
     update(table);
     if (table.get_view().slots == previous_slots &&
         table.get_view().bucket_count == previous_bucket_count) [[likely]] {
       return;  // Saves a cache miss.
     }
-    TableView<Address>& view = views_.get<Address>()[partition.id];
+    TableView& view = views_[get_table_index(partition.id, is_ipv6)];
     view.slots = table.get_view().slots;
     view.bucket_count = table.get_view().bucket_count;
   }
@@ -152,9 +174,6 @@ class PartitionStore {
   double get_resident_headroom() const { return context_.get_resident_headroom(); }
 
  private:
-  template <typename Address>
-  using Views = std::vector<TableView<Address>>;
-
   RecordCounts& get_role_counts(PartitionRole role) {
     return is_assigned_owner(role) ? owned_counts_ : replica_counts_;
   }
@@ -163,7 +182,7 @@ class PartitionStore {
   TableContext context_;
   std::uint32_t partition_count_ = 0;
   SparseArray<Partition> partitions_;
-  PerFamily<Views> views_;
+  std::vector<TableView> views_;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;

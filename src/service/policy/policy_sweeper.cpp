@@ -150,13 +150,13 @@ bool PolicySweeper::sweep_records(Partition& partition, TimePoint now) {
   }
   std::optional<bool> can_write;
   step_cost_ += partition.copy.get_entry_count() * kEntryCost;
-  partition.copy.visit_entries([&](const auto& table, auto& slot) {
+  const auto sweep_slot = [&](const RecordTable& table, Slot& slot) {
     if (!slot.value.is_live() || can_write == false) {
       return;
     }
-    if (revalidate_record(slot, policy_.get_rules())) {
+    if (revalidate_record(table, slot, policy_.get_rules())) {
       if (staged_rules != nullptr) {
-        revalidate_record(slot, *staged_rules);
+        revalidate_record(table, slot, *staged_rules);
       }
       return;
     }
@@ -164,21 +164,21 @@ bool PolicySweeper::sweep_records(Partition& partition, TimePoint now) {
     if (*can_write) {
       ++deleted_record_count_;
       step_cost_ += kDeletionCost;
-      replicator_.write_entry(partition, slot, slot.key, table.get_hash(slot),
-                              PartitionStore::make_tombstone(), now);
+      replicator_.write_value(partition, table, slot, PartitionStore::make_tombstone(), now);
     }
-  });
+  };
+  partition.copy.visit_entries(sweep_slot, /*reads_keys=*/true);
   return can_write.value_or(true);
 }
 
-template <typename Address>
-bool PolicySweeper::revalidate_record(Entry<Address>& entry, const TrackerRules& rules) {
-  if (rules.is_validated(entry.value)) {
+bool PolicySweeper::revalidate_record(const RecordTable& table, Slot& slot,
+                                      const TrackerRules& rules) {
+  if (rules.is_validated(slot.value)) {
     return true;
   }
-  step_cost_ += is_revalidation_fast(rules, entry.value.policy_generation) ? kFastRevalidationCost
-                                                                           : kSlowRevalidationCost;
-  return revalidate_policy(entry, rules);
+  step_cost_ += is_revalidation_fast(rules, slot.value.policy_generation) ? kFastRevalidationCost
+                                                                          : kSlowRevalidationCost;
+  return revalidate_slot(table, slot, rules);
 }
 
 void PolicySweeper::fill_statistics(CardStatistics& statistics) const {

@@ -53,8 +53,7 @@ class PolicySweeper {
   void run_step(TimePoint now);
   Progress advance_partition(PendingPartition& pending, TimePoint now);
   bool sweep_records(Partition& partition, TimePoint now);
-  template <typename Address>
-  bool revalidate_record(Entry<Address>& entry, const TrackerRules& rules);
+  bool revalidate_record(const RecordTable& table, Slot& slot, const TrackerRules& rules);
 
   MemberAgent& agent_;
   const ClusterState& state_ = agent_.get_state();

@@ -48,7 +48,7 @@ struct StreamHeader {
 };
 
 enum class ItemType : std::uint8_t {
-  // An EntryItem, whose `argument` is the hash.
+  // An EntryItem, and a KeyRemainder if `argument` is 1.
   kWrite,       ///< Rules 4 and 7.
   kCreate,      ///< A kWrite that uses one CreateCredit.
   kMergeEntry,  ///< Rule 10.
@@ -79,10 +79,9 @@ constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, Ring
 }
 
 /// The replicated part of an Entry.
-template <typename Address>
 struct EntryItem {
   ItemHeader header;
-  FlowKey<Address> key;
+  FlowId id;
   std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
   RecordState state{};
@@ -92,9 +91,15 @@ struct EntryItem {
   std::uint8_t device_path_id = 0;
 };
 
+/// An IPv6 entry for a copy that may have to insert it.
+struct KeyedEntryItem {
+  EntryItem entry;
+  KeyRemainder remainder;
+};
+
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
 static_assert(kMaxDevicePathId <= UINT8_MAX);
-static_assert(sizeof(EntryItem<Ipv4Address>) == 48 && sizeof(EntryItem<Ipv6Address>) == 72);
+static_assert(sizeof(EntryItem) == 48 && sizeof(KeyedEntryItem) == 72);
 
 }  // namespace flowring

@@ -2,16 +2,18 @@
 
 namespace flowring {
 
-void Replicator::drop_acknowledged_tombstones() {
-  drop_tombstones(tombstones_.ipv4);
-  drop_tombstones(tombstones_.ipv6);
+void Replicator::notify_observer(const Partition& partition, const RecordTable& table,
+                                 const Slot& slot, RecordValue previous_value, TimePoint now) {
+  table.read_entry(slot, [&](auto previous) {
+    previous.value = previous_value;
+    observer_->observe_write(partition, previous, slot.value, now);
+  });
 }
 
-template <typename Address>
-void Replicator::drop_tombstones(TombstoneQueue<Address>& queue) {
-  for (; !queue.empty(); queue.pop_front()) {
-    const Tombstone<Address>& tombstone = queue.front();
-    Partition* partition = store_.find_partition(store_.to_partition(tombstone.hash));
+void Replicator::drop_acknowledged_tombstones() {
+  for (; !tombstones_.is_empty(); tombstones_.pop_front(1)) {
+    const Tombstone& tombstone = tombstones_.get_values().front();
+    Partition* partition = store_.find_partition(store_.to_partition(tombstone.id));
     if (partition == nullptr || !is_dropping_tombstones(*partition)) {
       continue;
     }
@@ -19,9 +21,9 @@ void Replicator::drop_tombstones(TombstoneQueue<Address>& queue) {
       return;
     }
     // The key may have been created, and even deleted again, since this write.
-    Slot<Address>& slot = store_.find_slot(tombstone.key, tombstone.hash);
+    Slot& slot = store_.find_slot(tombstone.id, tombstone.is_ipv6);
     if (slot.value.state == RecordState::kTombstone && can_drop_tombstone(*partition, slot.value)) {
-      store_.erase_entry(*partition, slot);
+      store_.erase_entry(*partition, tombstone.is_ipv6, slot);
     }
   }
 }

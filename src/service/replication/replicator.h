@@ -2,32 +2,38 @@
 
 #include <array>
 #include <bit>
-#include <deque>
-#include <optional>
 
+#include "base/fifo.h"
 #include "service/partition/partition_store.h"
 #include "service/replication/peer_table.h"
 #include "service/replication/write_observer.h"
 
 namespace flowring {
 
-/// Returns `entry`, with `value` in place of its own, as an item of the type, partition, term and
-/// copy of `header`.
-template <typename Address>
-EntryItem<Address> make_entry_item(ItemHeader header, const Entry<Address>& entry,
-                                   const RecordValue& value, FlowHash hash, TimePoint now) {
-  header.is_ipv6 = std::is_same_v<Address, Ipv6Address>;
-  header.argument = hash;
-  const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-  // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-  return {header,
-          entry.key,
-          value.max_ack,
-          idle_ms - std::min(idle_ms, 1U),
-          value.state,
-          value.shared_flags,
-          static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags),
-          static_cast<std::uint8_t>(entry.get_device_path_id())};
+/// Sends the entry in `slot`, with `value` in place of its own, as an item of the type, partition,
+/// term and copy of `header`. `may_be_absent` says that the copy may have to insert it.
+inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
+                              const RecordTable& table, const Slot& slot, const RecordValue& value,
+                              bool may_be_absent, TimePoint now) {
+  const auto make_item = [&](std::uint32_t remainder_count) {
+    const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
+    // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
+    return EntryItem{{header.type, static_cast<std::uint8_t>(table.is_ipv6()), header.partition,
+                      header.term, header.copy_version, remainder_count},
+                     slot.id,
+                     value.max_ack,
+                     idle_ms - std::min(idle_ms, 1U),
+                     value.state,
+                     value.shared_flags,
+                     static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags),
+                     static_cast<std::uint8_t>(table.get_device_path_id(slot))};
+  };
+  if (may_be_absent && table.is_ipv6()) {
+    return peers.emplace_item(peer, [&] {
+      return KeyedEntryItem{make_item(1), *table.get_view().get_remainder(slot)};
+    });
+  }
+  return peers.emplace_item(peer, [&] { return make_item(0); });
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
@@ -35,45 +41,48 @@ class Replicator {
  public:
   Replicator(PartitionStore& store, PeerTable& peers) : store_(store), peers_(peers) {}
 
-  /// Stores `value` as dirty in `slot`, the result of find_slot() for `key`, and replicates it.
-  /// Without `device_path_id`, the slot keeps its own.
-  /// A live `value` derives from Partition::get_current_value().
-  template <typename Address>
-  void write_entry(Partition& partition, Slot<Address>& slot, const FlowKey<Address>& key,
-                   FlowHash hash, RecordValue value, TimePoint now,
-                   std::optional<DevicePathId> device_path_id = std::nullopt) {
+  /// As PartitionStore::store_entry(), and also marks the entry as dirty and replicates it. A live
+  /// `value` derives from Partition::get_current_value().
+  void write_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
+                   const KeyRemainder* remainder, RecordValue value, DevicePathId device_path_id,
+                   TimePoint now) {
+    RecordTable& table = partition.copy.get_table(is_ipv6);
+    const RecordValue previous_value = slot.value;
+    Slot& stored = store_.store_entry(partition, is_ipv6, slot, id, remainder, value);
     if (observer_ != nullptr) [[unlikely]] {
-      Entry<Address> previous{key, slot.value};
-      previous.set_device_path_id(slot.get_device_path_id());
-      observer_->observe_write(partition, previous, value, now);
+      notify_observer(partition, table, stored, previous_value, now);
     }
     has_written_ = true;
-    const bool is_creation = value.is_live() && !slot.value.is_live();
-    Slot<Address>& stored = store_.store_entry(partition, slot, key, hash, value);
     stored.value.local_flags = value.local_flags | RecordValue::kDirtyFlag;
-    if (device_path_id && *device_path_id != stored.get_device_path_id()) {
-      stored.set_device_path_id(*device_path_id);
-    }
+    table.set_device_path_id(stored, device_path_id);
     if (partition.is_repairing) [[unlikely]] {
-      Partition::set_repair_stamp(stored, partition.repair_stamp);
+      table.mark_entry(stored);
     }
 
+    const bool is_creation = value.is_live() && !previous_value.is_live();
     const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
     for (const RemoteCopy& remote : partition.remote_copies) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += is_creation ? 1 : 0;
-      partition.last_write_number = peers_.emplace_item(peer, [&] {
-        return make_entry_item(
-            make_item_header(type, partition.id, partition.term, remote.created_version), stored,
-            value, hash, now);
-      });
+      partition.last_write_number =
+          send_entry(peers_, peer,
+                     make_item_header(type, partition.id, partition.term, remote.created_version),
+                     table, stored, value, is_creation || !remote.is_complete, now);
     }
-    last_write_numbers_[hash % last_write_numbers_.size()] = partition.last_write_number;
+    last_write_numbers_[stored.id.get_hash() % last_write_numbers_.size()] =
+        partition.last_write_number;
 
     if (!value.is_live()) {
       stored.value.max_ack = to_tombstone_stamp(partition.last_write_number);
-      tombstones_.get<Address>().push_back({key, hash, partition.last_write_number});
+      tombstones_.push_back({stored.id, partition.last_write_number, is_ipv6});
     }
+  }
+
+  /// As write_entry(), for an entry of `table` that keeps its key and its devices.
+  void write_value(Partition& partition, const RecordTable& table, Slot& slot,
+                   const RecordValue& value, TimePoint now) {
+    write_entry(partition, table.is_ipv6(), slot, slot.id, nullptr, value,
+                table.get_device_path_id(slot), now);
   }
 
   /// `observer` may be nullptr.
@@ -107,14 +116,11 @@ class Replicator {
   void drop_acknowledged_tombstones();
 
  private:
-  template <typename Address>
   struct Tombstone {
-    FlowKey<Address> key;
-    FlowHash hash;
+    FlowId id;
     WriteNumber write_number;
+    bool is_ipv6;
   };
-  template <typename Address>
-  using TombstoneQueue = std::deque<Tombstone<Address>>;
 
   /// A tombstone has no sequence state, so `max_ack` holds the number of its write.
   static std::array<std::uint32_t, 2> to_tombstone_stamp(WriteNumber write_number) {
@@ -124,14 +130,14 @@ class Replicator {
     return partition.role == PartitionRole::kOwner && partition.copy.is_complete() &&
            !partition.is_repairing;
   }
-  template <typename Address>
-  void drop_tombstones(TombstoneQueue<Address>& queue);
+  void notify_observer(const Partition& partition, const RecordTable& table, const Slot& slot,
+                       RecordValue previous_value, TimePoint now);
 
   PartitionStore& store_;
   PeerTable& peers_;
   WriteObserver* observer_ = nullptr;
   bool has_written_ = false;
-  PerFamily<TombstoneQueue> tombstones_;
+  Fifo<Tombstone> tombstones_;
   /// By the low bits of the hash. See journal/dirty-records.md.
   std::array<WriteNumber, 16384> last_write_numbers_{};
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace flowring {
@@ -28,25 +29,22 @@ bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
     visit(*reader.read_value<ItemHeader>());
     return true;
   }
-  const auto visit_entry = [&](const auto* item) {
-    const bool is_valid = item != nullptr && item->state != RecordState::kEmpty &&
-                          store_.to_partition(header->argument) == header->partition;
-    if (is_valid) {
-      visit(*item);
-    }
-    return is_valid;
-  };
-  return header->is_ipv6 != 0 ? visit_entry(reader.read_value<EntryItem<Ipv6Address>>())
-                              : visit_entry(reader.read_value<EntryItem<Ipv4Address>>());
+  const auto* item = reader.read_value<EntryItem>();
+  reader.read_array<KeyRemainder>(header->argument);
+  const bool is_valid = !reader.is_truncated() && item->state != RecordState::kEmpty &&
+                        store_.to_partition(item->id) == header->partition;
+  if (is_valid) {
+    visit(*item);
+  }
+  return is_valid;
 }
 
 void StreamReceiver::prefetch_partitions(ByteReader reader) {
   const auto prefetch_item = [&]<typename Item>(const Item& item) {
-    if constexpr (requires { item.key; }) {
-      using Address = decltype(item.key.low_address);
-      prefetch_line(store_.get_views<Address>() + item.header.partition);
+    if constexpr (std::is_same_v<Item, EntryItem>) {
+      prefetch_line(&store_.get_view(item.id, false));
       store_.prefetch_partition(item.header.partition);
-      pending_hashes_.get<Address>().values.push_back(item.header.argument);
+      pending_items_.push_back(&item);
     }
   };
   for (std::size_t count = 0; count < kGroupSize && read_item(reader, prefetch_item); ++count) {
@@ -55,14 +53,11 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
 
 // A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
 void StreamReceiver::prefetch_slots() {
-  const auto prefetch_family = [&]<typename Address>(PendingHashes<Address>& hashes) {
-    for (const FlowHash hash : hashes.values) {
-      store_.prefetch_slot<Address>(hash);
-    }
-    hashes.values.clear();
-  };
-  prefetch_family(pending_hashes_.ipv6);
-  prefetch_family(pending_hashes_.ipv4);
+  for (const EntryItem* item : pending_items_) {
+    store_.prefetch_slot(item->id, item->header.is_ipv6 != 0,
+                         item->header.argument != 0 || item->state == RecordState::kTombstone);
+  }
+  pending_items_.clear();
 }
 
 bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items, TimePoint now) {
@@ -96,8 +91,7 @@ bool StreamReceiver::is_current_write(const Partition& partition, const ItemHead
   return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
 }
 
-template <typename Address>
-void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& item, TimePoint now) {
+void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now) {
   const ItemHeader& header = item.header;
   peer.received_create_count += header.type == ItemType::kCreate ? 1 : 0;
   const bool is_merge = header.type == ItemType::kMergeEntry;
@@ -108,11 +102,12 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
     return;
   }
 
-  Slot<Address>& slot = store_.find_slot(item.key, header.argument);
-  const bool has_entry = slot.value.state != RecordState::kEmpty;
+  const bool is_ipv6 = header.is_ipv6 != 0;
+  Slot& slot = store_.find_slot(item.id, is_ipv6);
+  const bool has_entry = !slot.is_empty();
   if (item.state == RecordState::kTombstone && partition->copy.is_complete()) {
     if (has_entry) {
-      store_.erase_entry(*partition, slot);
+      store_.erase_entry(*partition, is_ipv6, slot);
     }
   } else if (!is_merge || !has_entry) {
     RecordValue value = item.state == RecordState::kTombstone
@@ -121,8 +116,11 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem<Address>& ite
                                           item.state,       item.shared_flags,
                                           item.local_flags, 0};
     value.local_flags |= is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    store_.store_entry(*partition, slot, item.key, header.argument, value)
-        .set_device_path_id(item.device_path_id);
+    FLOWRING_CHECK(has_entry || !is_ipv6 || header.argument != 0);
+    const Slot& stored =
+        store_.store_entry(*partition, is_ipv6, slot, item.id,
+                           reinterpret_cast<const KeyRemainder*>(&item + 1), value);
+    partition->copy.get_table(is_ipv6).set_device_path_id(stored, item.device_path_id);
   }
   if (is_merge) {
     executor_.handle_merge(*partition);
@@ -142,9 +140,9 @@ void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimeP
   const bool is_current_term = item.term == partition->term;
 
   if (item.type == ItemType::kReserveIpv4 && !partition->copy.is_complete()) {
-    store_.update_table<Ipv4Address>(*partition, reserve_entries);
+    store_.update_table(*partition, false, reserve_entries);
   } else if (item.type == ItemType::kReserveIpv6 && !partition->copy.is_complete()) {
-    store_.update_table<Ipv6Address>(*partition, reserve_entries);
+    store_.update_table(*partition, true, reserve_entries);
   } else if (item.type == ItemType::kBackfillEnd && is_current_term) {
     partition->copy.covers_from = 0;
     store_.erase_tombstones(*partition);

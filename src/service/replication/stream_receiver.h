@@ -31,17 +31,11 @@ class StreamReceiver {
   std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
 
  private:
-  template <typename Address>
-  struct PendingHashes {
-    std::vector<FlowHash> values;
-  };
-
   template <typename Visitor>
   bool read_item(ByteReader& reader, Visitor&& visit) const;
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
-  template <typename Address>
-  void apply_item(ServicePeer& peer, const EntryItem<Address>& item, TimePoint now);
+  void apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now);
   void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
   void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from);
 
@@ -51,8 +45,8 @@ class StreamReceiver {
   CopyRequester& requester_;
   CopySender& sender_;
   ProgressReporter& reporter_;
-  /// Of the items that await prefetch_slots().
-  PerFamily<PendingHashes> pending_hashes_;
+  /// They await prefetch_slots().
+  std::vector<const EntryItem*> pending_items_;
   std::uint64_t discarded_write_count_ = 0;
 };
 

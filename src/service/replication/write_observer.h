@@ -4,7 +4,7 @@
 
 namespace flowring {
 
-/// Sees each write of an owner just before `value` replaces that of `previous`. Backfills, merges
+/// Sees each write of an owner, in which `value` replaces that of `previous`. Backfills, merges
 /// and a replica's writes are not reported. It must not change any table.
 class WriteObserver {
  public:

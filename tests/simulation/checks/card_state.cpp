@@ -18,19 +18,20 @@ double get_max_excess(double share) {
 template <typename Address>
 bool has_record(const PartitionCopy* copy, const Request<Address>& request) {
   return copy != nullptr &&
-         std::get<const RecordTable<Address>&>(std::tie(copy->tables.ipv4, copy->tables.ipv6))
-             .get_view()
-             .find_slot(request.key, request.hash)
-             .value.is_live();
+         copy->tables[kIsIpv6<Address> ? 1 : 0].get_view().find_slot(request.id).value.is_live();
+}
+
+std::uint16_t read_flow_index(const RecordTable& table, const Slot& slot) {
+  return table.read_entry(slot, [](const auto& entry) { return entry.key.zone; });
 }
 
 /// Returns the flow index and replicated value of each record, duplicates included.
 auto list_records(const PartitionCopy& copy) {
   std::multimap<std::uint16_t, std::pair<RecordState, std::uint8_t>> records;
-  copy.visit_entries([&](const auto& /*table*/, const auto& slot) {
+  copy.visit_entries([&](const auto& table, const auto& slot) {
     if (slot.value.is_live()) {
-      records.insert(
-          {slot.key.zone, {get_replicated_state(slot.value.state), slot.value.shared_flags}});
+      records.insert({read_flow_index(table, slot),
+                      {get_replicated_state(slot.value.state), slot.value.shared_flags}});
     }
   });
   return records;
@@ -44,10 +45,10 @@ std::string format_any_entry(const PartitionStore& store) {
   std::string text;
   for (PartitionId id = 0; id < store.get_partition_count() && text.empty(); ++id) {
     if (const Partition* partition = store.find_partition(id)) {
-      partition->copy.visit_entries([&](const auto& /*table*/, const auto& slot) {
-        text =
-            fmt::format("flow {} with state={} in partition {} with role={}", slot.key.zone,
-                        static_cast<int>(slot.value.state), id, static_cast<int>(partition->role));
+      partition->copy.visit_entries([&](const auto& table, const auto& slot) {
+        text = fmt::format("flow {} with state={} in partition {} with role={}",
+                           read_flow_index(table, slot), static_cast<int>(slot.value.state), id,
+                           static_cast<int>(partition->role));
       });
     }
   }

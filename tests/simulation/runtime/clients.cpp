@@ -6,6 +6,8 @@
 #include "wire/client_messages.h"
 #include "wire/request_messages.h"
 
+#include "support/request_decoder.h"
+
 namespace flowring::simulation {
 
 class ClientProcess final : public Process {
@@ -83,8 +85,9 @@ std::variant<Ipv4Descriptor, Ipv6Descriptor> Clients::make_descriptor(const Flow
 Flow& Clients::add_flow(Flow flow) {
   FLOWRING_CHECK(flows_.size() <= UINT16_MAX);
   flow.index = static_cast<std::uint16_t>(flows_.size());
-  flow.partition = get_partition(
-      visit_request(flow, [](const auto& request) { return request.hash; }), partition_count_);
+  flow.partition =
+      get_partition(visit_request(flow, [](const auto& request) { return request.id.get_hash(); }),
+                    partition_count_);
   return flows_.emplace_back(std::move(flow));
 }
 
@@ -126,14 +129,17 @@ void Clients::find_resent_packets(ByteSpan message) {
   ByteReader reader(message);
   const MessageType type = ByteReader(message).read_value<MessageHeader>()->type;
   if (type == MessageType::kRequests) {
-    const auto record_requests = [&](auto requests) {
-      for (const auto& request : requests) {
-        record_attempt(request.key.zone, request.key.flags, false);
+    for (const Lookup& request : decode_requests(*reader.read_value<RequestsHeader>(), reader)) {
+      if (request.is_resent()) {
+        record_attempt(
+            request.is_ipv6
+                ? hasher_.restore_key<Ipv6Address>(*request.id, request.find_remainder()).zone
+                : hasher_.restore_key<Ipv4Address>(*request.id, nullptr).zone,
+            request.flags, false);
       }
-    };
-    const auto* header = reader.read_value<RequestsHeader>();
-    record_requests(reader.read_array<Ipv6Request>(header->ipv6_count));
-    record_requests(reader.read_array<Ipv4Request>(header->ipv4_count));
+    }
+  } else if (type == MessageType::kRemainders) {
+    environment_.count_probe("remainder_sent");
   } else if (type == MessageType::kClientPackets) {
     visit_client_batches(message, [&](const ClientHeader& /*header*/, auto descriptors) {
       for (const auto& descriptor : descriptors) {

@@ -32,6 +32,11 @@ class Process : public MessageSink {
   void charge_cpu_time(Duration duration) { cycle_cost_ += duration; }
   Duration get_busy_time() const { return busy_time_; }
 
+  /// Returns the simulated time in which the local clock advances by `local_duration`.
+  Duration to_simulated_duration(Duration local_duration) const {
+    return std::chrono::duration_cast<Duration>(local_duration / clock_rate_);
+  }
+
   /// Runs `action` with the local time at the start of the next cycle.
   void post_action(std::function<void(TimePoint)> action);
   /// Takes the first element of `source`.

@@ -111,7 +111,7 @@ TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_coun
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
   a_.crash_process(false);
   commit_repair(a_, c_);
-  environment_.run_for(kLongTimeout - 100ms);
+  environment_.run_for(b_.to_simulated_duration(kLongTimeout - 100ms));
   EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
 }
 

@@ -10,7 +10,8 @@ constexpr Duration kStepDuration = 1500us;
 
 }  // namespace
 
-Scenario::Scenario(const ClusterConfig& config) : simulation_(environment_, config) {
+Scenario::Scenario(const ClusterConfig& config, const Flow& flow)
+    : simulation_(environment_, config), flow_(simulation_.clients.add_flow(flow)) {
   controller_.pause_process();
   controller_cut_ =
       network_.add_cut([this](const Process& sender, const Process& receiver, Channel) {

@@ -18,7 +18,7 @@ inline constexpr Verdict kTimeout = make_verdict(Action::kTimeout, Reason::kUnav
 /// Of established connections under Scenario::make_long_timeout_config().
 inline constexpr std::chrono::milliseconds kLongTimeout = 120s;
 
-/// A scripted schedule around one TCP flow, whose partition starts as (A; B).
+/// A scripted schedule around one flow, by default of TCP, whose partition starts as (A; B).
 ///
 /// The script takes the controller's place until it calls resume_controller(). Afterwards the
 /// fixture ends all faults and applies every check of a random run.
@@ -35,7 +35,7 @@ class Scenario : public testing::Test {
     return config;
   }
 
-  explicit Scenario(const ClusterConfig& config = make_config());
+  explicit Scenario(const ClusterConfig& config = make_config(), const Flow& flow = {});
   void TearDown() override;
 
   // Packets of the flow. An operation is named by its index.
@@ -79,7 +79,7 @@ class Scenario : public testing::Test {
   Simulation simulation_;
   Cluster& cluster_ = simulation_.cluster;
   Network& network_ = cluster_.network;
-  Flow& flow_ = simulation_.clients.add_flow({});
+  Flow& flow_;
   MemberProcess& controller_ = cluster_.get_member(kFirstControllerId);
   MemberProcess& interface_ = cluster_.get_member(kFirstInterfaceCardId);
   ServiceProcess& a_ = get_card(0);

@@ -11,9 +11,7 @@ class TrackerTest : public TrackerFixture<Ipv6Address> {
   TrackerTest() { flow_.protocol = ip_protocol::kUdp; }
 
   Entry<Ipv6Address> make_entry() {
-    Entry<Ipv6Address> entry = {tracker_.hasher.make_request(flow_).key, get_record()};
-    entry.set_device_path_id(0);
-    return entry;
+    return {tracker_.hasher.make_request(flow_).key, get_record()};
   }
 
   std::uint32_t get_record_timeout_s() {

@@ -16,9 +16,9 @@ TEST_F(RouterTest, steers_by_partition_and_matches_replies_of_both_families) {
   submit_packet(2);
   submit_packet<Ipv6Address>(1);
   const Batch batch = receive_batch(kCardA);
-  EXPECT_THAT(batch.packet_numbers, ElementsAre(2, 0));
+  EXPECT_THAT(batch.packet_numbers, ElementsAre(0, 2));
   EXPECT_THAT(receive_batch(kCardB).packet_numbers, ElementsAre(1));
-  answer_batch(batch, {kDrop, kAccept});
+  answer_batch(batch, {kAccept, kDrop});
   EXPECT_THAT(verdicts, ElementsAre(Pair(0, kAccept), Pair(2, kDrop)));
   EXPECT_EQ(router.get_pending_count(), 1);
 }

@@ -32,7 +32,7 @@ class RequestPoolTest : public testing::Test {
     batch.session_index =
         sessions.admit_batch(kClient, {{}, 0, batch.batch_id, 0, packet_count}, {}).value();
     for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
-      new (batch.get_packet_bytes(offset)) Request<Address>{{}, 0, batch.batch_id * 64 + offset};
+      new (batch.get_packet_bytes(offset)) ShortRequest{{}, batch.batch_id * 64 + offset, 0, 0, 0};
     }
     return first_packet;
   }
@@ -127,9 +127,7 @@ TEST_F(RequestPoolTest, slow_packets_keep_their_requests_but_not_the_storage_of_
   std::size_t compacted_count = 0;
   for (std::size_t index = 0; index < slow_packets.size(); ++index) {
     const PendingPacket packet = slow_packets[index];
-    ASSERT_EQ(packet.is_ipv6() ? pool.get_request<Ipv6Address>(packet).hash
-                               : pool.get_request<Ipv4Address>(packet).hash,
-              13 * index);
+    ASSERT_EQ(pool.get_request(packet).sequence, 13 * index);
     compacted_count += pool.get_batch(slow_packets[index]).is_compacted() ? 1 : 0;
   }
   EXPECT_GT(compacted_count, slow_packets.size() * 3 / 4);

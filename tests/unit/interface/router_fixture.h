@@ -8,6 +8,7 @@
 #include "interface/client_sessions.h"
 #include "steering/packet_router.h"
 #include "support/recording_sink.h"
+#include "support/request_decoder.h"
 
 namespace flowring {
 
@@ -32,6 +33,7 @@ class RouterTest : public testing::Test {
     RequestsHeader header;
     std::vector<std::uint32_t> packet_numbers;
     std::vector<bool> resent_flags;
+    std::size_t remainder_count = 0;
   };
 
   explicit RouterTest(std::size_t packet_capacity = kPacketCapacity)
@@ -71,7 +73,8 @@ class RouterTest : public testing::Test {
     Descriptor<Address> descriptor{};
     descriptor.kind = kind;
     descriptor.sequence = packet_count;
-    while (get_partition(hasher.make_request(descriptor).hash, kTestPartitionCount) != partition) {
+    while (get_partition(hasher.make_request(descriptor).id.get_hash(), kTestPartitionCount) !=
+           partition) {
       ++descriptor.source_port;
     }
     const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
@@ -101,15 +104,19 @@ class RouterTest : public testing::Test {
     for (const MessageBytes& message : sink.take_messages(card)) {
       EXPECT_LE(message.size(), kMaxMessageSize);
       ByteReader reader(message);
-      Batch batch{card, *reader.read_value<RequestsHeader>(), {}, {}};
-      const auto append_requests = [&](auto requests) {
-        for (const auto& request : requests) {
-          batch.packet_numbers.push_back(request.sequence);
-          batch.resent_flags.push_back(request.is_resent());
+      if (ByteReader(reader).read_value<MessageHeader>()->type == MessageType::kRemainders) {
+        reader.read_value<MessageHeader>();
+        while (const auto* key = reader.read_value<SplitKey>()) {
+          received_keys.push_back(*key);
         }
-      };
-      append_requests(reader.read_array<Ipv6Request>(batch.header.ipv6_count));
-      append_requests(reader.read_array<Ipv4Request>(batch.header.ipv4_count));
+        continue;
+      }
+      Batch batch{card, *reader.read_value<RequestsHeader>(), {}, {}};
+      for (const Lookup& request : decode_requests(batch.header, reader)) {
+        batch.packet_numbers.push_back(request.sequence);
+        batch.resent_flags.push_back(request.is_resent());
+        batch.remainder_count += request.find_remainder() != nullptr ? 1 : 0;
+      }
       batches.push_back(batch);
     }
     return batches;
@@ -155,6 +162,7 @@ class RouterTest : public testing::Test {
   std::map<std::uint32_t, Verdict> verdicts;
   RecordingSink sink;
   FlowHasher hasher{HashKey{7}};
+  std::vector<SplitKey> received_keys;
   ClientSessions sessions{sink};
   PacketRouter router;
 };

@@ -23,6 +23,9 @@ class FlowHasherTest : public testing::Test {
           static_cast<std::uint8_t>(random_());
     }
     if (random_() % 4 == 0) {
+      (random_() % 2 == 0 ? descriptor.source_port : descriptor.destination_port) = 53;
+    }
+    if (random_() % 4 == 0) {
       descriptor.destination_port = descriptor.source_port;
     }
     return descriptor;
@@ -33,7 +36,7 @@ class FlowHasherTest : public testing::Test {
     std::vector<FlowHash> hashes;
     hashes.reserve(descriptors.size());
     for (const auto& descriptor : descriptors) {
-      hashes.push_back(hasher.make_request(descriptor).hash);
+      hashes.push_back(hasher.make_request(descriptor).id.get_hash());
     }
     return hashes;
   }
@@ -65,14 +68,16 @@ bool is_uniform(const std::vector<FlowHash>& hashes) {
   return true;
 }
 
-// Computed with `openssl enc -aes-128-ecb` and a carry-less multiplication by shifts.
+// Computed with `openssl enc `, in the modes aes-128-ecb and aes-128-cbc.
 TEST(FlowHashValueTest, matches_independently_computed_values) {
   const FlowHasher hasher(HashKey{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
-  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv4Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0xB9BD106BU);
-  EXPECT_EQ(hasher.compute_hash(FlowKey<Ipv6Address>{{1}, {2}, 3, 4, 5, 6, 0}), 0x04BDF6EAU);
+  EXPECT_EQ(hasher.make_request(Ipv4Descriptor{{1}, {2}, 3, 4, 5, 6, {}, 0, 0}).id,
+            (FlowId{{0x96465731B9BD106B, 0xA327BDB5F3CEE271}}));
+  EXPECT_EQ(hasher.make_request(Ipv6Descriptor{{1}, {2}, 3, 4, 5, 6, {}, 0, 0}).id,
+            (FlowId{{0xE334C473BC48E4FA, 0xC4157E56B7241327}}));
 }
 
-TYPED_TEST(FlowHasherTest, both_directions_have_one_key_and_hash) {
+TYPED_TEST(FlowHasherTest, both_directions_have_one_id_that_gives_the_key) {
   for (int iteration = 0; iteration < 20000; ++iteration) {
     const auto forward = this->make_random_descriptor();
     auto backward = forward;
@@ -83,8 +88,7 @@ TYPED_TEST(FlowHasherTest, both_directions_have_one_key_and_hash) {
     const auto reply = this->hasher_.make_request(backward);
 
     ASSERT_TRUE(is_same_flow(request.key, reply.key));
-    ASSERT_EQ(request.hash, reply.hash);
-    ASSERT_EQ(request.hash, this->hasher_.compute_hash(reply.key));
+    ASSERT_EQ(request.id, reply.id);
     const bool is_loop = forward.source_address == backward.source_address &&
                          forward.source_port == backward.source_port;
     ASSERT_EQ(request.is_reversed() == reply.is_reversed(), is_loop);
@@ -92,6 +96,12 @@ TYPED_TEST(FlowHasherTest, both_directions_have_one_key_and_hash) {
               forward.source_address);
     ASSERT_EQ(request.is_reversed() ? request.key.high_port : request.key.low_port,
               forward.source_port);
+    ASSERT_EQ(request.is_reversed() ? request.key.low_address : request.key.high_address,
+              forward.destination_address);
+    ASSERT_EQ(request.is_reversed() ? request.key.low_port : request.key.high_port,
+              forward.destination_port);
+    ASSERT_EQ(request.key.zone, forward.zone);
+    ASSERT_EQ(request.key.protocol, forward.protocol);
     ASSERT_EQ(request.key.flags & 0x7F, static_cast<int>(forward.kind) & 0x7F);
     ASSERT_EQ(request.sequence, forward.sequence);
   }
@@ -102,23 +112,25 @@ TYPED_TEST(FlowHasherTest, batches_of_every_length_equal_single_requests) {
     std::vector<Descriptor<TypeParam>> descriptors(count);
     std::generate(descriptors.begin(), descriptors.end(),
                   [&] { return this->make_random_descriptor(); });
-    std::vector<Request<TypeParam>> requests(count);
+    std::vector<StoredRequest<TypeParam>> requests(count);
     this->hasher_.template make_requests<TypeParam>(descriptors, requests.data());
     for (std::size_t index = 0; index < count; ++index) {
-      const auto expected = this->hasher_.make_request(descriptors[index]);
+      StoredRequest<TypeParam> expected;
+      this->hasher_.template make_requests<TypeParam>({&descriptors[index], 1}, &expected);
       ASSERT_EQ(std::memcmp(&requests[index], &expected, sizeof expected), 0) << "index=" << index;
     }
   }
 }
 
-TYPED_TEST(FlowHasherTest, hash_depends_on_exactly_the_bits_of_the_key) {
-  const FlowKey<TypeParam> zero_key{};
-  for (std::size_t bit = 0; bit < sizeof zero_key * 8; ++bit) {
-    std::array<std::uint8_t, sizeof zero_key> bytes{};
+TYPED_TEST(FlowHasherTest, id_depends_on_exactly_the_bits_of_the_key) {
+  constexpr std::size_t kFlagsBit = offsetof(Descriptor<TypeParam>, kind) * 8;
+  constexpr std::size_t kFragmentBit = kFlagsBit + 5;
+  const FlowId zero_id = this->hasher_.make_request(Descriptor<TypeParam>{}).id;
+  for (std::size_t bit = 0; bit < sizeof(Descriptor<TypeParam>) * 8; ++bit) {
+    std::array<std::uint8_t, sizeof(Descriptor<TypeParam>)> bytes{};
     bytes[bit / 8] = 1U << (bit % 8);
-    const auto key = std::bit_cast<FlowKey<TypeParam>>(bytes);
-    EXPECT_EQ(this->hasher_.compute_hash(key) == this->hasher_.compute_hash(zero_key),
-              is_same_flow(key, zero_key))
+    EXPECT_EQ(this->hasher_.make_request(std::bit_cast<Descriptor<TypeParam>>(bytes)).id != zero_id,
+              bit < kFlagsBit || bit == kFragmentBit)
         << "bit=" << bit;
   }
 }
@@ -140,7 +152,7 @@ TYPED_TEST(FlowHasherTest, tuples_that_collide_under_another_key_spread_evenly) 
   Descriptor<TypeParam> descriptor{};
   for (std::uint32_t counter = 0; descriptors.size() < 4096; ++counter) {
     std::memcpy(descriptor.source_address.data(), &counter, sizeof counter);
-    if ((other_hasher.make_request(descriptor).hash & 0xF000000FU) == 0) {
+    if ((other_hasher.make_request(descriptor).id.get_hash() & 0xF000000FU) == 0) {
       descriptors.push_back(descriptor);
     }
   }

@@ -27,13 +27,15 @@ class TableResizerTest : public testing::Test {
   void add_records(std::uint64_t count) {
     const std::uint64_t final_count = context_.get_entry_count() + count;
     while (context_.get_entry_count() < final_count) {
-      FlowKey<Address> key{};
-      key.low_port = static_cast<std::uint16_t>(++key_index_);
-      key.high_port = static_cast<std::uint16_t>(key_index_ >> 16U);
-      const FlowHash hash = context_.get_hasher().compute_hash(key);
-      if (Partition* partition = store_.find_partition(store_.to_partition(hash))) {
-        store_.store_entry(*partition, store_.find_slot(key, hash), key, hash,
-                           {{}, 0, RecordState::kReplied, 0, 0, 0});
+      Descriptor<Address> packet{};
+      packet.source_address[0] = 1;
+      packet.source_port = static_cast<std::uint16_t>(++key_index_);
+      packet.destination_port = static_cast<std::uint16_t>(key_index_ >> 16U);
+      const FlowId id = context_.get_hasher().make_request(packet).id;
+      const KeyRemainder remainder{};
+      if (Partition* partition = store_.find_partition(store_.to_partition(id))) {
+        store_.store_entry(*partition, kIsIpv6<Address>, store_.find_slot(id, kIsIpv6<Address>), id,
+                           &remainder, {{}, 0, RecordState::kReplied, 0, 0, 0});
         advance_time(std::chrono::microseconds(10));
       }
     }
@@ -49,9 +51,8 @@ class TableResizerTest : public testing::Test {
 
   std::vector<const void*> list_table_addresses() {
     std::vector<const void*> addresses;
-    for (PartitionId id = 0; id < store_.get_partition_count(); ++id) {
-      addresses.push_back(store_.get_views<Ipv4Address>()[id].slots);
-      addresses.push_back(store_.get_views<Ipv6Address>()[id].slots);
+    for (const TableView& view : store_.get_views()) {
+      addresses.push_back(view.slots);
     }
     return addresses;
   }

@@ -16,51 +16,78 @@ template <typename Address>
 class RecordTableTest : public testing::Test {
  protected:
   Request<Address> make_request(std::uint32_t index) const {
-    Request<Address> request{};
-    request.key.low_port = static_cast<std::uint16_t>(index);
-    request.key.high_port = static_cast<std::uint16_t>(index >> 16U);
-    request.hash = context_.get_hasher().compute_hash(request.key);
-    return request;
+    Descriptor<Address> packet{};
+    packet.destination_address.fill(0xFF);
+    std::memcpy(packet.source_address.data(), &index, sizeof index);
+    packet.sequence = index % 3 * index;
+    return context_.get_hasher().make_request(packet);
   }
 
-  /// Returns requests whose slot bits are at least `min_slot_bits`. The first key is all zero.
+  /// Returns requests whose slot bits are at least `min_slot_bits`.
   std::vector<Request<Address>> make_requests(std::size_t count,
                                               std::uint32_t min_slot_bits) const {
     std::vector<Request<Address>> requests;
     for (std::uint32_t index = 0; requests.size() < count; ++index) {
-      if (index == 0 || (make_request(index).hash & 0xFFFFU) >= min_slot_bits) {
+      if (make_request(index).id.get_position() >> 16U >= min_slot_bits) {
         requests.push_back(make_request(index));
       }
     }
     return requests;
   }
 
-  static void insert_record(RecordTable<Address>& table, Slot<Address>& slot,
-                            const Request<Address>& request, std::uint32_t value) {
-    table.insert_entry(slot, {request.key, {{}, value, RecordState::kReplied, 0, 0, 0}},
-                       request.hash);
+  static void insert_record(RecordTable& table, Slot& slot, const Request<Address>& request,
+                            std::uint32_t value) {
+    KeyRemainder remainder{};
+    if constexpr (kIsIpv6<Address>) {
+      remainder = get_remainder(request.key);
+    }
+    const Slot& inserted = table.insert_entry(slot, request.id, &remainder,
+                                              {{}, value, RecordState::kReplied, 0, 0, 0});
+    table.set_device_path_id(inserted, value % kMaxDevicePathId);
+    if (value % 2 != 0) {
+      table.mark_entry(inserted);
+    }
   }
 
   /// Looks up all `requests` in one batch, whose visitor handles the hits.
-  static void check_lookups(const RecordTable<Address>& table,
-                            const std::vector<Request<Address>>& requests,
+  static void check_lookups(const RecordTable& table, const std::vector<Request<Address>>& requests,
                             const std::map<std::uint32_t, std::uint32_t>& expected) {
-    ASSERT_EQ(table.get_slots().size() % kSlotsPerBucket<Address>,
+    ASSERT_EQ(table.get_slots().size() % kSlotsPerBucket,
               0);  // Probes read whole buckets.
-    LookupBatch<Address> batch;
-    batch.add_requests(requests, {&table.get_view(), 1}, 0);
+    LookupBatch batch;
+    std::vector<FlowId> ids;
+    ids.reserve(requests.size());
+    for (const Request<Address>& request : requests) {
+      ids.push_back(request.id);
+    }
+    const std::vector<std::uint8_t> formats(ids.size(),
+                                            kIsIpv6<Address> ? request_format::kIpv6 : 0);
+    const std::array<std::uint32_t, 1> sequences{};
+    std::array<TableView, 2> views;
+    views[get_table_index(0, kIsIpv6<Address>)] = table.get_view();
+    batch.add_requests({ids, formats.data(), sequences.end(), nullptr}, views, 0);
     std::map<std::uint32_t, std::uint32_t> found;
-    const auto visit = [&](const Lookup<Address>& lookup) {
-      EXPECT_EQ(lookup.slot,
-                &table.get_view().find_slot(lookup.request->key, lookup.request->hash));
+    const auto visit = [&](const Lookup& lookup) {
+      EXPECT_EQ(lookup.slot, &table.get_view().find_slot(*lookup.id));
+      if (lookup.slot->value.is_live()) {
+        const std::uint32_t value = lookup.slot->value.last_seen_ms;
+        EXPECT_EQ(table.is_marked(*lookup.slot), value % 2 != 0);
+        table.read_entry(*lookup.slot,
+                         [&]<typename EntryAddress>(const Entry<EntryAddress>& entry) {
+                           if constexpr (std::is_same_v<Address, EntryAddress>) {
+                             EXPECT_TRUE(is_same_flow(entry.key, requests[lookup.tag].key));
+                           }
+                           EXPECT_EQ(entry.device_path_id, value % kMaxDevicePathId);
+                         });
+      }
       return lookup.slot->value.is_live() &&
              found.emplace(lookup.tag, lookup.slot->value.last_seen_ms).second;
     };
-    run_lookups(visit, batch);
+    batch.run_lookups(visit);
     EXPECT_EQ(found, expected);
     EXPECT_EQ(batch.get_lookups().size(), requests.size() - expected.size());
-    EXPECT_TRUE(std::ranges::is_sorted(batch.get_lookups(), {}, &Lookup<Address>::tag));
-    for (const Lookup<Address>& lookup : batch.get_lookups()) {
+    EXPECT_TRUE(std::ranges::is_sorted(batch.get_lookups(), {}, &Lookup::tag));
+    for (const Lookup& lookup : batch.get_lookups()) {
       EXPECT_FALSE(expected.contains(lookup.tag));
     }
   }
@@ -69,7 +96,7 @@ class RecordTableTest : public testing::Test {
   void compare_with_map(const std::vector<Request<Address>>& requests, std::uint32_t seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    RecordTable<Address> table(context_);
+    RecordTable table(context_, kIsIpv6<Address>);
     std::map<std::uint32_t, std::uint32_t> expected;
     for (int round = 0; round < 200 && !HasFailure(); ++round) {
       context_.update_plan(seed % 2 == 0 ? 1 : 1000);
@@ -77,7 +104,7 @@ class RecordTableTest : public testing::Test {
       check_lookups(table, requests, expected);
       for (std::size_t count = random() % 300; count != 0; --count) {
         const auto index = static_cast<std::uint32_t>(random() % requests.size());
-        Slot<Address>& slot = table.get_view().find_slot(requests[index].key, requests[index].hash);
+        Slot& slot = table.get_view().find_slot(requests[index].id);
         ASSERT_EQ(slot.value.is_live(), expected.contains(index));
         if (slot.value.is_live() && (!is_growing || random() % 4 == 0)) {
           table.erase_entry(slot);
@@ -114,10 +141,10 @@ TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_reco
   constexpr std::uint32_t kTableCount = 256;
   Arena arena(std::size_t{1} << 30U);
   TableContext context(&arena, HashKey{1, 2, 3}, kRecordCount);
-  std::vector<RecordTable<TypeParam>> tables;
+  std::vector<RecordTable> tables;
   tables.reserve(kTableCount);
   while (tables.size() < kTableCount) {
-    tables.emplace_back(context);
+    tables.emplace_back(context, kIsIpv6<TypeParam>);
   }
   for (std::uint32_t index = 0; index < kRecordCount; ++index) {
     context.update_plan(kTableCount);
@@ -125,12 +152,12 @@ TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_reco
       std::this_thread::yield();
     }
     const auto request = this->make_request(index);
-    auto& table = tables[get_partition(request.hash, kTableCount)];
-    this->insert_record(table, table.get_view().find_slot(request.key, request.hash), request,
-                        index);
+    auto& table = tables[get_partition(request.id.get_hash(), kTableCount)];
+    this->insert_record(table, table.get_view().find_slot(request.id), request, 0);
   }
-  EXPECT_LE(context.get_allocated_bytes(), kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
-  EXPECT_LE(arena.get_used_size(), kRecordCount * sizeof(Slot<TypeParam>) * 3 / 2);
+  EXPECT_LE(context.get_allocated_bytes(),
+            kRecordCount * get_slot_size(kIsIpv6<TypeParam>) * 3 / 2);
+  EXPECT_LE(arena.get_used_size(), kRecordCount * get_slot_size(kIsIpv6<TypeParam>) * 3 / 2);
 }
 
 }  // namespace

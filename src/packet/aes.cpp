@@ -1,0 +1,29 @@
+#include "packet/aes.h"
+
+namespace flowring {
+namespace {
+
+template <int RoundConstant>
+__m128i expand_round_key(__m128i key) {
+  const __m128i mixed = _mm_shuffle_epi32(_mm_aeskeygenassist_si128(key, RoundConstant), 0xFF);
+  key ^= _mm_slli_si128(key, 4);
+  key ^= _mm_slli_si128(key, 8);
+  return key ^ mixed;
+}
+
+template <int... RoundConstants>
+void expand_key(__m128i key, __m128i* round_keys) {
+  *round_keys = key;
+  ((*++round_keys = key = expand_round_key<RoundConstants>(key)), ...);
+}
+
+}  // namespace
+
+Aes128::Aes128(__m128i key) {
+  expand_key<0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1B, 0x36>(key, round_keys_);
+  for (int round = 0; round < kRoundCount; ++round) {
+    inverse_round_keys_[round] = _mm_aesimc_si128(round_keys_[round]);
+  }
+}
+
+}  // namespace flowring

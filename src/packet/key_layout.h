@@ -1,0 +1,38 @@
+#pragma once
+
+#include <immintrin.h>
+
+#include <cstdint>
+#include <span>
+
+#include "packet/aes.h"
+#include "packet/flow_key.h"
+#include "packet/stored_request.h"
+
+/// What the 128-bit and the 512-bit code of FlowHasher share.
+namespace flowring::key_layout {
+
+/// The last 8 bytes of a key are its tail: ports, zone, protocol and flags.
+inline constexpr std::uint64_t kTailReversedBit = std::uint64_t{FlowKey<Ipv4Address>::kReversedFlag}
+                                                  << 56U;
+inline constexpr std::uint64_t kTailKeyMask =
+    std::uint64_t{FlowKey<Ipv4Address>::kFragmentFlag} << 56U | ((std::uint64_t{1} << 56U) - 1);
+
+/// Byte shuffles of an IPv4 tuple. The first two put (address << 16 | port) in both halves.
+inline __m128i get_source_shuffle() {
+  return _mm_setr_epi8(8, 9, 0, 1, 2, 3, -1, -1, 8, 9, 0, 1, 2, 3, -1, -1);
+}
+inline __m128i get_destination_shuffle() {
+  return _mm_setr_epi8(10, 11, 4, 5, 6, 7, -1, -1, 10, 11, 4, 5, 6, 7, -1, -1);
+}
+inline __m128i get_swap_shuffle() {
+  return _mm_setr_epi8(4, 5, 6, 7, 0, 1, 2, 3, 10, 11, 8, 9, 12, 13, 14, 15);
+}
+
+/// Converts a prefix of `descriptors` with 512-bit AES, and returns its length: 0 on other CPUs.
+template <typename Address>
+std::size_t make_wide_requests(const Aes128& cipher,
+                               std::span<const Descriptor<Address>> descriptors,
+                               StoredRequest<Address>* output);
+
+}  // namespace flowring::key_layout

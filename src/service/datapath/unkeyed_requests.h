@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "service/datapath/held_requests.h"
+
+namespace flowring {
+
+/// Rule 16: the short IPv6 requests that found no entry, until any message brings their key. Of
+/// their `key`, only the flags are valid.
+class UnkeyedRequests {
+ public:
+  void add_request(const Ipv6Request& request, const RequestOrigin& origin) {
+    requests_.add_request(request.id.get_hash(), {origin, request});
+  }
+
+  std::size_t get_request_count() const { return requests_.get_request_count(); }
+  bool may_have_requests(const FlowId& id) const {
+    return get_request_count() != 0 && requests_.has_group(id.get_hash());
+  }
+
+  /// Removes the requests of `id`, and returns them with `key`, in arrival order.
+  std::vector<HeldRequest> take_requests(const FlowId& id, FlowKey<Ipv6Address> key) {
+    std::vector<HeldRequest> requests;
+    requests_.extract_group(id.get_hash(), requests);
+    put_back_requests(requests, [&](const HeldRequest& held) { return get_id(held) != id; });
+    for (HeldRequest& held : requests) {
+      auto& request = std::get<Ipv6Request>(held.request);
+      key.flags = request.key.flags;
+      request.key = key;
+    }
+    return requests;
+  }
+
+  /// Removes a bounded number of the requests that have waited for `max_hold`, and returns them.
+  std::vector<HeldRequest> take_late_requests(Duration max_hold, TimePoint now) {
+    const auto is_late = [&](FlowHash /*hash*/, const RequestOrigin& origin) {
+      return now - origin.arrival_time >= max_hold;
+    };
+    std::vector<HeldRequest> requests = requests_.extract_ready_groups(max_hold, now, is_late);
+    put_back_requests(requests, [&](const HeldRequest& held) { return !is_late(0, held.origin); });
+    return requests;
+  }
+  TimePoint get_next_step_time(TimePoint now) const { return requests_.get_next_step_time(now); }
+
+  std::vector<ReplyTarget> cancel_requests(NodeId interface_card) {
+    return requests_.cancel_requests(interface_card);
+  }
+
+ private:
+  static const FlowId& get_id(const HeldRequest& held) {
+    return std::get<Ipv6Request>(held.request).id;
+  }
+
+  template <typename Predicate>
+  void put_back_requests(std::vector<HeldRequest>& requests, const Predicate& keeps_waiting) {
+    std::erase_if(requests, [&](const HeldRequest& held) {
+      const bool is_kept = keeps_waiting(held);
+      if (is_kept) {
+        requests_.add_request(get_id(held).get_hash(), held);
+      }
+      return is_kept;
+    });
+  }
+
+  /// Grouped by hash.
+  HeldRequests requests_;
+};
+
+}  // namespace flowring

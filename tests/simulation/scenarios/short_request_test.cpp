@@ -1,0 +1,91 @@
+// Rule 16: a short IPv6 request that finds no entry waits for its key.
+
+#include "service/partition/partition_store.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+constexpr Packet kReply{PacketKind::kData, true};
+
+class ShortRequestTest : public Scenario {
+ protected:
+  ShortRequestTest() : Scenario(make_config(), {.type = FlowType::kUdp, .is_ipv6 = true}) {}
+
+  /// Submits a first packet, whose interface card does not hear that the owner needs the key.
+  std::uint32_t submit_unkeyed_packet() {
+    decide_packet(kLookup);  // A link without a reading of the owner's clock delivers nothing.
+    reply_cut_ = cut_data(a_, interface_);
+    const std::uint32_t operation = submit_packet(kData);
+    EXPECT_EQ(count_held_requests(), 1);
+    EXPECT_EQ(count_records(a_), 0);
+    return operation;
+  }
+
+  std::uint64_t count_held_requests() const {
+    return a_.get_card().get_statistics().gauges.at("held_request_count");
+  }
+  std::uint64_t get_counter(const std::string& name) const {
+    return a_.get_card().get_statistics().counters.at(name);
+  }
+
+  Network::CutId reply_cut_ = 0;
+};
+
+TEST_F(ShortRequestTest, only_the_first_packet_needs_its_remainder) {
+  EXPECT_EQ(decide_packet(kData), kAcceptNew);
+  EXPECT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  EXPECT_EQ(get_counter("requested_remainder_count"), 1);
+}
+
+TEST_F(ShortRequestTest, full_request_does_not_overtake_a_waiting_one) {
+  const std::uint32_t first = submit_unkeyed_packet();
+  const std::uint32_t deletion = submit_packet(kDelete);
+  network_.remove_cut(reply_cut_);
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
+TEST_F(ShortRequestTest, silent_interface_card_delays_only_its_own_packets) {
+  const std::uint32_t first = submit_unkeyed_packet();
+  EXPECT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
+  network_.remove_cut(reply_cut_);
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
+}
+
+TEST_F(ShortRequestTest, request_whose_key_never_arrives_ends_without_effect) {
+  submit_unkeyed_packet();
+  simulation_.clients.get_process(0).pause_process();
+  environment_.run_for(3 * cluster_.config.settings.max_hold);
+  EXPECT_EQ(count_held_requests(), 0);
+  EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kDropUnknown);
+  simulation_.clients.get_process(0).resume_process();
+}
+
+TEST_F(ShortRequestTest, fence_cancels_a_waiting_request) {
+  const std::uint32_t first = submit_unkeyed_packet();
+  cut_link(interface_, simulation_.clients.get_process(0));
+  cut_link(simulation_.clients.get_process(0), interface_);
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
+  EXPECT_EQ(a_.get_card().get_statistics().verdict_counts.at(kAcceptNew), 1);
+}
+
+TEST_F(ShortRequestTest, packet_whose_id_belongs_to_another_key_is_refused) {
+  EXPECT_EQ(decide_packet(kData), kAcceptNew);
+  const FlowId id =
+      simulation_.clients.visit_request(flow_, [](const auto& request) { return request.id; });
+  simulation_.expectations.allows_full_table = true;
+  // With another remainder, the same id stands for another key.
+  const TableView& view = a_.get_card().get_store().get_view(id, true);
+  std::uint8_t& address_byte = view.get_remainder(view.find_slot(id))->low_address[0];
+  address_byte ^= 1U;
+  EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
+  EXPECT_EQ(get_counter("flow_id_collision_count"), 1);
+  address_byte ^= 1U;
+  EXPECT_EQ(decide_packet(kReply), kAcceptEstablished);
+}
+
+}  // namespace
+}  // namespace flowring::simulation

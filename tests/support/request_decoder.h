@@ -1,0 +1,20 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "table/lookup_batch.h"
+#include "wire/request_messages.h"
+
+namespace flowring {
+
+/// Returns the requests that follow `header` in `reader`. Their slots are empty.
+inline std::vector<Lookup> decode_requests(const RequestsHeader& header, ByteReader& reader) {
+  const std::array<TableView, 2> views;
+  LookupBatch batch;
+  const std::span lookups =
+      batch.add_requests(read_request_columns(reader, header.count).value(), views, 0);
+  return {lookups.begin(), lookups.end()};
+}
+
+}  // namespace flowring
