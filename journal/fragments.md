@@ -45,6 +45,13 @@ check on a card. The cards gained one `case` label, for the deletion.
 - A duplicate of a waiting fragment joined the preceding run, which then wrote no record for the
   original (35 of 300 rounds). It now joins the original's run.
 
+## Remaining case
+
+A write that is sent again after its interface card fails can restore a record that its reader has
+deleted. That equals a late duplicate on the wire, and matters only if the identifier is reused within
+2 s by another shared datagram. Keeping deleted records, with a nonce of their write, would prevent it
+at the price of a record for 2 s after every gap. It was found by reasoning, and is not built.
+
 ## Costs
 
 A datagram of n fragments that is complete within the hold time costs one request, where it cost

@@ -73,7 +73,7 @@ class FragmentTracker {
     Ipv6Address source_address;
     Ipv6Address destination_address;
 
-    auto operator<=>(const DatagramKey&) const = default;
+    auto operator<=>(const DatagramKey&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
   /// Sorts the datagrams of one key by age.
@@ -81,7 +81,7 @@ class FragmentTracker {
     DatagramKey key;
     std::uint64_t serial_number;
 
-    auto operator<=>(const DatagramId&) const = default;
+    auto operator<=>(const DatagramId&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
   struct HeldFragment {

@@ -65,7 +65,7 @@ def test_corrupt_packets_neither_create_nor_close_a_record(topology, cluster):
              Direction("2001:db8:1000::9", "2001:db8:2000::9")]
     for flow, ether_type in zip(flows, (0x0800, 0x86DD)):
         other_flow = flow._replace(source_port=1)
-        corrupt_packets = [other_flow.build_tcp(SYN), other_flow.build_udp(), flow.build_tcp(RST, 1)]
+        corrupt_packets = other_flow.build_tcp(SYN), other_flow.build_udp(), flow.build_tcp(RST, 1)
         packets = [flow.build_tcp(SYN), *map(corrupt_packet, corrupt_packets), flow.build_udp()]
         frames = [build_frame(packet, ether_type) for packet in packets]
         assert exchange_frames(topology.subscriber, topology.server, frames, 2) == {

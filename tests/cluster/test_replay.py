@@ -1,7 +1,12 @@
+import os
+import signal
 import subprocess
+from random import Random
 
-from replay_client import ESTABLISHED, INVALID, NEW, UNKNOWN, parse_verdicts, replay_packets
-from synthetic_packets import ACK, RST, SYN, UDP, Direction, corrupt_packet, pack_capture
+from replay_client import (
+    DENIED, ESTABLISHED, INVALID, NEW, UNKNOWN, parse_verdicts, replay_packets,
+)
+from synthetic_packets import ACK, RST, SYN, TCP, UDP, Direction, corrupt_packet, pack_capture
 
 CLIENT = Direction("100.64.0.1", "203.0.113.1")
 EXCHANGE = [CLIENT.build_udp(), CLIENT.get_reverse().build_udp()]
@@ -51,6 +56,30 @@ def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster):
     verdicts = [replay_packets(cluster, [fragment]) for fragment in (first, middle, last, last)]
     assert verdicts == [[NEW], [NEW], [NEW], [UNKNOWN]]
     assert cluster.get_status()["connection_count"] == 1
+
+
+def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(cluster):
+    cluster.run("settings", "set", "fragment_timeout_ms=2000", "max_hold_ms=2500",
+                "fragment_record_timeout_ms=600000")
+    status, random = cluster.get_status(), Random(1)
+    # No identifier is reused after requests are sent again, since they act as late duplicates.
+    victims = {10: status["service_cards"][0], 29: status["interface_cards"][0]}
+    clients = [cluster.start("replay", "-", stdin=subprocess.PIPE) for _ in range(2)]
+    for round_index in range(30):
+        verdicts = random.choices([NEW, DENIED], k=200)
+        flows = [CLIENT._replace(source_port=index, destination_port=80 if verdict == NEW else 23)
+                 for index, verdict in enumerate(verdicts)]
+        datagrams = [flow.build_fragments(TCP, flow.pack_tcp(SYN, length=200), flow.source_port)
+                     for flow in flows]
+        for index, client in enumerate(clients):
+            capture = pack_capture([part for parts in datagrams for part in parts[index::2]])
+            client.stdin.buffer.write(capture[24 if round_index else 0:])
+            client.stdin.flush()
+        if round_index in victims:
+            os.kill(victims[round_index]["pid"], signal.SIGKILL)
+        for client in clients:
+            results = [" ".join(client.stdout.readline().split()[1:3]) for _ in 2 * verdicts]
+            assert results[::2] == results[1::2] == verdicts
 
 
 def test_port_scan_is_slowed_down_and_not_refused(start_cluster, tmp_path):
