@@ -157,9 +157,12 @@ class PacketDecider {
         break;
       case PacketKind::kDeleteRecord:
       case PacketKind::kDeleteFragmentRecord:
-        // An earlier attempt may have deleted the record.
+        // An earlier attempt may have deleted the record. A client trusts that a fragment record
+        // existed, so it is not told so in doubt.
         decision_.verdict =
-            load_record(existing) || event_.is_resent ? kFoundVerdict : kNotFoundVerdict;
+            load_record(existing) || (event_.is_resent && event_.kind == PacketKind::kDeleteRecord)
+                ? kFoundVerdict
+                : kNotFoundVerdict;
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
       case PacketKind::kLaterFragment:
