@@ -71,7 +71,7 @@ def main() -> None:
                     f"--directory={directory}"]
         try:
             subprocess.run([*flowring, "up", "--service-cards=3", "--interface-cards=2",
-                            "--capacity=1M"], stdout=sys.stderr, check=True)
+                            "--capacity=1M", "--no-restart"], stdout=sys.stderr, check=True)
             for _ in range(arguments.repeats):
                 bridges = {"nftables": run_kernel_bridge(topology),
                            "flowring": run_flowring_bridge(flowring, arguments.threads)}
