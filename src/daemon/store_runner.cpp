@@ -30,6 +30,7 @@ StoreRunner::StoreRunner(const ControllerOptions& options)
     // SQLite holds no lock on its write-ahead log, so closing another descriptor of it is safe.
     growing_file_ = get_sqlite_path(options).concat("-wal");
     log_store_ = open_store(false);
+    background_store_ = open_store(true);
   }
 }
 
