@@ -28,7 +28,8 @@ Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
                            (changes_state && (is_unconfirmed(slot.value.state) ||
                                               is_unconfirmed(decision.value.state))) ||
                            request.get_kind() == PacketKind::kFragmentVerdict ||
-                           request.get_kind() == PacketKind::kDeleteRecord;
+                           request.get_kind() == PacketKind::kDeleteRecord ||
+                           request.get_kind() == PacketKind::kLoadRecord;
   // The last replica may have failed before it saved the record of an earlier attempt.
   const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
                               (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
