@@ -8,15 +8,16 @@
 
 namespace flowring {
 
-/// Fetches the missing chunks of a cache from other members, and serves their fetches. Service cards
-/// and controllers use it alike. Not thread-safe.
+/// Fetches the missing chunks of a cache from other members, and serves their fetches. Service
+/// cards and controllers use it alike. Not thread-safe.
 ///
 /// A process requests one chunk at a time and sends one per duty cycle, so a log entry waits behind
 /// at most one. Service cards fetch along a binary tree whose root fetches from the leader.
 class ChunkReplicator {
  public:
   /// The references must outlive the replicator.
-  ChunkReplicator(NodeId self, const ClusterState& state, ChunkCache& cache, ControlChannel& channel)
+  ChunkReplicator(NodeId self, const ClusterState& state, ChunkCache& cache,
+                  ControlChannel& channel)
       : self_(self), state_(state), cache_(cache), channel_(channel) {}
 
   /// Handles ChunkRequest and ChunkData, and ignores other messages.

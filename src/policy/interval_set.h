@@ -26,7 +26,7 @@ struct Interval {
   FieldValue first;
   FieldValue last;
 
-  auto operator<=>(const Interval&) const = default;
+  auto operator<=>(const Interval&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 /// Most fields of a rule are one interval, which then needs no allocation.

@@ -85,8 +85,10 @@ class RandomScript {
     if (field < 2) {
       key.selector = family_ + (field == 0 ? " saddr" : " daddr");
       for (std::size_t host = 0; host < 64; host += 16) {
-        key.values.push_back(format_address(field == 0, host) +
-                             choose({family_ == "ip" ? "/28" : "/124", family_ == "ip" ? "/29" : "/125", "-" + format_address(field == 0, host + 12)}));
+        key.values.push_back(
+            format_address(field == 0, host) +
+            choose({family_ == "ip" ? "/28" : "/124", family_ == "ip" ? "/29" : "/125",
+                    "-" + format_address(field == 0, host + 12)}));
       }
     } else if (field < 4) {
       key = {protocol_ + (field == 2 ? " sport" : " dport"), {"1-3", "4", "5-6", "8"}};

@@ -1,0 +1,63 @@
+# Chains, maps and concatenations
+
+## Problem
+
+Of eleven rulesets modelled on public router configurations, two nearly empty ones loaded. The others used
+jumps, verdict maps, device names, `reject`, `log` or an input chain. The lookup of a single chain is on
+every first packet's path, and could not become slower.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| One classifier per chain, and a call stack | One lookup per visited chain. The established rule and the retention filter would need an analysis of the call graph. |
+| A first-match list only | A conditional `return` negates its condition in all later rules, which multiplies them by up to the number of fields each time. |
+| **One list with forward skips** | A jump copies its target's rules under its own condition. `return`, the end of a `goto`, `accept` in a chain that is not the last, and a negated concatenation continue the search at a later index. |
+
+The fields are searched once per packet; a skip only reads further bits of their result. The same loop tests
+[large sets](policy-large-sets.md). The price is that a chain counts toward the rule limit at each jump.
+
+A map or concatenation becomes one rule for each verdict and combination of its later fields, so
+`ip daddr . tcp dport` with many addresses and three ports is three rules.
+
+## Devices
+
+The first design resolved each device path to small ranks once per policy. The active policy, the staged one and
+the retention filter would each have needed a table, kept current as paths appear. But a Linux device name has 16
+bytes, like an IPv6 address, and a trailing wildcard is a prefix. So a query points to the names themselves, and
+they use the existing field index.
+
+A steady packet does not consult the policy, and may arrive on any device. `reaches_established_rule()`
+therefore fails if an earlier rule could match on some path.
+
+## Errors
+
+Each statement is parsed under a handler that records its error and skips to its end. A rule's error belongs to
+its chain, and a set's to the set. They are reported only if a forwarded packet can reach them, so an input
+chain may use anything. Two cases must not be hidden that way: a `chain` inside a chain, which is a misplaced
+brace, and `add @set` in an input chain, which changes a set that the forward chain may read.
+
+## Checks
+
+- `nft --debug=netlink` showed that `reject with tcp reset` adds a match of TCP, and `with icmp` one of IPv4.
+  Treating every `reject` as `drop` would have dropped too much.
+- 3,000 random policies with up to two tables, four forward chains, jumps, maps, concatenations and large sets
+  gave the kernel's verdict for all 3,000,000 TCP and UDP packets, in the states new, invalid and untracked.
+- The generator leaves out concatenations that combine a range with a device name, group or state.
+
+## Instructions per lookup
+
+Counted by callgrind over 10,000 queries of `SyntheticPolicy` with seed 1.
+
+| Policy | 1f1bd9e, IPv4 / IPv6 | With chains and devices |
+|---|---|---|
+| Default; the new one has two more rules, which match `iifgroup` | 162 / 187 | 159 / 183 |
+| 10,000 realistic | 707 / 833 | 671 / 800 |
+| 10,000 overlapping | 1,022 / 1,190 | 1,001 / 1,172 |
+| 10,000 wide | 1,969 / 2,041 | 1,966 / 2,041 |
+
+Each classifier selects one of eight instances of its search, so it pays for neither skips nor devices unless it has
+them. A small policy also omits the source port and the zone if no rule tests them, which pays for the default
+policy's device match. These two changes were not measured apart.
