@@ -52,6 +52,11 @@ TimePoint ChunkReplicator::request_chunk(TimePoint now) {
     request_time_ = TimePoint::min();
     return TimePoint::max();
   }
+  // An entry may have replaced the source.
+  if (std::exchange(state_version_, state_.get_version()) != state_.get_version() &&
+      select_source() != source_) {
+    request_time_ = now;
+  }
   if (now < request_time_) {
     return request_time_;
   }
@@ -59,11 +64,12 @@ TimePoint ChunkReplicator::request_chunk(TimePoint now) {
     failed_source_count_ += source_deadline_ ? 1 : 0;
     source_deadline_ = now + state_.get_settings().heartbeat_interval;
   }
-  if (const NodeId source = select_source(); source != kNoNode && !channel_.is_blocked(source)) {
+  source_ = select_source();
+  if (source_ != kNoNode && !channel_.is_blocked(source_)) {
     const SetChunkId& id = *cache_.get_missing_ids().begin();
     proto::ControlMessage message;
     message.mutable_chunk_request()->set_id(id.data(), id.size());
-    channel_.send_message(source, message);
+    channel_.send_message(source_, message);
   }
   request_time_ = *source_deadline_;
   return request_time_;
@@ -71,10 +77,7 @@ TimePoint ChunkReplicator::request_chunk(TimePoint now) {
 
 // The parent in the tree comes first, then the leader, then every member that can have chunks.
 NodeId ChunkReplicator::select_source() const {
-  if (state_.find_member(self_) == nullptr) {
-    return join_source_;
-  }
-  std::vector<NodeId> sources{state_.get_leader(), state_.get_leader()};
+  std::vector<NodeId> sources(2, controller_ != kNoNode ? controller_ : state_.get_leader());
   std::vector<NodeId> tree;
   for (const Member& member : state_.get_members()) {
     const bool is_service_card = member.role == MemberRole::kServiceCard;

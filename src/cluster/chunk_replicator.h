@@ -22,8 +22,8 @@ class ChunkReplicator {
 
   /// Handles ChunkRequest and ChunkData, and ignores other messages.
   void handle_message(NodeId sender, proto::ControlMessage& message, TimePoint now);
-  /// Names the source of a process that is not yet a member.
-  void set_join_source(NodeId controller) { join_source_ = controller; }
+  /// Names a controller that leads or may take over. An empty or outdated state lists no such one.
+  void set_controller(NodeId controller) { controller_ = controller; }
   TimePoint process_timeouts(TimePoint now);
 
  private:
@@ -38,7 +38,9 @@ class ChunkReplicator {
   /// At most one of each peer.
   std::deque<std::pair<NodeId, SetChunkId>> requests_;
 
-  NodeId join_source_ = kNoNode;
+  NodeId controller_ = kNoNode;
+  NodeId source_ = kNoNode;
+  RingVersion state_version_ = 0;
   /// The sources that this fetch has given up.
   std::size_t failed_source_count_ = 0;
   /// When it gives up the current one. Empty while nothing is missing.

@@ -79,12 +79,16 @@ class MemberAgent::Implementation {
     session_.handle_message(sender, message);
     replicator_.handle_message(sender, message, now);
     chunk_replicator_.handle_message(sender, message, now);
+    const proto::HeartbeatReply& reply = message.heartbeat_reply();
+    if (reply.is_leader() || reply.is_member() || !reply.policy_sets().empty()) {
+      chunk_replicator_.set_controller(sender);
+    }
     if (!agent_.is_joined()) {
-      prepare_join(sender, message.heartbeat_reply());
+      prepare_join(reply);
     }
   }
 
-  void prepare_join(NodeId sender, const proto::HeartbeatReply& reply) {
+  void prepare_join(const proto::HeartbeatReply& reply) {
     ChunkCache& cache = agent_.chunk_cache_;
     if (!reply.policy_sets().empty()) {
       try {
@@ -92,7 +96,6 @@ class MemberAgent::Implementation {
       } catch (const LogError&) {
         return;
       }
-      chunk_replicator_.set_join_source(sender);
     }
     session_.set_has_policy_sets(cache.get_change_count() != 0 && cache.has_pending_chunks());
   }

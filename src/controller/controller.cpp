@@ -147,10 +147,10 @@ class Controller::Implementation {
   void request_paced_decision() { decision_time_ = std::min(decision_time_, paced_entry_time_); }
 
   ChunkKeeper::Role get_chunk_role() const {
-    if (!context_.is_started() && store_.has_read_store()) {
-      return ChunkKeeper::Role::kStarter;
+    if (has_other_leader() || !store_.has_read_store()) {
+      return ChunkKeeper::Role::kFollower;
     }
-    return is_leader() ? ChunkKeeper::Role::kLeader : ChunkKeeper::Role::kFollower;
+    return is_leader() ? ChunkKeeper::Role::kLeader : ChunkKeeper::Role::kCandidate;
   }
 
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
@@ -225,9 +225,12 @@ class Controller::Implementation {
     reply.set_is_member(!state_.is_confirmed_dead(peer) && !has_other_leader());
     reply.set_removal_reason(std::move(removal_reason));
     if (!has_other_leader() && is_service_card_without_state(peer)) {
-      *reply.mutable_policy_sets() =
-          encode_stored_sets(context_.is_started() ? state_.get_active_policy().sets
-                                                   : get_start_sets(config_, state_));
+      StoredSets sets = get_start_sets(config_, state_);
+      if (context_.is_started()) {
+        sets = state_.get_active_policy().sets;
+        std::ranges::copy(state_.get_staged_policy().sets, std::back_inserter(sets));
+      }
+      *reply.mutable_policy_sets() = encode_stored_sets(sets);
     }
     if (!channel_.is_blocked(peer)) {
       channel_.send_message(peer, message);

@@ -70,16 +70,19 @@ TimePoint ChunkKeeper::process_timeouts(Role role, TimePoint now) {
     cache_.set_pending_sets({});
   }
   detect_lost_chunks(now);
+  const bool is_inactive = role == Role::kFollower || store_.is_store_behind() ||
+                           (cache_.get_chunks().empty() && (!stored_ids_ || stored_ids_->empty()));
   const bool may_have_deleted =
       unknown_deletion_version_ && state_.get_version() > *unknown_deletion_version_;
   if (may_have_deleted) {
     unknown_deletion_version_.reset();
   }
-  if (may_have_deleted || role == Role::kFollower || store_.is_store_behind() ||
-      (cache_.get_chunks().empty() && (!stored_ids_ || stored_ids_->empty()))) {
+  if (std::exchange(role_, role) != role || is_inactive || may_have_deleted) {
     stored_ids_.reset();
     is_request_outdated_ = true;
-    return may_have_deleted ? now : TimePoint::max();
+  }
+  if (is_inactive) {
+    return TimePoint::max();
   }
   if (requested_id_) {
     return TimePoint::max();

@@ -22,8 +22,8 @@ class ChunkKeeper {
   static constexpr Duration kTimeout = std::chrono::seconds(10);
 
   enum class Role : std::uint8_t {
-    kFollower,  ///< Gets its chunks from other members.
-    kStarter,   ///< May start the cluster, as may other controllers, so it deletes nothing.
+    kFollower,   ///< Gets its chunks from other members.
+    kCandidate,  ///< Hears no leader. There may be one, so it deletes nothing.
     kLeader,
   };
 
@@ -54,9 +54,10 @@ class ChunkKeeper {
   ChunkCache& cache_;
   StoreSession& store_;
   Controller::Listener& listener_;
+  Role role_ = Role::kFollower;
   std::weak_ptr<const StoredSets> pending_sets_;
 
-  /// Empty unless this controller has been the store's only writer since the last listing.
+  /// Empty if the last listing may be outdated.
   std::optional<std::set<SetChunkId>> stored_ids_;
   TimePoint listing_time_ = TimePoint::min();
   /// The chunk of the outstanding request.

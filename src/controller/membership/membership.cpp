@@ -54,7 +54,10 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
     if (snapshot_count >= kMaxSnapshotsInFlight) {
       return;
     }
-    if (!joiner->is_ready_to_join(state_.get_active_policy().sets)) {
+    const auto has_sets = [&](const VersionedPolicy& policy) {
+      return joiner->is_ready_to_join(policy.sets, policy.version);
+    };
+    if (!has_sets(state_.get_active_policy()) || !has_sets(state_.get_staged_policy())) {
       continue;
     }
     Member member = *joiner->join_request;

@@ -32,9 +32,10 @@ struct PeerRecord {
   CardStatistics statistics;
 
   /// A service card would get partitions that it cannot serve until it has fetched `policy_sets`.
-  bool is_ready_to_join(const StoredSets& policy_sets) const {
-    return join_request && (policy_sets.empty() || has_policy_sets ||
-                            join_request->role != MemberRole::kServiceCard);
+  bool is_ready_to_join(const StoredSets& policy_sets, RingVersion policy_version = 0) const {
+    return join_request &&
+           (policy_sets.empty() || (has_policy_sets && observed_version >= policy_version) ||
+            join_request->role != MemberRole::kServiceCard);
   }
 
   bool is_heard_within(Duration duration, TimePoint now) const {

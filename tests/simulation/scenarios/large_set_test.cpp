@@ -31,7 +31,7 @@ class LargeSetTest : public Scenario {
     EXPECT_TRUE(environment_.run_until(
         [&] {
           return card.get_card().get_statistics().compiled_policy_version ==
-                 cluster_.get_state().get_active_policy().version;
+                 cluster_.get_state().get_latest_policy().version;
         },
         timeout));
   }
@@ -87,6 +87,24 @@ TEST_F(LargeSetTest, paused_card_catches_up_with_sets_that_were_replaced_meanwhi
     expect_current_policy(e_, 500ms);
     cluster_.run_command(WaitUntilBalancedCommand{{e_.get_config().card_id}});
   }
+}
+
+TEST_F(LargeSetTest, paused_card_fetches_from_a_controller_that_its_state_does_not_list) {
+  e_.pause_process();
+  cluster_.run_command(make_load(1));
+  restart_controller();
+  for (const ServiceProcess* card : {&a_, &b_, &c_, &d_}) {
+    cut_link(*card, e_);
+  }
+  e_.resume_process();
+  expect_current_policy(e_, 3s);
+}
+
+TEST_F(LargeSetTest, card_that_asks_to_join_just_before_an_activation_first_fetches_the_set) {
+  cluster_.submit_command(make_load(1));
+  ASSERT_TRUE(environment_.run_until(
+      [&] { return cluster_.get_state().get_staged_policy().version != 0; }, 1s));
+  join_card();
 }
 
 TEST_F(LargeSetTest, empty_store_gets_the_set_back_from_the_cards) {
