@@ -135,7 +135,8 @@ def run_ovs(cpu: int) -> Iterator[Attachment]:
                 "dpdk-extra=--no-pci --no-huge --legacy-mem --no-shconf --no-telemetry -m 1024")))
         cleanup.enter_context(run_daemon(
             [*namespace.command_prefix, "/usr/lib/openvswitch-switch-dpdk/ovs-vswitchd-dpdk",
-             f"--unixctl={directory}/control"], lambda output: "DPDK Enabled - initialized" in output))
+             f"--unixctl={directory}/control"],
+            lambda output: "DPDK Enabled - initialized" in output))
         namespace.run("ovs-vsctl", "add-br", "br0", "--", "set", "bridge", "br0",
                       "datapath_type=netdev", "fail_mode=secure")
         for number, device in enumerate(links.list_devices("server"), 1):
