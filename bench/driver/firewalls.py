@@ -5,8 +5,9 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from .bridge_topology import (
@@ -44,6 +45,8 @@ class Attachment:
     window_size: int = MEMIF_RING_SIZE
     command_prefix: Sequence[str] = ()
     has_policy: bool = True
+    # To be called once the generator has started its ports.
+    connect_firewall: Callable[[], object] = lambda: None
 
 
 def join_cpus(cpus: Sequence[int]) -> str:
@@ -52,7 +55,7 @@ def join_cpus(cpus: Sequence[int]) -> str:
 
 @dataclass(frozen=True)
 class MemifLinks:
-    """Two shared memory links with the driver's default sizes. The firewall is their server."""
+    """Two shared memory links with the driver's default sizes."""
 
     directory: Path
 
@@ -90,25 +93,44 @@ def run_daemon(command: Sequence[object], is_ready: Callable[[str], bool]) -> It
 
 
 @contextmanager
-def run_dpdk_bridge(cluster: LocalCluster, queue_count: int, *options: str) -> Iterator[Attachment]:
-    with create_links() as links, run_daemon(
-            [cluster.executable, f"--directory={cluster.directory}", "bridge", "--dpdk",
-             f"--queues={queue_count}", *options, *links.list_devices("server")],
-            lambda output: "bridging" in output):
-        yield Attachment(links.list_devices("client"), queue_count, queue_count)
+def attach_dpdk_program(make_command: Callable[[list[str]], Sequence[object]], ready_text: str,
+                        queue_count: int, is_zero_copy: bool) -> Iterator[Attachment]:
+    """`make_command` receives the devices. With `is_zero_copy`, the generator reads and writes the
+    program's own buffers, as a network card would. The program must then be the memif client."""
+    with create_links() as links, ExitStack() as cleanup:
+
+        def start_program(devices: list[str]) -> None:
+            cleanup.enter_context(
+                run_daemon(make_command(devices), lambda output: ready_text in output))
+
+        servers, clients = links.list_devices("server"), links.list_devices("client")
+        if is_zero_copy:
+            yield Attachment(servers, queue_count, queue_count, connect_firewall=partial(
+                start_program, [f"{device},zero-copy=yes" for device in clients]))
+        else:
+            start_program(servers)
+            yield Attachment(clients, queue_count, queue_count)
+
+
+def run_dpdk_bridge(cluster: LocalCluster, queue_count: int, *options: str,
+                    is_zero_copy: bool = False) -> AbstractContextManager[Attachment]:
+    return attach_dpdk_program(lambda devices: [
+        cluster.executable, f"--directory={cluster.directory}", "bridge", "--dpdk",
+        f"--queues={queue_count}", "--eal-argument=--single-file-segments", *options, *devices,
+    ], "bridging", queue_count, is_zero_copy)
 
 
 @contextmanager
-def run_testpmd(cpu: int, queue_count: int) -> Iterator[Attachment]:
+def run_testpmd(cpu: int, queue_count: int, is_zero_copy: bool) -> Iterator[Attachment]:
     """Forwards every frame without reading it."""
-    with create_links() as links, run_daemon(
-            ["stdbuf", "--output=L", "dpdk-testpmd", f"--lcores=(0,1)@{cpu}", "--no-pci",
-             "--no-huge", "--no-shconf", "--no-telemetry", "-m", 512,
-             *(f"--vdev={name}" for name in links.list_devices("server")), "--",
-             f"--rxq={queue_count}", f"--txq={queue_count}", "--burst=64", "--mbcache=512",
-             "--total-num-mbufs=8192", "--disable-link-check"],
-            lambda output: "Press enter to exit" in output):
-        yield Attachment(links.list_devices("client"), queue_count, queue_count, has_policy=False)
+    with attach_dpdk_program(lambda devices: [
+        "stdbuf", "--output=L", "dpdk-testpmd", f"--lcores=(0,1)@{cpu}", "--no-pci", "--no-huge",
+        "--no-shconf", "--no-telemetry", "--single-file-segments", "-m", 512,
+        *(f"--vdev={device}" for device in devices), "--", f"--rxq={queue_count}",
+        f"--txq={queue_count}", "--burst=64", "--mbcache=512", "--total-num-mbufs=16384",
+        "--disable-link-check", "--no-flush-rx",
+    ], "Press enter to exit", queue_count, is_zero_copy) as attachment:
+        yield replace(attachment, has_policy=False)
 
 
 @contextmanager

@@ -18,9 +18,12 @@ from .local_cluster import BenchmarkError, LocalCluster, read_generator_report, 
 from .measurement import Measurement
 
 LAYOUT = Layout(3, 1, 1_000_000, 12_000_000)
-# A frame costs the generator about as much as it costs the bridge.
-WORKERS_PER_THREAD = 3
-SYSTEM_THREAD_COUNT = 4
+# Generator workers, with a queue each, for one forwarding core.
+WORKER_COUNT = 3
+# The whole system has as many bridge threads as its cards can serve.
+SYSTEM_INTERFACE_CARD_COUNT = 2
+SYSTEM_THREAD_COUNT = 8
+SYSTEM_WORKER_COUNT = 16
 # A network namespace cannot raise the kernel's limit of 262,144 records.
 MAX_KERNEL_CONNECTION_COUNT = 150_000
 LATENCY_LOAD = Load(rate=100e3, duration_s=2, warm_up_s=0.5, connection_count=10_000)
@@ -77,16 +80,17 @@ class FrameBenchmark:
             f"--connections={load.connection_count:.0f}", f"--warm-up={load.warm_up_s}",
             f"--duration={load.duration_s}", f"--seed={self.options.seed}",
             *([] if math.isinf(load.rate) else [f"--packet-rate={load.rate:.0f}"]),
-        ], handle_measurement_start)
+        ], {"ports started": attachment.connect_firewall, "measuring": handle_measurement_start})
         self.measurements[name] = Measurement({**json.loads(report), "name": name})
 
     @contextmanager
-    def start_flowring(self, name: str, layout: Layout,
-                       thread_count: int) -> Iterator[tuple[LocalCluster, Attachment, list[int]]]:
+    def start_flowring(
+        self, name: str, layout: Layout, thread_count: int = 1, worker_count: int = WORKER_COUNT,
+        is_zero_copy: bool = False,
+    ) -> Iterator[tuple[LocalCluster, Attachment, list[int]]]:
         """Also yields the generator's CPUs."""
         service_cpus, interface_cpus, bridge_cpus, cpus = split_cpus(
-            layout.service_card_count, layout.interface_card_count, thread_count,
-            WORKERS_PER_THREAD * thread_count)
+            layout.service_card_count, layout.interface_card_count, thread_count, worker_count)
         self.core_counts[name] = layout.card_count + thread_count
         with start_cluster(self.options.build_directory / "flowring", layout, [
             f"--service-cpus={join_cpus(service_cpus)}",
@@ -94,19 +98,28 @@ class FrameBenchmark:
             f"--client-cpus={join_cpus(bridge_cpus + cpus)}",
             *shlex.split(self.options.up_arguments),
         ]) as cluster, run_dpdk_bridge(cluster, len(cpus), f"--threads={thread_count}",
-                                       f"--cpus={join_cpus(bridge_cpus)}") as attachment:
+                                       f"--cpus={join_cpus(bridge_cpus)}",
+                                       is_zero_copy=is_zero_copy) as attachment:
             yield cluster, attachment, cpus
 
-    def measure_flowring(self, name: str, load: Load, thread_count: int = 1) -> None:
-        with self.start_flowring(name, self.layout, thread_count) as (_, attachment, cpus):
+    def measure_flowring(self, name: str, load: Load, is_zero_copy: bool = False) -> None:
+        with self.start_flowring(name, self.layout, is_zero_copy=is_zero_copy) as (
+                _, attachment, cpus):
             self.send_frames(name, attachment, cpus, load)
+
+    def measure_system(self, name: str) -> None:
+        layout = replace(self.layout, interface_card_count=(
+            self.options.interface_card_count or SYSTEM_INTERFACE_CARD_COUNT))
+        with self.start_flowring(name, layout, SYSTEM_THREAD_COUNT, SYSTEM_WORKER_COUNT) as (
+                _, attachment, cpus):
+            self.send_frames(name, attachment, cpus, self.load)
 
     def measure_faults(self, name: str) -> None:
         peak_rate = self.options.peak_rate or self.measurements["bridge"].packet_rate
         load = replace(self.load, rate=FAULT_LOAD_FRACTION * peak_rate,
                        duration_s=5 * FAULT_INTERVAL_S)
         layout = replace(self.layout, interface_card_count=max(2, self.layout.interface_card_count))
-        with self.start_flowring(name, layout, 1) as (cluster, attachment, cpus):
+        with self.start_flowring(name, layout) as (cluster, attachment, cpus):
 
             def disturb_during_load() -> None:
                 deadline = time.monotonic() + load.duration_s
@@ -120,13 +133,13 @@ class FrameBenchmark:
 
     def measure_peer(self, name: str, load: Load,
                      run_peer: Callable[[int], AbstractContextManager[Attachment]]) -> None:
-        [cpu], cpus = split_cpus(1, WORKERS_PER_THREAD)
+        [cpu], cpus = split_cpus(1, WORKER_COUNT)
         self.core_counts[name] = 1
         with run_peer(cpu) as attachment:
             self.send_frames(name, attachment, cpus, load)
 
-    def measure_testpmd(self, name: str, load: Load) -> None:
-        self.measure_peer(name, load, lambda cpu: run_testpmd(cpu, WORKERS_PER_THREAD))
+    def measure_testpmd(self, name: str, load: Load, is_zero_copy: bool = False) -> None:
+        self.measure_peer(name, load, lambda cpu: run_testpmd(cpu, WORKER_COUNT, is_zero_copy))
 
     def measure_ovs(self, name: str, load: Load) -> None:
         self.measure_peer(name, load, run_ovs)
@@ -173,7 +186,9 @@ def measure_frames(options: Options) -> Result:
         run_if_selected("testpmd" + suffix, benchmark.measure_testpmd, run_load)
         run_if_selected("ovs" + suffix, benchmark.measure_ovs, run_load)
         run_if_selected("nftables" + suffix, benchmark.measure_nftables, run_load)
-    run_if_selected("system", benchmark.measure_flowring, load, SYSTEM_THREAD_COUNT)
+    run_if_selected("bridge-zero-copy", benchmark.measure_flowring, load, True)
+    run_if_selected("testpmd-zero-copy", benchmark.measure_testpmd, load, True)
+    run_if_selected("system", benchmark.measure_system)
     run_if_selected("faults", benchmark.measure_faults)
     figure = measurements["bridge"].packet_rate
     if "testpmd" in measurements:

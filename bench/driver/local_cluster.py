@@ -21,14 +21,14 @@ class BenchmarkError(Exception):
 
 
 def read_generator_report(command: Sequence[str],
-                          handle_measurement_start: Callable[[], object]) -> str:
+                          line_handlers: dict[str, Callable[[], object]]) -> str:
+    """Calls a handler when the generator prints its line on standard error."""
     with tempfile.TemporaryFile("w+") as report_file, subprocess.Popen(
             command, stdout=report_file, stderr=subprocess.PIPE, text=True) as process:
         try:
             for line in process.stderr or ():
                 sys.stderr.write(line)
-                if line == "measuring\n":
-                    handle_measurement_start()
+                line_handlers.get(line.strip(), lambda: None)()
             if process.wait() not in REPORT_EXIT_CODES:
                 raise BenchmarkError(f"the generator exited with code {process.returncode}")
         finally:
@@ -66,7 +66,8 @@ class LocalCluster:
     def run_generator(self, handle_measurement_start: Callable[[], object], *arguments: str) -> str:
         """Returns the JSON report of `flowring generate ARGUMENTS`."""
         command = [str(self.executable), "--directory", str(self.directory), "generate", "--json"]
-        return read_generator_report([*command, *arguments], handle_measurement_start)
+        return read_generator_report([*command, *arguments],
+                                     {"measuring": handle_measurement_start})
 
 
 @contextmanager

@@ -31,6 +31,7 @@ int generate_frames(const generator::GeneratorOptions& options, bridge::BridgeOp
   port_options.thread_count = options.worker_count;
   port_options.buffer_bytes = 0;
   bridge::dpdk::PortPair ports(port_options);
+  fmt::print(stderr, "ports started\n");
   wait_for_carrier(ports.get_port(0).get_link());
   wait_for_carrier(ports.get_port(1).get_link());
   const std::atomic<bool>& is_stopped = install_stop_signal_handler();
