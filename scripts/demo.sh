@@ -52,7 +52,7 @@ sleep 1
 print_step "Adding a service card"
 addition=$("$flowring" card add --json)
 
-print_step "Killing service card 1 with SIGKILL"
+print_step "Killing service card 1 with SIGKILL; it fails over, and the supervisor restarts it"
 card_pid=$("$flowring" status --json | jq --exit-status '.service_cards[0].pid')
 check_generator
 kill -KILL "$card_pid"
