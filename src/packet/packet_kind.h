@@ -9,10 +9,13 @@ constexpr bool is_lookup(PacketKind kind) {
   return kind == PacketKind::kRelatedLookup || kind == PacketKind::kSctpTagLookup;
 }
 
+constexpr bool is_deletion(PacketKind kind) {
+  return kind == PacketKind::kDeleteRecord || kind == PacketKind::kDeleteFragmentRecord;
+}
+
 /// Returns false for the auxiliary steps of a packet and for commands, so each packet counts once.
 constexpr bool is_counted_packet(PacketKind kind) {
-  return !is_lookup(kind) && kind != PacketKind::kFragmentVerdict &&
-         kind != PacketKind::kDeleteFragmentRecord && kind != PacketKind::kDeleteRecord &&
+  return !is_lookup(kind) && kind != PacketKind::kFragmentVerdict && !is_deletion(kind) &&
          kind != PacketKind::kLoadRecord;
 }
 

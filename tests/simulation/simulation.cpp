@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "packet/packet_kind.h"
 #include "simulation/checks/card_state.h"
 #include "simulation/checks/linearizability.h"
 
@@ -129,7 +130,7 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
     return periods.has_overlap(operation.start_time, operation.end_time);
   };
   const auto is_concurrent_delete = [&](const Operation& other) {
-    return other.packet.kind == PacketKind::kDeleteRecord &&
+    return is_deletion(other.packet.kind) &&
            (other.end_time >= operation.start_time || !other.is_decided());
   };
   const PartitionTimeline& timeline = monitor.get_partition_timeline(flow.partition);

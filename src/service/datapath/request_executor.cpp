@@ -24,12 +24,12 @@ Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
   const bool is_write = decision.change == RecordChange::kWrite;
   const bool changes_state = is_write && has_state_change(slot.value, decision.value);
   // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
-  const bool needs_write = decision.change == RecordChange::kCreate || (is_write && has_expired) ||
-                           (changes_state && (is_unconfirmed(slot.value.state) ||
-                                              is_unconfirmed(decision.value.state))) ||
-                           request.get_kind() == PacketKind::kFragmentVerdict ||
-                           request.get_kind() == PacketKind::kDeleteRecord ||
-                           request.get_kind() == PacketKind::kLoadRecord;
+  const bool needs_write =
+      decision.change == RecordChange::kCreate || (is_write && has_expired) ||
+      (changes_state &&
+       (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
+      request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
+      request.get_kind() == PacketKind::kLoadRecord;
   // The last replica may have failed before it saved the record of an earlier attempt.
   const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
                               (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;

@@ -32,8 +32,11 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
   switch (packet.kind) {
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
-    case PacketKind::kDeleteRecord: {
-      const Verdict verdict = has_record() || is_resent ? kAcceptEstablished : kDropUnknown;
+    case PacketKind::kDeleteRecord:
+    case PacketKind::kDeleteFragmentRecord: {
+      const Verdict verdict = has_record() || (is_resent && type != FlowType::kFragment)
+                                  ? kAcceptEstablished
+                                  : kDropUnknown;
       *this = {};
       return {verdict};
     }

@@ -17,6 +17,7 @@ std::string format_operation(const Flow& flow, const Operation& operation) {
       {PacketKind::kTcpRst, "RST"},
       {PacketKind::kRelatedLookup, "lookup"},
       {PacketKind::kDeleteRecord, "delete"},
+      {PacketKind::kDeleteFragmentRecord, "delete"},
       {PacketKind::kLaterFragment, "later fragment"},
       {PacketKind::kFragmentVerdict, "fragment verdict"}};
   return fmt::format(

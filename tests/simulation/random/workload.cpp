@@ -92,9 +92,10 @@ Packet Workload::draw_packet(Source& source) {
   if (source.flow->type == FlowType::kFragment) {
     const Verdict verdict =
         random_.draw_element(std::array{kAcceptNew, kAcceptEstablished, kDropPolicy, kDropInvalid});
-    return {random_.draw_boolean(0.03 + source.change_probability / 2)
-                ? PacketKind::kFragmentVerdict
-                : PacketKind::kLaterFragment,
+    const PacketKind change =
+        verdict == kDropInvalid ? PacketKind::kDeleteFragmentRecord : PacketKind::kFragmentVerdict;
+    return {random_.draw_boolean(0.03 + source.change_probability / 2) ? change
+                                                                       : PacketKind::kLaterFragment,
             false, static_cast<std::uint32_t>(verdict)};
   }
   if (random_.draw_boolean(0.2)) {
