@@ -54,7 +54,7 @@ class LargeSetTest : public Scenario {
   }
 };
 
-TEST_F(LargeSetTest, failover_during_a_load_waits_for_no_chunk) {
+TEST_F(LargeSetTest, failover_does_not_wait_for_a_load) {
   cluster_.store.max_latency = 5ms;
   cluster_.submit_command(make_load(1));
   ASSERT_TRUE(environment_.run_until([&] { return !cluster_.store.chunks.empty(); }, 1s));

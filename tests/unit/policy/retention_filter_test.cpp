@@ -98,6 +98,15 @@ TEST(RetentionFilterTest, drops_every_query_that_a_change_of_several_chains_deni
   tally.expect_both_outcomes();
 }
 
+TEST(RetentionFilterTest, drops_the_queries_of_a_return_that_no_longer_skips_a_rule) {
+  const std::string previous =
+      make_policy_text("jump a; accept") + "chain inet t a { ct zone 0 return; drop; }";
+  const std::string next =
+      make_policy_text("jump a; drop; accept") + "chain inet t a { ct zone 0 return; }";
+  const Policy filter(make_retention_filter(parse_ruleset(previous), parse_ruleset(next)));
+  EXPECT_FALSE(filter.evaluate(PolicyQuery<Ipv4Address>{}).is_accepted);
+}
+
 TEST(RetentionFilterTest, has_only_the_changed_rules_and_is_omitted_for_a_large_change) {
   const std::string rules = "counter\nct zone 1 accept\nct zone 2 drop\nct zone 3 accept\n";
   const PolicyChange first = compile_policy_change({}, make_policy_text(rules));
