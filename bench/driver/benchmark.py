@@ -133,10 +133,10 @@ class Benchmark:
         status = json.loads(cluster.run_command("status", "--json"))
         self.measurements.append(Measurement({**json.loads(output), "status": status}, False))
 
-    def print_echo_latency(self, rate: int = 500_000) -> None:
+    def measure_echo_p99(self, rate: int = 500_000) -> float:
         """Prints the latency of an empty echo between as many processes as the layout has.
 
-        At the default `rate` they poll without sleeping, as loaded cards do.
+        At the default `rate` they poll without sleeping, as loaded cards do. Returns the p99 in us.
         """
         process = subprocess.run(
             [str(self.options.build_directory / "bench/link_echo"), *self.link_arguments,
@@ -146,3 +146,4 @@ class Benchmark:
              f"--rate={rate}", "--window=65536", "--duration=5"],
             stdout=subprocess.PIPE, text=True, check=True)
         print(f"empty echo: {process.stdout.strip()}", flush=True)
+        return float(json.loads(process.stdout)["p99_us"])

@@ -9,10 +9,9 @@ from .disturbances import measure_all_events, measure_failovers, measure_members
 from .frames import measure_frames
 from .maintenance import measure_maintenance
 from .measurement import Measurement
+from .rate_search import MAX_RATE_OF_THREE_WORKERS, search_dedicated_rate
 from .single_faults import measure_single_faults
 from .soak import run_soak
-
-MAX_RATE_OF_THREE_WORKERS = 150e6
 
 
 def count_cores(process_count: int) -> int:
@@ -28,7 +27,7 @@ def measure_dedicated(options: Options) -> Result:
     measurement = benchmark.measure_main_load(load)
     if options.is_full:
         benchmark.measure_load(Load(rate=1e6 * benchmark.scale_factor))
-        benchmark.print_echo_latency()
+        benchmark.measure_echo_p99()
     latency = measurement.report["saved_latency_us"]
     unit = f"packets/s with p50 {latency['p50']:.1f} us and p99 {latency['p99']:.1f} us"
     return Result(measurement.packet_rate, unit, benchmark.measurements)
@@ -41,7 +40,7 @@ def measure_chassis(options: Options) -> Result:
     measurement = benchmark.measure_main_load(load)
     if options.is_full:
         benchmark.measure_load(Load(rate=0.8 * measurement.packet_rate, duration_s=20))
-        benchmark.print_echo_latency()
+        benchmark.measure_echo_p99()
     return Result(measurement.packet_rate, "packets/s", benchmark.measurements)
 
 
@@ -77,13 +76,14 @@ def measure_udp(options: Options) -> Result:
     figure = measurement.packet_rate / core_count
     if options.is_full:
         benchmark.measure_load(Load(rate=10e3, connection_count=10_000))
-        benchmark.print_echo_latency(10_000)
+        benchmark.measure_echo_p99(10_000)
         print(f"{figure / redis_peer.measure_get_rate(options):.1f} times Redis GET per core")
     return Result(figure, "verdicts/s per core", benchmark.measurements)
 
 
 TARGETS: dict[str, Callable[[Options], Result]] = {
     "T1": measure_dedicated,
+    "T1-search": search_dedicated_rate,
     "T2": measure_chassis,
     "T4": measure_first_packets,
     "T4-tcp": measure_tcp_connections,
