@@ -27,6 +27,17 @@ struct ClientOptions {
   bool prefers_local_cards = false;
 };
 
+/// Who hashes a client's packets and sends them to their service cards.
+enum class Steering : std::uint8_t {
+  /// The cluster's interface cards.
+  kStandalone,
+  /// The calling thread, as an interface card of its own. That saves a copy and two hops, but costs
+  /// a log entry, a copy of the ring and a link to each service card, so it is for long-running
+  /// threads with many packets. Whenever it cannot steer, the client uses the cluster's interface
+  /// cards. See journal/embedded-steering.md.
+  kEmbedded,
+};
+
 /// A captured frame. The client reads `bytes` only during submit().
 struct RawFrame {
   std::span<const std::byte> bytes;
@@ -61,6 +72,9 @@ class Client {
   /// Throws std::runtime_error if a file is invalid or no interface card answers.
   explicit Client(const std::filesystem::path& cluster_directory,
                   const ClientOptions& options = {});
+  /// With kEmbedded, it also waits up to 1 s to be admitted, and otherwise joins later.
+  Client(const std::filesystem::path& cluster_directory, const ClientOptions& options,
+         Steering steering);
   ~Client();
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
@@ -68,6 +82,9 @@ class Client {
   /// Returns the current number of interface cards, at least 1. An `ingress_index` selects one,
   /// modulo 1,024 and then modulo this number, so every value is valid.
   std::size_t get_ingress_count() const;
+
+  /// Returns whether the embedded interface card takes new packets, as of the last poll.
+  bool is_steering() const;
 
   /// Names the devices through which packets arrive and would leave, and returns an index for
   /// select_device_path(). Blocks for up to `connect_timeout`; a path that is new to the cluster
@@ -79,7 +96,7 @@ class Client {
   /// Throws std::invalid_argument if this client has not registered `path_index`.
   void select_device_path(std::size_t path_index);
 
-  /// Copies a prefix of `descriptors` and returns its length; descriptor i gets the id
+  /// Takes a prefix of `descriptors` and returns its length; descriptor i gets the id
   /// `first_packet_id` + i. A short count is back-pressure: call poll(), then submit the rest.
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                      std::uint64_t first_packet_id);

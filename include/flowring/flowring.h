@@ -88,11 +88,16 @@ typedef struct {
 const char* flowring_get_error(void);
 
 flowring_client* flowring_open_client(const char* cluster_directory, uint32_t connect_timeout_ms);
+/* The calling thread steers its own packets, as an embedded interface card. */
+flowring_client* flowring_open_embedded_client(const char* cluster_directory,
+                                               uint32_t connect_timeout_ms);
 /* Accepts NULL. */
 void flowring_close_client(flowring_client* client);
 
 size_t flowring_get_ingress_count(const flowring_client* client);
 size_t flowring_get_pending_count(const flowring_client* client);
+/* Returns 1 if the embedded interface card takes new packets, otherwise 0. */
+int flowring_is_steering(const flowring_client* client);
 
 /* Returns an index for flowring_select_device_path(), or -1. */
 ptrdiff_t flowring_register_device_path(flowring_client* client, flowring_device input,

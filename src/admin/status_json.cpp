@@ -89,6 +89,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"same_host_partition_count", status.same_host_partition_count},
             {"service_cards", status.service_cards},
             {"interface_cards", status.interface_cards},
+            {"embedded_cards", status.embedded_cards},
             {"controllers", status.controllers},
             {"unplaceable_connections", json::array()}};
   for (const HotConnection& hot : status.unplaceable_connections) {

@@ -75,6 +75,9 @@ int generate_traffic(const GeneratorOptions& options, const std::filesystem::pat
   if (reads_samples) {
     report.card_cpu_seconds = subtract_cpu_samples(std::move(start_sample), std::move(end_sample));
   }
+  if (report.card_cpu_seconds && options.is_embedded) {
+    *report.card_cpu_seconds += report.statistics->measured_cpu_seconds;
+  }
   fmt::print("{}", prints_json ? format_json_report(report) : format_text_report(report));
   return get_exit_code(*report.statistics);
 }
@@ -167,6 +170,8 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
                      "Most consecutive packets to one interface card");
   command.add_flag("--local-cards", options.prefers_local_cards,
                    "Prefer this host's interface cards");
+  command.add_flag("--embedded", options.is_embedded,
+                   "Steer in the workers, whose CPU time then counts as card time");
   command.add_option("--udp-timeout", options.udp_timeout_s,
                      "The cluster's timeout of replied UDP, in seconds");
   command.add_option("--tcp-timeout", options.tcp_timeout_s,

@@ -10,7 +10,8 @@ namespace {
 using nlohmann::json;
 using Row = std::vector<std::string>;
 
-constexpr std::array kMemberLists = {"service_cards", "interface_cards", "controllers"};
+constexpr std::array kMemberLists = {"service_cards", "interface_cards", "embedded_cards",
+                                     "controllers"};
 
 std::string format_field(const json& object, const char* name) {
   const json value = object.value(name, json("-"));
@@ -24,6 +25,7 @@ Row format_member(const json& member) {
     row.push_back(format_field(member, name));
   }
   if (member.value("leader", false)) row[1] += " (leader)";
+  if (is_embedded_card(member.at("id"))) row[1] += " (embedded)";
   row.push_back(fmt::format("{:.1f}", member.at("busy_seconds").get<double>()));
   row.push_back(std::to_string(member.at("resident_bytes").get<std::uint64_t>() >> 20U));
   return row;

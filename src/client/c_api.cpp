@@ -53,21 +53,36 @@ std::ptrdiff_t submit_descriptors(Client& client, std::size_t ingress_index,
   return catch_exceptions([&] { return client.submit(ingress_index, values, first_packet_id); });
 }
 
+flowring_client* open_client(const char* cluster_directory, std::uint32_t connect_timeout_ms,
+                             Steering steering) {
+  const auto create_client = [&] {
+    if (cluster_directory == nullptr) {
+      throw std::invalid_argument("cluster_directory must not be NULL");
+    }
+    return new flowring_client(cluster_directory,
+                               {.connect_timeout = std::chrono::milliseconds(connect_timeout_ms)},
+                               steering);
+  };
+  return catch_exceptions<flowring_client*>(create_client, nullptr);
+}
+
 }  // namespace
 }  // namespace flowring
 
 const char* flowring_get_error() { return flowring::get_last_error().c_str(); }
 
 flowring_client* flowring_open_client(const char* cluster_directory, uint32_t connect_timeout_ms) {
-  const auto open_client = [&] {
-    if (cluster_directory == nullptr) {
-      throw std::invalid_argument("cluster_directory must not be NULL");
-    }
-    return new flowring_client(cluster_directory,
-                               {.connect_timeout = std::chrono::milliseconds(connect_timeout_ms)});
-  };
-  return flowring::catch_exceptions<flowring_client*>(open_client, nullptr);
+  return flowring::open_client(cluster_directory, connect_timeout_ms,
+                               flowring::Steering::kStandalone);
 }
+
+flowring_client* flowring_open_embedded_client(const char* cluster_directory,
+                                               uint32_t connect_timeout_ms) {
+  return flowring::open_client(cluster_directory, connect_timeout_ms,
+                               flowring::Steering::kEmbedded);
+}
+
+int flowring_is_steering(const flowring_client* client) { return client->is_steering() ? 1 : 0; }
 
 void flowring_close_client(flowring_client* client) { delete client; }
 

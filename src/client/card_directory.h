@@ -19,7 +19,9 @@ class CardDirectory {
    public:
     virtual ~Listener() = default;
     /// No further verdict will come from `session`, which may be destroyed after this call.
-    virtual void handle_session_loss(const CardSession& session) = 0;
+    virtual void handle_session_loss(const IngressSession& session) = 0;
+    /// `fence` must precede all later packets.
+    virtual void handle_fence(const SessionFence& fence, TimePoint now) = 0;
   };
 
   /// See ClientCoreConfig for the first two parameters.
@@ -31,6 +33,7 @@ class CardDirectory {
   std::size_t get_ingress_count() const { return routes_.size(); }
   /// Returns whether an available card has yet to answer.
   bool has_missing_card() const { return has_missing_card_; }
+  bool has_usable_card() const { return !needs_discovery_; }
 
   /// Returns nullptr if no card is open.
   CardSession* get_route(std::size_t ingress_index) const {
@@ -46,6 +49,9 @@ class CardDirectory {
   /// each card for its id.
   std::uint16_t add_device_path(const DevicePath& path);
   std::size_t get_device_path_count() const { return device_paths_.size(); }
+  const DevicePath& get_device_path(std::size_t path_index) const {
+    return device_paths_[path_index].path;
+  }
   DevicePathStatus get_device_path_status(std::size_t path_index) const {
     return device_paths_[path_index].status;
   }
@@ -55,6 +61,9 @@ class CardDirectory {
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
                    TimePoint now);
   void handle_peer_event(const PeerEvent& event, TimePoint now);
+
+  /// Fences the sessions with `interface_card` up to `session_id` (rule 15).
+  void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now);
 
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
   void process_tick(Duration elapsed, TimePoint now);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/packet_batch.h"
+#include "client/ingress_session.h"
 #include "wire/client_messages.h"
 #include "wire/peer_clock.h"
 #include "wire/peer_liveness.h"
@@ -9,7 +9,7 @@
 namespace flowring {
 
 /// A client's side of its session with one interface card.
-class CardSession {
+class CardSession final : public IngressSession {
  public:
   /// The references must outlive the session. It needs restart() before any other use.
   CardSession(NodeId node_id, MessageSink& sink, const ClusterView& view, SessionFences& fences)
@@ -46,14 +46,11 @@ class CardSession {
     device_path_ids_[path_index] = id;
   }
 
-  /// Sends the first few of `batch_indexes` in one message. Returns their count, or 0 if the sink
-  /// refused it or the first batch's device path has no id. A batch's index is its id.
-  /// `polling_time` is on the clock of their submission.
+  /// Sends one message.
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,
-                           std::span<PacketBatch> batches, Duration polling_time, TimePoint now);
-
-  /// Notes that a sent batch got its last verdict, or was rejected.
-  void end_batch() { --state_.batch_count; }
+                           std::span<PacketBatch> batches, Duration polling_time,
+                           TimePoint now) override;
+  void end_batch() override { --state_.batch_count; }
 
   /// Applies the header of a message from the card. Returns false if it is of an earlier session.
   bool apply_header(const SessionHeader& header, TimePoint now);

@@ -1,5 +1,7 @@
 #include "flowring/client.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <stdexcept>
 
@@ -17,6 +19,9 @@ namespace {
 /// How long the constructor waits for the other interface cards once one has answered.
 constexpr Duration kRemainingCardsTimeout = std::chrono::milliseconds(100);
 
+/// How long it waits for a controller to admit an embedded card.
+constexpr std::chrono::milliseconds kJoinTimeout(1000);
+
 /// After a longer gap between duty cycles, the input may say that an interface card is gone.
 constexpr Duration kMaxBusyInterval = std::chrono::microseconds(100);
 
@@ -28,18 +33,44 @@ TimePoint compute_deadline(Timeout timeout) {
   return Clock::now() + std::clamp<Timeout>(timeout, Timeout::zero(), kMaxTimeout);
 }
 
+TransportConfig make_transport_config(const std::filesystem::path& cluster_directory,
+                                      const ClientConfig& config, Steering steering) {
+  TransportConfig transport_config = make_client_transport_config(cluster_directory, config);
+  if (steering == Steering::kEmbedded) {
+    transport_config.relay_port = config.relay_port;
+    transport_config.has_long_cycles = true;
+  }
+  return transport_config;
+}
+
 }  // namespace
 
 class Client::Implementation {
  public:
-  Implementation(const std::filesystem::path& cluster_directory, const ClientConfig& config,
-                 const ClientOptions& options)
+  Implementation(const TransportConfig& transport_config, const ClientConfig& config,
+                 const ClientOptions& options, Steering steering)
       : connect_timeout(options.connect_timeout),
-        transport(make_client_transport_config(cluster_directory, config)),
+        transport(transport_config),
         core({config.interface_cards, options.max_pending_packet_count,
-              options.prefers_local_cards ? config.host : ""},
+              options.prefers_local_cards ? config.host : "",
+              make_embedded_config(transport_config, steering)},
              transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
+
+  std::optional<EmbeddedCardConfig> make_embedded_config(const TransportConfig& transport_config,
+                                                         Steering steering) const {
+    if (steering != Steering::kEmbedded) {
+      return std::nullopt;
+    }
+    MemberConfig member;
+    member.node_id = transport_config.node_id;
+    member.address = transport.get_address();
+    member.pid = static_cast<std::uint32_t>(::getpid());
+    member.fill_process_statistics = [this](CardStatistics& statistics) {
+      statistics.busy_seconds = to_seconds(duty_cycle.get_busy_time());
+    };
+    return EmbeddedCardConfig{member, derive_hash_key(transport_config.cluster_key)};
+  }
 
   /// A busy client transmits first, so that neither its packets nor its results wait for the
   /// others.
@@ -75,12 +106,17 @@ class Client::Implementation {
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
 };
 
-Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options) {
+Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options)
+    : Client(cluster_directory, options, Steering::kStandalone) {}
+
+Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options,
+               Steering steering) {
   if (options.max_pending_packet_count == 0) {
     throw std::invalid_argument("max_pending_packet_count=0 must be positive");
   }
   const ClientConfig config = load_client_config(cluster_directory);
-  implementation_ = std::make_unique<Implementation>(cluster_directory, config, options);
+  implementation_ = std::make_unique<Implementation>(
+      make_transport_config(cluster_directory, config, steering), config, options, steering);
   const ClientCore& core = implementation_->core;
   if (!implementation_->wait_until(compute_deadline(options.connect_timeout),
                                    [&] { return core.is_connected(); })) {
@@ -93,6 +129,10 @@ Client::Client(const std::filesystem::path& cluster_directory, const ClientOptio
   }
   implementation_->wait_until(compute_deadline(kRemainingCardsTimeout),
                               [&] { return core.is_fully_connected(); });
+  if (steering == Steering::kEmbedded) {
+    implementation_->wait_until(compute_deadline(std::min(kJoinTimeout, options.connect_timeout)),
+                                [&] { return core.is_steering(); });
+  }
 }
 
 Client::~Client() = default;
@@ -100,6 +140,8 @@ Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
 
 std::size_t Client::get_ingress_count() const { return implementation_->core.get_ingress_count(); }
+
+bool Client::is_steering() const { return implementation_->core.is_steering(); }
 
 std::size_t Client::get_pending_count() const { return implementation_->core.get_pending_count(); }
 

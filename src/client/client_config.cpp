@@ -56,7 +56,8 @@ std::vector<NodeAddress> read_interface_cards(const toml::table& root) {
 }
 
 ClientConfig read_config(const toml::table& root) {
-  check_keys(root, {"host", "ip_address", "transport", "mtu", "client_cpus", "interface_cards"});
+  check_keys(root, {"host", "ip_address", "transport", "mtu", "relay_port", "client_cpus",
+                    "interface_cards"});
   ClientConfig config;
   config.host = read_string(root, "host");
   if (root.contains("ip_address")) {
@@ -71,6 +72,9 @@ ClientConfig read_config(const toml::table& root) {
   }
   if (root.contains("mtu")) {
     config.mtu = read_integer(root.get("mtu"), "mtu", kMinMtu, kMaxMtu);
+  }
+  if (root.contains("relay_port")) {
+    config.relay_port = read_integer(root.get("relay_port"), "relay_port", 0, 65535);
   }
   if (const toml::array* cpus = root["client_cpus"].as_array()) {
     for (const toml::node& cpu : *cpus) {
@@ -95,6 +99,7 @@ toml::table make_table(const ClientConfig& config) {
                      {"ip_address", config.ip_address},
                      {"transport", config.uses_shared_memory ? "auto" : "udp"},
                      {"mtu", config.mtu},
+                     {"relay_port", config.relay_port},
                      {"client_cpus", cpus},
                      {"interface_cards", cards}};
 }

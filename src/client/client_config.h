@@ -23,6 +23,8 @@ struct ClientConfig {
   std::vector<int> client_cpus;
   /// Seed addresses. One that answers is enough: it names all other interface cards.
   std::vector<NodeAddress> interface_cards;
+  /// The port of this host's relay, or 0. Only an embedded interface card uses it.
+  std::uint16_t relay_port = 0;
 
   bool operator==(const ClientConfig&) const = default;
 };

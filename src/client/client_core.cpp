@@ -9,10 +9,21 @@
 #include "base/prefetch.h"
 
 namespace flowring {
+namespace {
+
+bool is_session_message(ByteSpan bytes) {
+  const auto* header = ByteReader(bytes).read_value<MessageHeader>();
+  return header != nullptr && header->type >= MessageType::kClientHello &&
+         header->type < MessageType::kRequests;
+}
+
+}  // namespace
 
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
-    : max_pending_count_(config.max_pending_packet_count),
-      directory_(config.seed_addresses, config.preferred_host, sink, *this) {}
+    : sink_(sink),
+      max_pending_count_(config.max_pending_packet_count),
+      directory_(config.seed_addresses, config.preferred_host, sink, *this),
+      embedded_config_(config.embedded_card) {}
 
 void ClientCore::select_device_path(std::size_t path_index) {
   if (path_index >= directory_.get_device_path_count()) [[unlikely]] {
@@ -34,21 +45,36 @@ inline void ClientCore::add_result_group(const ResultGroup& group) {
   result_count_ += std::popcount(group.packet_mask);
 }
 
+inline ClientCore::Ingress& ClientCore::find_or_add_ingress(std::size_t ingress_index) {
+  ingress_index %= kMaxIngressCount;
+  if (ingress_index >= ingresses_.size()) [[unlikely]] {
+    ingresses_.resize(ingress_index + 1);
+  }
+  return ingresses_[ingress_index];
+}
+
+inline std::uint32_t ClientCore::allocate_batch(std::size_t ingress_index,
+                                                std::uint16_t device_path_index, bool is_ipv6) {
+  const std::uint32_t batch_index = pool_.allocate_batch();
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  batch.submission_time = ++polling_time_;
+  batch.ingress_index = static_cast<std::uint16_t>(ingress_index % kMaxIngressCount);
+  batch.device_path_index = device_path_index;
+  batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
+  return batch_index;
+}
+
 /// Appends as many of `descriptors` as fit in one batch, and returns their count.
 template <typename Address>
 inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
                                                   std::uint16_t device_path_index,
                                                   std::span<const Descriptor<Address>> descriptors,
                                                   std::uint64_t first_packet_id, bool is_step) {
-  constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
-  ingress_index %= kMaxIngressCount;
-  if (ingress_index >= ingresses_.size()) [[unlikely]] {
-    ingresses_.resize(ingress_index + 1);
-  }
-  std::uint32_t& batch_index = ingresses_[ingress_index].open_batches[kIsIpv6 ? 1 : 0];
+  std::uint32_t& batch_index =
+      find_or_add_ingress(ingress_index).open_batches[kIsIpv6<Address> ? 1 : 0];
   if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity ||
       pool_.get_batch(batch_index).device_path_index != device_path_index) {
-    batch_index = open_batch(ingress_index, device_path_index, kIsIpv6);
+    batch_index = open_batch(ingress_index, device_path_index, kIsIpv6<Address>);
   }
 
   PacketBatch& batch = pool_.get_batch(batch_index);
@@ -63,6 +89,31 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
   return count;
 }
 
+/// Lets the embedded card hash one batch of `descriptors` in place, and returns its packet count.
+/// Returns 0 if they would overtake earlier packets of the ingress.
+template <typename Address>
+inline std::size_t ClientCore::route_descriptors(std::size_t ingress_index,
+                                                 std::span<const Descriptor<Address>> descriptors,
+                                                 std::uint64_t first_packet_id) {
+  Ingress& ingress = find_or_add_ingress(ingress_index);
+  if (ingress.is_active || !ingress.can_send_to(embedded_card_.get()) ||
+      !embedded_card_->find_device_path_id(selected_path_index_)) [[unlikely]] {
+    return 0;
+  }
+  const std::uint32_t batch_index =
+      allocate_batch(ingress_index, selected_path_index_, kIsIpv6<Address>);
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  batch.has_descriptors = false;
+  batch.append_packets(first_packet_id,
+                       std::min<std::size_t>(descriptors.size(), PacketBatch::kCapacity));
+  embedded_card_->route_batch(batch_index, batch, descriptors.data());
+  pool_.compact_if_sparse(batch);
+  ingress.session = embedded_card_.get();
+  ++ingress.sent_batch_count;
+  has_routed_packets_ = true;
+  return batch.count;
+}
+
 template <typename Address>
 std::size_t ClientCore::submit(std::size_t ingress_index,
                                std::span<const Descriptor<Address>> descriptors,
@@ -70,9 +121,13 @@ std::size_t ClientCore::submit(std::size_t ingress_index,
   const std::size_t count = std::min(descriptors.size(), max_pending_count_ - pending_count_);
   std::size_t offset = 0;
   while (offset < count && has_room()) {
-    offset += append_descriptors(ingress_index, selected_path_index_,
-                                 descriptors.subspan(offset, count - offset),
-                                 first_packet_id + offset, false);
+    const std::span remaining = descriptors.subspan(offset, count - offset);
+    const std::uint64_t packet_id = first_packet_id + offset;
+    const std::size_t routed_count =
+        is_steering_ ? route_descriptors(ingress_index, remaining, packet_id) : 0;
+    offset += routed_count != 0 ? routed_count
+                                : append_descriptors(ingress_index, selected_path_index_, remaining,
+                                                     packet_id, false);
   }
   pending_count_ += offset;
   return offset;
@@ -162,7 +217,11 @@ TimePoint ClientCore::process_timeouts(TimePoint now) {
     next_time =
         std::min(next_time, fragments_.process_timeouts(now, directory_.get_view().max_hold));
   }
-  send_queued_packets(now);
+  if (embedded_config_ && is_connected()) {
+    next_time = std::min(next_time, run_embedded_card(now));
+  } else {
+    send_queued_batches(now);
+  }
   if (pending_count_ == result_count_) {
     last_tick_time_ = TimePoint::max();  // Idle time is no packet's age.
     return next_time;
@@ -170,17 +229,52 @@ TimePoint ClientCore::process_timeouts(TimePoint now) {
   return std::min(next_time, silence_timer_.get_next_tick_time());
 }
 
+TimePoint ClientCore::run_embedded_card(TimePoint now) {
+  if (embedded_card_ == nullptr) [[unlikely]] {
+    embedded_card_ = std::make_unique<EmbeddedCard>(*embedded_config_, directory_, sink_, now);
+  }
+  embedded_card_->advance_clock(now);
+  select_steering(now);
+  send_queued_batches(now);
+  has_routed_packets_ = false;
+  const TimePoint next_time = embedded_card_->process_timeouts(now);
+  apply_embedded_verdicts();
+  if (step_results_.empty()) [[likely]] {
+    return next_time;
+  }
+  advance_steps();
+  return now;
+}
+
+void ClientCore::apply_embedded_verdicts() {
+  apply_verdicts(*embedded_card_, embedded_card_->get_verdicts());
+  embedded_card_->get_verdicts().clear();
+}
+
+IngressSession* ClientCore::get_route(std::size_t ingress_index) const {
+  if (is_steering_) {
+    return embedded_card_.get();
+  }
+  return directory_.get_route(ingress_index);
+}
+
 void ClientCore::send_queued_packets(TimePoint now) {
+  send_queued_batches(now);
+  if (is_steering_) {
+    embedded_card_->advance_clock(now);
+    embedded_card_->send_requests();
+  }
+}
+
+void ClientCore::send_queued_batches(TimePoint now) {
   std::erase_if(active_indexes_, [&](std::size_t index) { return send_batches(index, now); });
 }
 
 /// Returns false if batches remain queued.
 bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
   Ingress& ingress = ingresses_[ingress_index];
-  CardSession* session = directory_.get_route(ingress_index);
-  const bool can_send =
-      session != nullptr &&
-      (session == ingress.session || ingress.session == nullptr || ingress.sent_batch_count == 0);
+  IngressSession* session = get_route(ingress_index);
+  const bool can_send = session != nullptr && ingress.can_send_to(session);
   while (!ingress.queued_batches.is_empty()) {
     const std::span batch_indexes = ingress.queued_batches.get_values();
     const std::size_t sent_count =
@@ -202,8 +296,13 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
 }
 
 void ClientCore::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  if (embedded_card_ != nullptr) {
+    embedded_card_->advance_clock(now);
+  }
   for (const InboundMessage& message : messages) {
-    if (!handle_message(message, now)) {
+    if (embedded_card_ != nullptr && !is_session_message(message.bytes)) {
+      embedded_card_->handle_message(message, now);
+    } else if (!handle_message(message, now)) {
       ++malformed_count_;
     }
   }
@@ -261,7 +360,7 @@ void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask
   }
 }
 
-[[gnu::flatten]] void ClientCore::apply_verdicts(CardSession& session,
+[[gnu::flatten]] void ClientCore::apply_verdicts(IngressSession& session,
                                                  std::span<const VerdictGroup> groups) {
   const std::span<PacketBatch> batches = pool_.get_batches();
   // The batches of a backlog are not in the cache.
@@ -319,6 +418,13 @@ void ClientCore::advance_steps() {
 }
 
 void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  if (embedded_card_ != nullptr) {
+    embedded_card_->handle_peer_event(event, now);
+    if (event.kind == PeerEvent::Kind::kDiscovered &&
+        embedded_card_->is_controller_address(event.address)) {
+      return;
+    }
+  }
   directory_.handle_peer_event(event, now);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/fifo.h"
 #include "client/card_directory.h"
+#include "client/embedded_card.h"
 #include "client/fragment_tracker.h"
 #include "client/packet_batch.h"
 #include "flowring/descriptor.h"
@@ -23,6 +24,8 @@ struct ClientCoreConfig {
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
   /// While this host has available interface cards, the others serve only as substitutes.
   std::string preferred_host{};
+  /// If set, the client steers its own packets whenever it can.
+  std::optional<EmbeddedCardConfig> embedded_card{};
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.
@@ -39,6 +42,7 @@ class ClientCore final : public StateMachine,
   bool is_connected() const { return directory_.has_view(); }
   /// Returns whether every available interface card has answered.
   bool is_fully_connected() const { return !directory_.has_missing_card(); }
+  bool is_steering() const { return is_steering_; }
   std::size_t get_ingress_count() const { return directory_.get_ingress_count(); }
   std::size_t get_pending_count() const { return pending_count_; }
   std::size_t get_result_count() const { return result_count_; }
@@ -59,7 +63,7 @@ class ClientCore final : public StateMachine,
                      std::uint64_t first_packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
 
-  bool has_queued_packets() const { return !active_indexes_.empty(); }
+  bool has_queued_packets() const { return !active_indexes_.empty() || has_routed_packets_; }
   /// The part of process_timeouts() that sends submitted packets.
   void send_queued_packets(TimePoint now);
 
@@ -79,11 +83,15 @@ class ClientCore final : public StateMachine,
   /// An ordered stream of batches. It moves to another card only when none of its packets can be
   /// overtaken: when the previous card has answered them, or they are queued again.
   struct Ingress {
+    bool can_send_to(const IngressSession* route) const {
+      return route == session || session == nullptr || sent_batch_count == 0;
+    }
+
     Fifo<std::uint32_t> queued_batches;
     /// By address family: the queued batch that takes further packets.
     std::array<std::uint32_t, 2> open_batches{kNoBatch, kNoBatch};
     /// The session that was last sent a batch; nullptr if the next batch may go to any.
-    const CardSession* session = nullptr;
+    const IngressSession* session = nullptr;
     std::size_t sent_batch_count = 0;
     bool is_active = false;
   };
@@ -110,18 +118,32 @@ class ClientCore final : public StateMachine,
   std::size_t append_descriptors(std::size_t ingress_index, std::uint16_t device_path_index,
                                  std::span<const Descriptor<Address>> descriptors,
                                  std::uint64_t first_packet_id, bool is_step);
+  template <typename Address>
+  std::size_t route_descriptors(std::size_t ingress_index,
+                                std::span<const Descriptor<Address>> descriptors,
+                                std::uint64_t first_packet_id);
+  Ingress& find_or_add_ingress(std::size_t ingress_index);
+  std::uint32_t allocate_batch(std::size_t ingress_index, std::uint16_t device_path_index,
+                               bool is_ipv6);
   std::uint32_t open_batch(std::size_t ingress_index, std::uint16_t device_path_index,
                            bool is_ipv6);
   void enqueue_batch(std::uint32_t batch_index);
+  IngressSession* get_route(std::size_t ingress_index) const;
+  void send_queued_batches(TimePoint now);
   bool send_batches(std::size_t ingress_index, TimePoint now);
   bool handle_message(const InboundMessage& message, TimePoint now);
-  void apply_verdicts(CardSession& session, std::span<const VerdictGroup> groups);
+  void apply_verdicts(IngressSession& session, std::span<const VerdictGroup> groups);
+  void apply_embedded_verdicts();
+  TimePoint run_embedded_card(TimePoint now);
   void add_results(const PacketBatch& batch, std::uint64_t packet_mask, Verdict verdict);
   void add_result_group(const ResultGroup& group);
   void advance_steps();
 
   // client_core_failover.cpp: failed, late and leaving interface cards.
-  void handle_session_loss(const CardSession& session) override;
+  void handle_session_loss(const IngressSession& session) override;
+  void handle_fence(const SessionFence& fence, TimePoint now) override;
+  void select_steering(TimePoint now);
+  void abandon_embedded_card(TimePoint now);
   void requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence);
   void requeue_batch(std::uint32_t batch_index);
   void restore_queue_order();
@@ -129,11 +151,20 @@ class ClientCore final : public StateMachine,
   void expire_queued_batches(Ingress& ingress);
   void release_ingresses();
 
+  MessageSink& sink_;
   std::size_t max_pending_count_;
   std::size_t pending_count_ = 0;
   std::uint16_t selected_path_index_ = 0;
   BatchPool<PacketBatch> pool_;
   CardDirectory directory_;
+  std::optional<EmbeddedCardConfig> embedded_config_;
+  /// Created once a standalone card has named the controllers.
+  std::unique_ptr<EmbeddedCard> embedded_card_;
+  std::uint32_t embedded_session_id_ = 0;
+  /// `embedded_card_` is the route of every ingress.
+  bool is_steering_ = false;
+  /// submit() has passed packets to `embedded_card_` since it last sent requests.
+  bool has_routed_packets_ = false;
   std::vector<Ingress> ingresses_;
   /// The ingresses with queued batches.
   std::vector<std::size_t> active_indexes_;

@@ -11,6 +11,9 @@ namespace {
 
 /// Later fragments may be decided in any order, and can wait for a packet that is still queued.
 bool has_ordered_packet(const PacketBatch& batch) {
+  if (!batch.has_descriptors) {
+    return true;
+  }
   for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
     const std::uint8_t flags = batch.get_flags(std::countr_zero(mask));
     if (static_cast<PacketKind>(flags & FlowKey<Ipv4Address>::kKindMask) !=
@@ -23,7 +26,33 @@ bool has_ordered_packet(const PacketBatch& batch) {
 
 }  // namespace
 
-void ClientCore::handle_session_loss(const CardSession& session) {
+void ClientCore::select_steering(TimePoint now) {
+  using Status = EmbeddedCard::Status;
+  const Status status = embedded_card_->get_status();
+  is_steering_ = status == Status::kAvailable ||
+                 (status != Status::kNotMember && !directory_.has_usable_card());
+  if (!is_steering_ && status != Status::kDraining && embedded_card_->has_batches()) {
+    abandon_embedded_card(now);
+  }
+}
+
+void ClientCore::abandon_embedded_card(TimePoint now) {
+  embedded_card_->flush_all_verdicts();
+  apply_embedded_verdicts();
+  if (embedded_card_->has_batches()) {
+    embedded_card_->withdraw_batches(pool_.get_batches());
+    directory_.add_fence(embedded_card_->get_node_id(), ++embedded_session_id_, now);
+    handle_session_loss(*embedded_card_);
+  }
+}
+
+void ClientCore::handle_fence(const SessionFence& fence, TimePoint now) {
+  if (embedded_card_ != nullptr) {
+    embedded_card_->add_fence(fence, now);
+  }
+}
+
+void ClientCore::handle_session_loss(const IngressSession& session) {
   for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
     if (pool_.get_batch(batch_index).session == &session) {
       pool_.get_batch(batch_index).prepare_resend();
@@ -99,8 +128,8 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
 void ClientCore::release_ingresses() {
   std::bitset<kMaxIngressCount> is_releasable;
   for (const std::size_t index : active_indexes_) {
-    const CardSession* session = ingresses_[index].session;
-    is_releasable[index] = session != nullptr && session != directory_.get_route(index);
+    const IngressSession* session = ingresses_[index].session;
+    is_releasable[index] = session != nullptr && session != get_route(index);
   }
   if (is_releasable.none()) {
     return;

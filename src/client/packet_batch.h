@@ -9,7 +9,7 @@
 
 namespace flowring {
 
-class CardSession;
+class IngressSession;
 
 /// Descriptors of one ingress, address family and device path that travel together.
 struct alignas(64) PacketBatch : StoredBatch {
@@ -46,11 +46,13 @@ struct alignas(64) PacketBatch : StoredBatch {
   void list_pending_ids();
 
   bool is_resent = false;
+  /// If false, `storage` is only reserved, and the embedded card has the packets.
+  bool has_descriptors = true;
   std::uint16_t count = 0;
   /// The steps of multi-step packets, whose packet id is a key of the client's step table.
   std::uint64_t step_mask = 0;
   /// The session that was sent the batch; nullptr while it is queued or unused.
-  CardSession* session = nullptr;
+  IngressSession* session = nullptr;
   std::uint64_t first_packet_id = 0;
   /// By offset. Empty while the ids are consecutive from `first_packet_id`.
   std::vector<std::uint64_t> packet_ids;

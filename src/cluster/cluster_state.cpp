@@ -98,6 +98,14 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   return change;
 }
 
+std::optional<DevicePathId> ClusterState::find_device_path_id(const DevicePath& path) const {
+  const auto found = std::ranges::find(device_paths_, path);
+  if (found == device_paths_.end()) {
+    return std::nullopt;
+  }
+  return static_cast<DevicePathId>(found - device_paths_.begin());
+}
+
 void ClusterState::check_continuity(const proto::LogEntry& entry) const {
   check_format_version(entry.format_version());
   if (entry.version() != version_ + 1 || entry.previous_history_hash() != history_hash_ ||

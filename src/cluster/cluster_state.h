@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/device_path.h"
+#include "base/device_path_id.h"
 #include "cluster/assignment_table.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
@@ -70,10 +72,13 @@ class ClusterState {
   /// Identifies the cards and options for which the tokens were planned.
   std::uint64_t get_ring_input_hash() const { return ring_input_hash_; }
 
-  /// Returns the members in the order in which they joined.
-  const std::vector<Member>& get_members() const { return members_.get_members(); }
   const MemberTable& get_member_table() const { return members_; }
   // Shorthands for the methods of MemberTable.
+  const std::vector<Member>& get_members() const { return members_.get_members(); }
+  const std::vector<Member>& get_embedded_members() const {
+    return members_.get_embedded_members();
+  }
+  auto get_all_members() const { return members_.get_all_members(); }
   const Member* find_member(NodeId node_id) const { return members_.find_member(node_id); }
   const Member* find_card(CardId card_id) const { return members_.find_card(card_id); }
   bool is_confirmed_dead(NodeId node_id) const { return members_.is_confirmed_dead(node_id); }
@@ -91,6 +96,7 @@ class ClusterState {
   /// Indexed by DevicePathId. Records hold these ids, so only a start of the cluster removes a
   /// path.
   const std::vector<DevicePath>& get_device_paths() const { return device_paths_; }
+  std::optional<DevicePathId> find_device_path_id(const DevicePath& path) const;
 
   /// Applies the serialized entry that follows get_version(). Throws LogError if it does not
   /// continue this history. A violated precondition is a controller bug and fails a check.

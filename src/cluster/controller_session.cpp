@@ -175,7 +175,9 @@ void ControllerSession::send_heartbeat(TimePoint now) {
     heartbeat.set_observed_version(observed_version_);
     heartbeat.set_has_policy_sets(has_policy_sets_);
   } else {
-    *heartbeat.mutable_statistics() = encode_statistics(collect_statistics(false));
+    // A status request does not wait for an application, so it uses these statistics.
+    *heartbeat.mutable_statistics() =
+        encode_statistics(collect_statistics(is_embedded_card(config_.card_id)));
   }
   send_to_controllers(message);
   has_failure_to_report_ = has_failure_to_report_ || !exited_nodes_.empty();

@@ -96,9 +96,14 @@ void LogReplicator::synchronize_peers() {
       sink_.remove_peer(peer);
     }
   }
-  for (const Member& member : state_.get_members()) {
-    if (member.state != MemberState::kDead && member.node_id != self_ &&
-        peers_.insert(member.node_id).second) {
+  const Member* self = state_.find_member(self_);
+  for (const Member& member : state_.get_all_members()) {
+    // The client protocol owns the link between an embedded and a standalone interface card.
+    const bool is_client_link = self != nullptr && self->role == member.role &&
+                                (self->is_embedded() || member.is_embedded());
+    // An embedded card opens its links, because only it knows whether its host has a relay.
+    if (member.state != MemberState::kDead && member.node_id != self_ && !is_client_link &&
+        peers_.insert(member.node_id).second && !member.is_embedded()) {
       sink_.add_peer(member.node_id, member.address);
     }
   }
@@ -116,8 +121,21 @@ void LogReplicator::publish_last_entry(TimePoint now) {
       recipients.push_back(&member);
     }
   }
-  broadcast_message(recipients, kMaxDirectEntryCount,
-                    make_entries_message(recent_entries_.empty() ? 0 : 1));
+  proto::ControlMessage message = make_entries_message(recent_entries_.empty() ? 0 : 1);
+  broadcast_message(recipients, kMaxDirectEntryCount, message);
+  // An application may not be polling, so an embedded card is in no relay group.
+  std::vector<NodeId> embedded_cards;
+  for (const Member& member : state_.get_embedded_members()) {
+    if (is_new_card(member)) {
+      responses_.erase(member.node_id);
+      send_missing_entries(member.node_id, 0, now);
+    } else {
+      embedded_cards.push_back(member.node_id);
+    }
+  }
+  if (!embedded_cards.empty()) {
+    channel_.send_message(embedded_cards, message);
+  }
   send_first_snapshots(now);
 }
 

@@ -36,7 +36,8 @@ std::string_view to_string(MemberRole role) {
 }
 
 std::string format_member_name(const Member& member) {
-  return fmt::format("{} {}", to_string(member.role), member.card_id);
+  return fmt::format("{}{} {}", member.is_embedded() ? "embedded " : "", to_string(member.role),
+                     member.card_id);
 }
 
 std::string format_removal_reason(const Member* member) {

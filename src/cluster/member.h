@@ -21,6 +21,12 @@ enum class MemberState : std::uint8_t {
 /// Member::record_limit is this multiple of the mean at capacity, which allows for imbalance.
 inline constexpr double kRecordLimitHeadroom = 1.12;
 
+/// An embedded interface card asks to join with this id, and gets the lowest free one from it on.
+/// No daemon can be configured with such an id.
+inline constexpr CardId kFirstEmbeddedCardId = 1'000'000'001;
+
+constexpr bool is_embedded_card(CardId card_id) { return card_id >= kFirstEmbeddedCardId; }
+
 /// One incarnation, as the cluster log describes it.
 struct Member {
   NodeId node_id = kNoNode;
@@ -39,6 +45,8 @@ struct Member {
   /// Why it is suspected or dead.
   std::string failure_reason = {};
 
+  /// An interface card inside a client.
+  bool is_embedded() const { return is_embedded_card(card_id); }
   /// Neither dead nor suspected.
   bool is_reachable() const { return state != MemberState::kDead && !is_suspected; }
   /// Reachable and not draining, so it can take more partitions or clients.

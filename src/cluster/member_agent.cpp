@@ -56,6 +56,13 @@ class MemberAgent::Implementation {
     if (event.kind != PeerEvent::Kind::kDiscovered) {
       replicator_.forget_peer(event.peer);
     }
+    // A service card that removes an embedded card resets its link. The controller may be cut off.
+    if (event.kind == PeerEvent::Kind::kReset && is_embedded_card(agent_.config_.card_id) &&
+        agent_.is_joined()) {
+      proto::ControlMessage request;
+      request.mutable_log_request();
+      channel_.send_message(event.peer, request);
+    }
     session_.handle_peer_event(event);
   }
 

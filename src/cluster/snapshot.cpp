@@ -133,7 +133,8 @@ StateChange compare_states(const ClusterState& old_state, const ClusterState& ne
     return {{all_partitions}, true, true, true};
   }
   StateChange change;
-  change.has_member_change = old_state.get_members() != new_state.get_members();
+  change.has_member_change = old_state.get_members() != new_state.get_members() ||
+                             old_state.get_embedded_members() != new_state.get_embedded_members();
   change.has_settings_change = old_state.get_settings() != new_state.get_settings();
   change.has_policy_change =
       old_state.get_active_policy().version != new_state.get_active_policy().version ||
@@ -161,7 +162,7 @@ std::string ClusterState::serialize_snapshot() const {
   snapshot.mutable_start()->set_generation(start_generation_);
   snapshot.mutable_start()->set_partition_count(get_partition_count());
   snapshot.set_lost_partition_count(lost_partition_count_);
-  for (const Member& member : get_members()) {
+  for (const Member& member : get_all_members()) {
     *snapshot.add_members() = encode_member(member);
   }
   *snapshot.mutable_ring() = encode_ring_change({}, tokens_, ring_input_hash_);

@@ -16,6 +16,7 @@
 #include "controller/log/cluster_start.h"
 #include "controller/log/device_path_requests.h"
 #include "controller/log/election.h"
+#include "controller/membership/embedded_membership.h"
 
 namespace flowring {
 namespace {
@@ -387,6 +388,7 @@ class Controller::Implementation {
     const bool allows_moves =
         !awaits_sweeps || rebalancer_.is_degraded() || membership_.has_draining_member();
     rebalancer_.add_planned_steps(builder, allows_moves, now);
+    embedded_membership_.add_changes(builder, !admin_queue_.is_empty(), now);
   }
 
   const ControllerConfig config_;
@@ -410,6 +412,7 @@ class Controller::Implementation {
   StartGuard start_guard_{config_, listener_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
+  EmbeddedMembership embedded_membership_{state_, peers_};
   RingManager ring_manager_{state_, listener_};
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.

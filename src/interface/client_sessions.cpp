@@ -1,7 +1,6 @@
 #include "interface/client_sessions.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "wire/peer_clock.h"
 
@@ -172,15 +171,9 @@ void ClientSessions::close_idle_sessions(TimePoint now) {
 }
 
 void ClientSessions::fill_statistics(CardStatistics& statistics) const {
-  statistics.packet_count =
-      std::accumulate(verdict_counts_.begin(), verdict_counts_.end(), std::uint64_t{0});
+  verdict_counts_.fill_statistics(statistics);
   if (!statistics.is_detailed) {
     return;
-  }
-  for (std::size_t value = 0; value < verdict_counts_.size(); ++value) {
-    if (verdict_counts_[value] != 0) {
-      statistics.verdict_counts[static_cast<Verdict>(value)] = verdict_counts_[value];
-    }
   }
   statistics.counters["late_client_batches"] = late_batch_count_;
   statistics.counters["ignored_client_batches"] = ignored_batch_count_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <bit>
 #include <optional>
 #include <vector>
@@ -9,6 +8,7 @@
 
 #include "base/fifo.h"
 #include "cluster/reports.h"
+#include "steering/verdict_counts.h"
 #include "steering/verdict_sink.h"
 
 namespace flowring {
@@ -46,7 +46,7 @@ class ClientSessions final : public VerdictSink {
     Session& session = sessions_[session_index];
     session.verdicts.push_back(group);
     session.pending_count -= std::popcount(group.packet_mask);
-    verdict_counts_[static_cast<std::uint8_t>(group.verdict)] += std::popcount(counted_mask);
+    verdict_counts_.count_packets(group.verdict, counted_mask);
   }
 
   /// Returns whether a session has pending packets or unsent output.
@@ -95,7 +95,7 @@ class ClientSessions final : public VerdictSink {
   std::uint64_t late_batch_count_ = 0;
   std::uint64_t ignored_batch_count_ = 0;
   std::uint64_t refused_session_count_ = 0;
-  std::array<std::uint64_t, 256> verdict_counts_{};
+  VerdictCounts verdict_counts_;
 };
 
 }  // namespace flowring

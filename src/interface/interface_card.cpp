@@ -14,14 +14,19 @@ ClusterView::CardStatus get_card_status(const Member& member) {
                                : ClusterView::CardStatus::kDraining;
 }
 
-ClusterView make_cluster_view(const ClusterState& state) {
+ClusterView make_cluster_view(const MemberAgent& agent) {
+  const ClusterState& state = agent.get_state();
   std::map<CardId, const Member*> members;
   for (const Member& member : state.get_members()) {
     if (member.role == MemberRole::kInterfaceCard && member.state != MemberState::kDead) {
       members[member.card_id] = &member;
     }
   }
-  ClusterView view{state.get_settings().suspicion_timeout, state.get_settings().max_hold, {}};
+  ClusterView view{state.get_settings().suspicion_timeout,
+                   state.get_settings().max_hold,
+                   {},
+                   state.get_cluster_id(),
+                   agent.get_config().controller_addresses};
   for (const auto& [card_id, member] : members) {
     view.cards.push_back({member->node_id, member->address, get_card_status(*member)});
   }
@@ -39,46 +44,34 @@ InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sin
 
 void InterfaceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
   for (const InboundMessage& message : messages) {
-    if (agent_.admit_message(message, now)) [[likely]] {
-      handle_message(message, now);
-    } else {
-      router_.record_activity(message.sender);
+    if (driver_.admit_message(message, now)) [[likely]] {
+      handle_held_message(message, now);
     }
   }
 }
 
 void InterfaceCard::handle_held_message(const InboundMessage& message, TimePoint now) {
-  handle_message(message, now);
+  malformed_message_count_ += handle_message(message, now) ? 0 : 1;
 }
 
-void InterfaceCard::handle_message(const InboundMessage& message, TimePoint now) {
-  const MessageType type = reinterpret_cast<const MessageHeader*>(message.bytes.data())->type;
-  if (type == MessageType::kSessionFences) [[unlikely]] {
-    return handle_session_fences(message, now);
-  }
-  if (type == MessageType::kFenceNotice) [[unlikely]] {
-    return handle_fence_notice(message);
-  }
-  const bool is_reply = type == MessageType::kReplies || type == MessageType::kDeferredReplies;
-  if (!(is_reply ? router_.handle_replies(message, now) : handle_client_message(message, now))) {
-    ++malformed_message_count_;
-  }
-}
-
-void InterfaceCard::handle_session_fences(const InboundMessage& message, TimePoint now) {
-  for (SessionFence fence : read_fences(message.bytes)) {
-    fence.client = message.sender;
-    router_.add_fence(fence, now);
-  }
-}
-
-void InterfaceCard::handle_fence_notice(const InboundMessage& message) {
-  for (const SessionFence& fence : read_fences(message.bytes)) {
-    sessions_.close_session(fence.client, fence.session_id);
-  }
-  const auto fence_number = ByteReader(message.bytes).read_value<MessageHeader>()->fence_number;
-  if (fence_number != 0) {
-    router_.confirm_fence_notice(message.sender, fence_number);
+bool InterfaceCard::handle_message(const InboundMessage& message, TimePoint now) {
+  switch (reinterpret_cast<const MessageHeader*>(message.bytes.data())->type) {
+    case MessageType::kSessionFences:
+      for (SessionFence fence : read_fences(message.bytes)) {
+        fence.client = message.sender;
+        router_.add_fence(fence, now);
+      }
+      return true;
+    case MessageType::kFenceNotice:
+      for (const SessionFence& fence : read_fences(message.bytes)) {
+        sessions_.close_session(fence.client, fence.session_id);
+      }
+      [[fallthrough]];
+    case MessageType::kReplies:
+    case MessageType::kDeferredReplies:
+      return driver_.handle_service_message(message, now);
+    default:
+      return handle_client_message(message, now);
   }
 }
 
@@ -93,7 +86,8 @@ bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoi
       return true;
     case MessageType::kClientPackets:
       return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
-        slow_link_monitor_.record_client_batch(batch.count, batch.get_queueing_delay());
+        driver_.get_slow_link_monitor().record_client_batch(batch.count,
+                                                            batch.get_queueing_delay());
         if (batch.device_path_id >= get_state().get_device_paths().size()) [[unlikely]] {
           ++malformed_message_count_;
         } else if (const auto session_index = sessions_.admit_batch(message.sender, batch, now)) {
@@ -114,12 +108,11 @@ bool InterfaceCard::handle_device_path_request(const InboundMessage& message) {
   if (request == nullptr) {
     return false;
   }
-  const std::vector<DevicePath>& paths = get_state().get_device_paths();
   DevicePathMessage reply{
       {.type = MessageType::kDevicePathReply}, request->path, request->path_index};
-  if (const auto found = std::ranges::find(paths, request->path); found != paths.end()) {
-    reply.id = static_cast<DevicePathId>(found - paths.begin());
-  } else if (paths.size() <= kMaxDevicePathId) {
+  if (const auto id = get_state().find_device_path_id(request->path)) {
+    reply.id = *id;
+  } else if (get_state().get_device_paths().size() <= kMaxDevicePathId) {
     agent_.request_device_path(request->path);
     return true;
   }
@@ -128,55 +121,32 @@ bool InterfaceCard::handle_device_path_request(const InboundMessage& message) {
 }
 
 void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
-  agent_.handle_peer_event(event, now);
+  driver_.handle_peer_event(event, now);
   if (event.kind != PeerEvent::Kind::kDiscovered) {
     sessions_.close_session(event.peer);
-  }
-  if (event.kind == PeerEvent::Kind::kReset) {
-    router_.reset_link(event.peer);
   }
 }
 
 TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   cycle_time_ = now;
-  if (silence_timer_.consume_tick(now, get_state().get_settings().suspicion_timeout)) {
+  if (driver_.monitor_links(now)) {
     sessions_.process_tick();
     sessions_.close_idle_sessions(now);
-    for (const NodeId service_card : router_.process_tick(now)) {
-      agent_.report_overdue(service_card, now);
-    }
-  }
-  if (now >= slow_link_monitor_.get_next_sample_time()) {
-    const Duration delay = get_state().get_settings().slow_delay;
-    agent_.report_backlogs(slow_link_monitor_.take_sample(
-        router_.list_delayed_cards(now - delay), reachable_service_card_count_, delay, now));
   }
   // The agent can deliver entries and held messages, so it runs before the output is sent.
   const TimePoint next_time = agent_.process_timeouts(now);
   if (!sessions_.is_busy()) {
     return next_time;
   }
-  router_.expire_packets(now);
-  router_.send_requests(now);
-  const TimePoint flush_time = router_.flush_verdicts(now);
+  const TimePoint output_time = driver_.flush_output(now);
   sessions_.send_output(now);
-  return sessions_.is_busy() ? std::min({next_time, flush_time, silence_timer_.get_next_tick_time(),
-                                         slow_link_monitor_.get_next_sample_time()})
-                             : next_time;
+  return sessions_.is_busy() ? std::min(next_time, output_time) : next_time;
 }
 
 void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*now*/) {
-  const ClusterState& state = get_state();
-  router_.set_max_hold(state.get_settings().max_hold);
-  router_.apply_assignments(
-      state.get_version(), state.get_partition_count(), change.partitions,
-      [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
-  if (change.has_member_change) {
-    reachable_service_card_count_ = count_reachable_service_cards(state.get_members());
-    router_.remove_links([&](NodeId node_id) { return state.find_member(node_id) == nullptr; });
-  }
+  driver_.handle_state_change(change);
   if (change.has_member_change || change.has_settings_change) {
-    sessions_.publish_view(make_cluster_view(state), state.get_version());
+    sessions_.publish_view(make_cluster_view(agent_), get_state().get_version());
   }
 }
 

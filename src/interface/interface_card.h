@@ -4,9 +4,7 @@
 #include "interface/card_list_server.h"
 #include "interface/client_sessions.h"
 #include "packet/flow_hasher.h"
-#include "steering/packet_router.h"
-#include "steering/slow_link_monitor.h"
-#include "wire/silence_timer.h"
+#include "steering/router_driver.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -14,8 +12,8 @@ namespace flowring {
 struct InterfaceCardConfig {
   MemberConfig member;
   HashKey hash_key{};
-  /// Limits the packets without a verdict. Each takes 33 to 150 bytes, allocated on demand.
-  std::size_t max_pending_packet_count = std::size_t{1} << 22U;
+  /// Limits the packets without a verdict.
+  std::size_t max_pending_packet_count = PacketRouter::kDefaultMaxPendingCount;
 };
 
 /// Takes packets from clients, steers each to its partition's owner and returns the verdict.
@@ -39,10 +37,8 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   void handle_held_message(const InboundMessage& message, TimePoint now) override;
   void handle_link_reset(NodeId peer) override { router_.reset_link(peer); }
 
-  void handle_message(const InboundMessage& message, TimePoint now);
-  void handle_session_fences(const InboundMessage& message, TimePoint now);
-  void handle_fence_notice(const InboundMessage& message);
   /// These return false if the message is malformed.
+  bool handle_message(const InboundMessage& message, TimePoint now);
   bool handle_client_message(const InboundMessage& message, TimePoint now);
   bool handle_device_path_request(const InboundMessage& message);
 
@@ -51,10 +47,8 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   ClientSessions sessions_;
   PacketRouter router_;
   CardListServer card_list_server_;
-  SilenceTimer silence_timer_;
-  SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
+  RouterDriver driver_{agent_, router_};
   TimePoint cycle_time_;
-  std::size_t reachable_service_card_count_ = 0;
   std::uint64_t malformed_message_count_ = 0;
 };
 

@@ -200,7 +200,7 @@ void PacketRouter::send_requests(TimePoint now) {
   }
   ServiceLink& link = links_[found->second];
   link.record_activity();
-  link.record_timing(*header, now);
+  link.record_timing(*header, context_, now);
 
   const Verdict first_exceptional_reply = holds_.empty() ? kDeferredReply : Verdict{0};
   const auto handle_reply = [&](PendingPacket packet, Verdict verdict) {

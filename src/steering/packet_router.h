@@ -26,11 +26,19 @@ class PacketRouter {
  public:
   using AssignmentLookup = std::function<const Assignment&(PartitionId)>;
 
+  /// Each packet without a verdict takes 33 to 150 bytes, allocated on demand.
+  static constexpr std::size_t kDefaultMaxPendingCount = std::size_t{1} << 22U;
+
   PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count, MessageSink& sink,
                VerdictSink& sessions);
 
   std::size_t get_pending_count() const { return context_.pool.get_used_count(); }
   void set_max_hold(Duration max_hold);
+
+  /// Keeps `duration` from counting toward any packet's age. Except in add_fence(), each `now` is
+  /// the process's time minus get_omitted_time().
+  void omit_time(Duration duration) { context_.omitted_time += duration; }
+  Duration get_omitted_time() const { return context_.omitted_time; }
 
   /// Applies rule 13 to the partitions in `ranges`, which may overlap. They must include every
   /// partition that changed since the previous call, whatever the number of log entries.
@@ -56,6 +64,11 @@ class PacketRouter {
   template <typename Address>
   void route_packets(std::span<const Descriptor<Address>> descriptors, std::uint32_t session_index,
                      const ClientHeader& header, TimePoint now);
+
+  /// Writes the descriptor of each packet whose verdict the VerdictSink lacks to
+  /// `get_target(batch_id, offset)`.
+  void restore_descriptors(
+      const std::function<std::byte*(std::uint32_t, std::uint32_t)>& get_target);
 
   /// Handles kReplies or kDeferredReplies. Returns false if `message` is malformed or unexpected.
   bool handle_replies(const InboundMessage& message, TimePoint now);

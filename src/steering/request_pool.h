@@ -74,6 +74,8 @@ class RequestPool {
   std::byte* write_requests(std::span<const PendingPacket> packets, bool sends_all_remainders,
                             std::byte* output);
 
+  /// Includes unused batches.
+  std::span<RequestBatch> get_batches() { return batches_.get_batches(); }
   RequestBatch& get_batch(PendingPacket packet) {
     return batches_.get_batch(packet.get_batch_index());
   }

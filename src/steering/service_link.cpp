@@ -76,17 +76,19 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const PacketSpan packets = get_unsent_packets().first(packet_count);
   const TimePoint oldest_arrival_time =
       find_oldest_arrival_time(packets, is_ordered_, context.pool);
+  const TimePoint process_time = now + context.omitted_time;
+  const TimePoint deadline =
+      std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
   // A copy of a local header would stall on its narrow stores.
-  new (message.data()) RequestsHeader{
-      .header = {.type = MessageType::kRequests,
-                 .flags = context.request_flags,
-                 .fence_number = fence_number_,
-                 .ring_version = context.ring_version},
-      .batch_id = next_batch_id_,
-      .count = static_cast<std::uint16_t>(packet_count),
-      .deadline_ns =
-          clock_.compute_deadline(std::min(now, oldest_arrival_time) + context.max_hold, now)};
+  new (message.data())
+      RequestsHeader{.header = {.type = MessageType::kRequests,
+                                .flags = context.request_flags,
+                                .fence_number = fence_number_,
+                                .ring_version = context.ring_version},
+                     .batch_id = next_batch_id_,
+                     .count = static_cast<std::uint16_t>(packet_count),
+                     .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.sends_all_remainders(),
                                                &message[sizeof(RequestsHeader)]);
   if ((context.request_flags & RequestsHeader::kDevicePathsFlag) != 0) {
@@ -94,7 +96,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       end = std::ranges::copy(to_bytes(context.pool.get_batch(packet).device_path_id), end).out;
     }
   }
-  if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, now) ||
+  if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {
     max_sent_count_ = sent_count_;
     return false;

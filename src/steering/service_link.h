@@ -31,6 +31,8 @@ class alignas(64) ServiceLink {
     SessionFences fences{};
     /// See RequestsHeader.
     std::uint8_t request_flags = 0;
+    /// See PacketRouter::omit_time().
+    Duration omitted_time{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.
@@ -118,13 +120,13 @@ class alignas(64) ServiceLink {
   /// Forgets the unanswered batches after the transport lost them. Requires no pending packets.
   void discard_batches();
 
-  void record_timing(const RepliesHeader& header, TimePoint now) {
+  void record_timing(const RepliesHeader& header, const Context& context, TimePoint now) {
     // The batches that were sent without a reading will be rejected, and no later one may overtake
     // them. This reply has no redirect to show that if its batch is empty or cancelled.
-    if (!clock_.has_reading(now)) [[unlikely]] {
+    if (!clock_.has_reading(now + context.omitted_time)) [[unlikely]] {
       suspend_sending();
     }
-    clock_.record_reading(header.clock_ns, now);
+    clock_.record_reading(header.clock_ns, now + context.omitted_time);
     if (header.header.type == MessageType::kReplies) {
       round_trip_.record_reply(header.batch_id, now);
     }

@@ -5,11 +5,13 @@
 namespace flowring {
 namespace {
 
-/// Followed by `card_count` EncodedCard, then each card's host and IP address as text.
+/// Followed by `card_count` EncodedCard, then each card's host and IP address as text. The
+/// controllers come first, as cards without a node id.
 struct EncodedView {
   Duration suspicion_timeout;
   Duration max_hold;
   std::uint64_t card_count;
+  std::uint64_t cluster_id;
 };
 
 struct EncodedCard {
@@ -33,10 +35,15 @@ std::string read_string(ByteReader& reader, std::size_t length) {
 }  // namespace
 
 std::vector<std::byte> encode_cluster_view(const ClusterView& view) {
+  std::vector<ClusterView::Card> entries;
+  for (const NodeAddress& address : view.controller_addresses) {
+    entries.push_back({kNoNode, address});
+  }
+  entries.insert(entries.end(), view.cards.begin(), view.cards.end());
   std::vector<EncodedCard> cards;
   std::string text;
   std::size_t message_size = sizeof(SessionHeader) + sizeof(EncodedView);
-  for (const auto& [node_id, address, status] : view.cards) {
+  for (const auto& [node_id, address, status] : entries) {
     message_size += sizeof(EncodedCard) + address.host.size() + address.ip_address.size();
     if (message_size > kMaxMessageSize) {
       break;
@@ -45,7 +52,7 @@ std::vector<std::byte> encode_cluster_view(const ClusterView& view) {
                      static_cast<std::uint16_t>(address.ip_address.size()), status, 0});
     text += address.host + address.ip_address;
   }
-  const EncodedView header{view.suspicion_timeout, view.max_hold, cards.size()};
+  const EncodedView header{view.suspicion_timeout, view.max_hold, cards.size(), view.cluster_id};
   std::vector<std::byte> bytes;
   for (const ByteSpan part :
        {to_bytes(header), std::as_bytes(std::span(cards)), std::as_bytes(std::span(text))}) {
@@ -61,14 +68,19 @@ std::optional<ClusterView> decode_cluster_view(ByteSpan bytes) {
       !is_valid_timeout(header->max_hold)) {
     return std::nullopt;
   }
-  ClusterView view{header->suspicion_timeout, header->max_hold, {}};
+  ClusterView view{header->suspicion_timeout, header->max_hold, {}, header->cluster_id};
   for (const EncodedCard& encoded : reader.read_array<EncodedCard>(header->card_count)) {
-    ClusterView::Card& card = view.cards.emplace_back();
+    ClusterView::Card card;
     card.node_id = encoded.node_id;
     card.address.host = read_string(reader, encoded.host_length);
     card.address.ip_address = read_string(reader, encoded.ip_address_length);
     card.address.port = encoded.port;
     card.status = std::min(encoded.status, ClusterView::CardStatus::kSuspected);
+    if (card.node_id == kNoNode) {
+      view.controller_addresses.push_back(std::move(card.address));
+    } else {
+      view.cards.push_back(std::move(card));
+    }
   }
   if (reader.is_truncated()) {
     return std::nullopt;

@@ -137,6 +137,9 @@ struct ClusterView {
   Duration max_hold{};
   /// The interface cards that are not confirmed dead, ordered by card id.
   std::vector<Card> cards;
+  // An embedded interface card joins with these.
+  std::uint64_t cluster_id = 0;
+  std::vector<NodeAddress> controller_addresses = {};
 
   bool operator==(const ClusterView&) const = default;
 };

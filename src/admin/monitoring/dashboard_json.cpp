@@ -76,7 +76,8 @@ std::string format_dashboard_json(const ClusterSample& sample) {
                    {"cards", json::array()},
                    {"ring_owners", json::array()},
                    {"ring_health", json::array()}};
-  for (const auto* cards : {&status.service_cards, &status.interface_cards, &status.controllers}) {
+  for (const auto* cards : {&status.service_cards, &status.interface_cards, &status.embedded_cards,
+                            &status.controllers}) {
     for (const MemberStatus& card : *cards) document["cards"].push_back(format_card(card));
   }
   for (const RingSegment& segment : sample.ring) {

@@ -226,8 +226,8 @@ std::string format_metrics(const std::optional<ClusterSample>& sample) {
   if (sample) {
     const ClusterStatus& status = sample->status;
     add_cluster_metrics(status, metrics);
-    for (const auto* cards :
-         {&status.service_cards, &status.interface_cards, &status.controllers}) {
+    for (const auto* cards : {&status.service_cards, &status.interface_cards,
+                              &status.embedded_cards, &status.controllers}) {
       for (const MemberStatus& card : *cards) add_member_metrics(card, metrics);
     }
     for (const bridge::BridgeReport& report : sample->bridges) add_bridge_metrics(report, metrics);

@@ -278,6 +278,7 @@ void update_client_config(const ClusterDirectory& directory, const HostState& st
   config.ip_address = state.address.ip_address;
   config.uses_shared_memory = state.transport == "auto";
   config.mtu = state.mtu;
+  config.relay_port = state.relay_port;
   config.client_cpus = state.cpu_layout.client_cpus;
   std::vector<NodeAddress>& seeds = config.interface_cards;
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {

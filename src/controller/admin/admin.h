@@ -79,7 +79,8 @@ using AdminCommandId = std::uint64_t;
 
 struct MemberStatus {
   Member member;
-  /// "active", "joining", "draining", "drained", "suspected" or "dead".
+  /// "active", "joining", "draining", "drained", "suspected" or "dead". An embedded card whose
+  /// application is not polling is "silent".
   std::string state;
   /// Why it is suspected or dead.
   std::string failure_reason;
@@ -123,6 +124,7 @@ struct ClusterStatus {
   /// The newest incarnation of each card, by card id.
   std::vector<MemberStatus> service_cards;
   std::vector<MemberStatus> interface_cards;
+  std::vector<MemberStatus> embedded_cards;
   std::vector<MemberStatus> controllers;
 };
 

@@ -29,13 +29,13 @@ void EventReporter::handle_rebalance_progress(bool is_degraded, bool is_rebalanc
 
 void EventReporter::report_changes(const StateChange& change) {
   if (change.has_member_change) {
-    for (const Member& old_member : members_.get_members()) {
+    for (const Member& old_member : members_.get_all_members()) {
       if (state_.find_member(old_member.node_id) == nullptr) {
         report_event(Severity::kInfo, fmt::format("{} with pid={} was removed",
                                                   format_member_name(old_member), old_member.pid));
       }
     }
-    for (const Member& member : state_.get_members()) {
+    for (const Member& member : state_.get_all_members()) {
       const Member* old_member = members_.find_member(member.node_id);
       if (old_member == nullptr) {
         report_event(Severity::kInfo,

@@ -12,11 +12,14 @@ namespace {
 /// Bounds the bytes per second of rule hits, whatever the number of cards and of polls.
 constexpr Duration kRuleHitIntervalPerMember = std::chrono::milliseconds(10);
 
-std::vector<MemberStatus>& get_role_list(ClusterStatus& status, MemberRole role) {
-  if (role == MemberRole::kServiceCard) {
+std::vector<MemberStatus>& get_role_list(ClusterStatus& status, const Member& member) {
+  if (member.is_embedded()) {
+    return status.embedded_cards;
+  }
+  if (member.role == MemberRole::kServiceCard) {
     return status.service_cards;
   }
-  return role == MemberRole::kInterfaceCard ? status.interface_cards : status.controllers;
+  return member.role == MemberRole::kInterfaceCard ? status.interface_cards : status.controllers;
 }
 
 }  // namespace
@@ -119,7 +122,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
     status.same_host_partition_count = count_same_host_partitions(state);
-    for (const Member& member : known_members.get_members()) {
+    for (const Member& member : known_members.get_all_members()) {
       members[member.card_id] = member;
     }
   }
@@ -130,7 +133,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
   for (const auto& [card_id, member] : members) {
     MemberStatus member_status = make_member_status(member, now);
     status.connection_count += member_status.statistics.owned_record_count;
-    get_role_list(status, member.role).push_back(std::move(member_status));
+    get_role_list(status, member).push_back(std::move(member_status));
   }
   status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
   return status;
@@ -152,6 +155,8 @@ MemberStatus StatusPoller::make_member_status(const Member& member, TimePoint no
   status.is_leader = member.node_id == context_.state.get_leader();
   status.is_fresh = polled != statistics_by_node_.end();
   status.statistics = status.is_fresh ? polled->second : record.statistics;
+  // Its heartbeats are detailed.
+  status.is_fresh |= member.is_embedded() && context_.peers.is_heard(member.node_id, now);
   if (!member.is_reachable() &&
       (!status.is_fresh ||
        !context_.rebalancer.get_summary().usage_by_node.contains(member.node_id))) {
@@ -164,6 +169,11 @@ MemberStatus StatusPoller::make_member_status(const Member& member, TimePoint no
 std::string StatusPoller::get_state_name(const Member& member, TimePoint now) const {
   if (member.state == MemberState::kDead) {
     return "dead";
+  }
+  if (member.is_embedded() &&
+      !context_.peers.get_record(member.node_id)
+           .is_heard_within(context_.state.get_settings().heartbeat_timeout, now)) {
+    return "silent";
   }
   if (member.is_suspected) {
     return "suspected";

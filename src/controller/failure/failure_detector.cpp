@@ -20,7 +20,11 @@ std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono:
 
 void FailureDetector::handle_message(NodeId sender, const proto::ControlMessage& message,
                                      TimePoint now) {
-  slow_card_monitor_.handle_message(sender, message, now);
+  // An application's rate is no measure for a standalone interface card.
+  const Member* member = state_.find_member(sender);
+  if (member != nullptr && !(member->is_embedded() && message.has_heartbeat())) {
+    slow_card_monitor_.handle_message(sender, message, now);
+  }
   for (const NodeId node : message.failure_report().overdue_nodes()) {
     handle_overdue_report(sender, node, now);
   }

@@ -1,5 +1,6 @@
 #include "controller/failure/link_cover.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -54,6 +55,12 @@ std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
     // A draining card counts: a repair or a client uses it when no other is left.
     reachable_counts[member.role] += member.is_reachable() ? 1 : 0;
   }
+  const auto is_standalone = [&](const FailedLink& link) {
+    return !members.find_member(link.reporter)->is_embedded();
+  };
+  std::vector<FailedLink> embedded_links(
+      std::stable_partition(links.begin(), links.end(), is_standalone), links.end());
+  links.resize(links.size() - embedded_links.size());
   std::vector<LinkSuspect> suspects;
   while (std::optional<LinkSuspect> suspect =
              select_next_suspect(links, members, reachable_counts)) {
@@ -62,6 +69,14 @@ std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
     std::erase_if(
         links, [&](const FailedLink& link) { return link.reporter == node || link.peer == node; });
     suspects.push_back(std::move(*suspect));
+  }
+  for (const FailedLink& link : embedded_links) {
+    const auto explains_link = [&](const LinkSuspect& suspect) {
+      return suspect.node == link.peer || suspect.node == link.reporter;
+    };
+    if (link.is_confirmed && std::ranges::none_of(suspects, explains_link)) {
+      suspects.push_back({link.reporter, {link.peer}});
+    }
   }
   return suspects;
 }

@@ -22,6 +22,7 @@ struct LinkSuspect {
 /// Returns a small set of cards that explains every confirmed link: a greedy vertex cover, in which
 /// unconfirmed links count toward a card's degree. Of two equal candidates it takes an interface
 /// card, which costs no copying, unless that is the last one. It leaves two service cards.
+/// The link of an embedded card never counts against a service card.
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
                                               const MemberTable& members);
 

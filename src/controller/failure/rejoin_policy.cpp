@@ -17,7 +17,7 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
   std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
   const bool lacks_replica = count_reachable_service_cards(builder.get_members().get_members()) < 2;
   refuted_suspicion_version_ = 0;
-  for (const Member& member : state_.get_members()) {
+  for (const Member& member : state_.get_all_members()) {
     if (member.state == MemberState::kDead) {
       continue;
     }

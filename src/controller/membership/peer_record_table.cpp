@@ -6,6 +6,14 @@
 #include "cluster/report_codec.h"
 
 namespace flowring {
+namespace {
+
+bool is_joining(const PeerRecord& record, TimePoint now) {
+  // A process that has no state yet sends heartbeats at the default interval.
+  return record.join_request && record.is_heard_within(3 * Settings{}.heartbeat_interval, now);
+}
+
+}  // namespace
 
 const PeerRecord& PeerRecordTable::get_record(NodeId node) const {
   const auto found = records_.find(node);
@@ -28,11 +36,9 @@ bool PeerRecordTable::has_newer_peer(TimePoint now) const {
 }
 
 std::vector<const PeerRecord*> PeerRecordTable::list_joiners(TimePoint now) const {
-  // A process that has no state yet sends heartbeats at the default interval.
-  const Duration max_silence = 3 * Settings{}.heartbeat_interval;
   std::map<CardId, const PeerRecord*> records_by_card;
   for (const auto& [node, record] : records_) {
-    if (record.join_request && record.is_heard_within(max_silence, now)) {
+    if (is_joining(record, now) && !record.join_request->is_embedded()) {
       const PeerRecord*& selected = records_by_card[record.join_request->card_id];
       if (selected == nullptr || record.last_message_time > selected->last_message_time) {
         selected = &record;
@@ -43,6 +49,16 @@ std::vector<const PeerRecord*> PeerRecordTable::list_joiners(TimePoint now) cons
   joiners.reserve(records_by_card.size());
   for (const auto& [card_id, record] : records_by_card) {
     joiners.push_back(record);
+  }
+  return joiners;
+}
+
+std::vector<Member> PeerRecordTable::list_embedded_joiners(TimePoint now) const {
+  std::vector<Member> joiners;
+  for (const auto& [node, record] : records_) {
+    if (is_joining(record, now) && record.join_request->is_embedded()) {
+      joiners.push_back(*record.join_request);
+    }
   }
   return joiners;
 }

@@ -59,8 +59,10 @@ class PeerRecordTable {
   }
   /// Returns whether a process that is heard has a later ring version than this controller.
   bool has_newer_peer(TimePoint now) const;
-  /// Returns the processes that ask to join: the most recently heard one of each card id.
+  /// Returns the processes that ask to join: the most recently heard one of each card id. It
+  /// omits embedded cards.
   std::vector<const PeerRecord*> list_joiners(TimePoint now) const;
+  std::vector<Member> list_embedded_joiners(TimePoint now) const;
   /// Sums the owned records in the last heartbeats of the reachable cards.
   std::uint64_t count_connections() const;
   /// The records that cards have copied while this controller heard their heartbeats.

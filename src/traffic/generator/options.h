@@ -75,6 +75,8 @@ struct GeneratorOptions {
   /// The most consecutive packets of one family that a worker sends to one interface card.
   std::uint32_t burst_size = 512;
   bool prefers_local_cards = false;
+  /// Each worker is an embedded interface card.
+  bool is_embedded = false;
 
   double timeline_interval_s = 1;
   std::string history_path;

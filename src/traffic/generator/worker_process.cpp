@@ -33,7 +33,14 @@ class ClientEnvironment final : public ProcessEnvironment {
                 {.max_pending_packet_count =
                      get_load_window_size(context.options) + PacketBatch::kCapacity,
                  .has_dedicated_core = is_pinned_,
-                 .prefers_local_cards = context.options.prefers_local_cards}) {}
+                 .prefers_local_cards = context.options.prefers_local_cards},
+                context.options.is_embedded ? Steering::kEmbedded : Steering::kStandalone) {
+    if (context.options.is_embedded && !client_.is_steering()) {
+      fmt::print(
+          stderr,
+          "warning: a worker uses the standalone interface cards until a controller admits it\n");
+    }
+  }
 
   std::size_t get_ingress_count() override { return client_.get_ingress_count(); }
 

@@ -125,7 +125,7 @@ void supervise_cluster(Cluster& cluster) {
 
 }  // namespace
 
-void run_random_simulation(Environment& environment) {
+void run_random_simulation(Environment& environment, bool has_embedded_clients) {
   Random& random = environment.random;
   const auto profile =
       static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
@@ -133,6 +133,9 @@ void run_random_simulation(Environment& environment) {
   const bool has_idle_connections = random.draw_boolean(0.05);
   if (has_idle_connections) {
     config.settings.timeouts.tcp_established_ms = kIdleConnectionTimeout.count();
+  }
+  if (has_embedded_clients) {
+    config.embedded_client_mask = random.draw_integer(1, (1U << config.client_count) - 1);
   }
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,

@@ -11,9 +11,9 @@ namespace {
 constexpr std::uint64_t kProgressInterval = 10'000;
 
 /// Returns the error message, or an empty string.
-std::string run_seed(Environment& environment) {
+std::string run_seed(Environment& environment, const SeedOptions& options) {
   try {
-    run_random_simulation(environment);
+    run_random_simulation(environment, options.has_embedded_clients);
     return {};
   } catch (const std::exception& error) {
     return fmt::format("{} (at {:.3f} ms)", error.what(), to_milliseconds(environment.get_time()));
@@ -35,7 +35,7 @@ SeedResults run_seeds(const SeedOptions& options) {
       }
       lock.unlock();
       Environment environment(seed, options.trace_level);
-      const std::string error_message = run_seed(environment);
+      const std::string error_message = run_seed(environment, options);
       lock.lock();
       if (!error_message.empty()) {
         results.failures[seed] = error_message;

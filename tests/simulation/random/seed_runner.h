@@ -11,6 +11,8 @@ struct SeedOptions {
   /// No further seed starts after this many failures.
   std::size_t max_failure_count = 20;
   int trace_level = 0;
+  /// One or more clients of each seed steer their own packets.
+  bool has_embedded_clients = false;
 };
 
 struct SeedResults {

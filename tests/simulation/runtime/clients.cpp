@@ -17,12 +17,23 @@ class ClientProcess final : public Process {
   ClientProcess(Cluster& cluster, std::uint32_t port, const ClientCoreConfig& config,
                 ResultHandler handle_result)
       : Process(cluster.network, fmt::format("client {}", port), cluster.make_address(port)),
-        core(config, *this),
+        is_embedded((cluster.config.embedded_client_mask >> (port - kFirstClientPort) & 1U) != 0),
+        core(complete_config(config, cluster.hash_key), *this),
         handle_result_(std::move(handle_result)) {}
 
+  const bool is_embedded;
   ClientCore core;
 
  private:
+  ClientCoreConfig complete_config(ClientCoreConfig config, const HashKey& hash_key) const {
+    if (is_embedded) {
+      config.embedded_card = EmbeddedCardConfig{{}, hash_key};
+      config.embedded_card->member.node_id = node_id;
+      config.embedded_card->member.address = address;
+    }
+    return config;
+  }
+
   StateMachine& get_state_machine() override { return core; }
 
   void finish_cycle() override {
@@ -57,9 +68,14 @@ Clients::~Clients() = default;
 
 Process& Clients::get_process(std::size_t client_index) const { return *processes_[client_index]; }
 
+bool Clients::is_steering(std::size_t client_index) const {
+  return processes_[client_index]->core.is_steering();
+}
+
 bool Clients::is_connected() const {
   return std::all_of(processes_.begin(), processes_.end(), [](const auto& process) {
-    return process->core.is_connected() && process->core.is_fully_connected();
+    return process->core.is_connected() && process->core.is_fully_connected() &&
+           process->core.is_steering() == process->is_embedded;
   });
 }
 

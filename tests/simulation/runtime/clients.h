@@ -24,6 +24,8 @@ class Clients {
 
   std::deque<Flow>& get_flows() { return flows_; }
   Process& get_process(std::size_t client_index) const;
+  bool is_steering(std::size_t client_index) const;
+  /// Also requires that each embedded card steers.
   bool is_connected() const;
   std::size_t get_pending_count() const { return pending_count_; }
 

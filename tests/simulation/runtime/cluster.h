@@ -25,6 +25,8 @@ struct ClusterConfig {
   std::uint32_t interface_card_count = 2;
   std::uint32_t controller_count = 1;
   std::uint32_t client_count = 2;
+  /// Bit i: client i hosts an embedded interface card.
+  std::uint32_t embedded_client_mask = 0;
   std::uint32_t snapshot_interval = 1024;
   /// Indexed by card id, modulo the size.
   std::vector<std::uint64_t> record_limits = {1'000'000};

@@ -46,6 +46,12 @@ TEST(RandomSeedTest, fixed_seeds_pass_and_reach_the_rare_cases) {
   }
 }
 
+TEST(RandomSeedTest, fixed_seeds_pass_with_embedded_clients) {
+  const SeedResults results =
+      run_seeds({.seed_count = kSeedCount / 2, .job_count = 2, .has_embedded_clients = true});
+  EXPECT_THAT(results.failures, testing::IsEmpty());
+}
+
 TEST(RandomSeedTest, seed_determines_the_run) {
   const auto get_probe_counts = [](std::uint64_t first_seed, std::uint32_t job_count) {
     return run_seeds({.first_seed = first_seed, .seed_count = 10, .job_count = job_count})

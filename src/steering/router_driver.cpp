@@ -1,0 +1,69 @@
+#include "steering/router_driver.h"
+
+#include <algorithm>
+
+namespace flowring {
+
+bool RouterDriver::handle_service_message(const InboundMessage& message, TimePoint now) {
+  const auto& header = *reinterpret_cast<const MessageHeader*>(message.bytes.data());
+  if (header.type == MessageType::kReplies || header.type == MessageType::kDeferredReplies) {
+    return router_.handle_replies(message, now - router_.get_omitted_time());
+  }
+  if (header.type == MessageType::kFenceNotice && header.fence_number != 0) {
+    router_.confirm_fence_notice(message.sender, header.fence_number);
+  }
+  return header.type == MessageType::kFenceNotice;
+}
+
+void RouterDriver::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  agent_.handle_peer_event(event, now);
+  if (event.kind == PeerEvent::Kind::kReset) {
+    router_.reset_link(event.peer);
+  }
+}
+
+void RouterDriver::handle_state_change(const StateChange& change) {
+  const ClusterState& state = agent_.get_state();
+  router_.set_max_hold(state.get_settings().max_hold);
+  router_.apply_assignments(
+      state.get_version(), state.get_partition_count(), change.partitions,
+      [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
+  if (change.has_member_change) {
+    reachable_service_card_count_ = count_reachable_service_cards(state.get_members());
+    router_.remove_links([&](NodeId node_id) { return state.find_member(node_id) == nullptr; });
+  }
+}
+
+bool RouterDriver::monitor_links(TimePoint now) {
+  const Settings& settings = agent_.get_state().get_settings();
+  const TimePoint router_time = now - router_.get_omitted_time();
+  const bool is_tick = silence_timer_.consume_tick(now, settings.suspicion_timeout);
+  if (is_tick) {
+    for (const NodeId service_card : router_.process_tick(router_time)) {
+      agent_.report_overdue(service_card, now);
+    }
+  }
+  if (now >= slow_link_monitor_.get_next_sample_time()) {
+    std::vector<Backlog> backlogs = slow_link_monitor_.take_sample(
+        router_.list_delayed_cards(router_time - settings.slow_delay),
+        reachable_service_card_count_, settings.slow_delay, now);
+    // A slow application must not count as the cluster's one slow part.
+    if (const MemberConfig& self = agent_.get_config(); is_embedded_card(self.card_id)) {
+      std::erase_if(backlogs, [&](const Backlog& backlog) { return backlog.node == self.node_id; });
+    }
+    agent_.report_backlogs(backlogs);
+  }
+  return is_tick;
+}
+
+TimePoint RouterDriver::flush_output(TimePoint now) {
+  const Duration omitted_time = router_.get_omitted_time();
+  router_.expire_packets(now - omitted_time);
+  router_.send_requests(now - omitted_time);
+  const TimePoint monitoring_time =
+      std::min(silence_timer_.get_next_tick_time(), slow_link_monitor_.get_next_sample_time());
+  return std::min(router_.flush_verdicts(now - omitted_time), monitoring_time - omitted_time) +
+         omitted_time;
+}
+
+}  // namespace flowring
