@@ -7,6 +7,8 @@ namespace {
 
 using NamedCounts = std::map<std::string, std::uint64_t>;
 using NamedCountMessages = google::protobuf::RepeatedPtrField<proto::NamedCount>;
+using VerdictCounts = std::map<Verdict, std::uint64_t>;
+using VerdictCountMessages = google::protobuf::RepeatedPtrField<proto::IndexedCount>;
 
 NamedCountMessages encode_named_counts(const NamedCounts& counts) {
   NamedCountMessages messages;
@@ -26,11 +28,22 @@ NamedCounts decode_named_counts(const NamedCountMessages& messages) {
   return counts;
 }
 
-proto::IndexedCount encode_indexed_count(std::uint32_t index, std::uint64_t count) {
-  proto::IndexedCount message;
-  message.set_index(index);
-  message.set_count(count);
-  return message;
+VerdictCountMessages encode_verdict_counts(const VerdictCounts& counts) {
+  VerdictCountMessages messages;
+  for (const auto& [verdict, count] : counts) {
+    proto::IndexedCount* message = messages.Add();
+    message->set_index(static_cast<std::uint32_t>(verdict));
+    message->set_count(count);
+  }
+  return messages;
+}
+
+VerdictCounts decode_verdict_counts(const VerdictCountMessages& messages) {
+  VerdictCounts counts;
+  for (const proto::IndexedCount& message : messages) {
+    counts[static_cast<Verdict>(message.index())] = message.count();
+  }
+  return counts;
 }
 
 }  // namespace
@@ -57,6 +70,8 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
     item.set_packets_per_second(load.packets_per_second);
     item.set_connection(load.connection);
   }
+  *message.mutable_recent_verdict_counts() =
+      encode_verdict_counts(statistics.recent_verdict_counts);
   if (!statistics.is_detailed) {
     return message;
   }
@@ -64,10 +79,9 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_resident_bytes(statistics.resident_bytes);
   *message.mutable_counters() = encode_named_counts(statistics.counters);
   *message.mutable_gauges() = encode_named_counts(statistics.gauges);
-  for (const auto& [verdict, count] : statistics.verdict_counts) {
-    *message.add_verdict_counts() =
-        encode_indexed_count(static_cast<std::uint32_t>(verdict), count);
-  }
+  *message.mutable_verdict_counts() = encode_verdict_counts(statistics.verdict_counts);
+  *message.mutable_refused_sources() = encode_named_counts(statistics.refused_sources);
+  *message.mutable_refused_destinations() = encode_named_counts(statistics.refused_destinations);
   const DurationHistogram& latency = statistics.latency;
   message.mutable_latency_bucket_counts()->Add(latency.bucket_counts.begin(),
                                                latency.bucket_counts.end());
@@ -99,9 +113,10 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.resident_bytes = message.resident_bytes();
   statistics.counters = decode_named_counts(message.counters());
   statistics.gauges = decode_named_counts(message.gauges());
-  for (const proto::IndexedCount& item : message.verdict_counts()) {
-    statistics.verdict_counts[static_cast<Verdict>(item.index())] = item.count();
-  }
+  statistics.verdict_counts = decode_verdict_counts(message.verdict_counts());
+  statistics.recent_verdict_counts = decode_verdict_counts(message.recent_verdict_counts());
+  statistics.refused_sources = decode_named_counts(message.refused_sources());
+  statistics.refused_destinations = decode_named_counts(message.refused_destinations());
   if (message.latency_bucket_counts_size() == DurationHistogram::kBucketCount) {
     std::copy_n(message.latency_bucket_counts().begin(), DurationHistogram::kBucketCount,
                 statistics.latency.bucket_counts.begin());

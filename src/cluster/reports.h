@@ -60,6 +60,14 @@ struct Backlog {
   bool operator==(const Backlog&) const = default;
 };
 
+/// Packets per second, by IPv4 address or IPv6 /64.
+using AddressRates = std::map<std::string, std::uint64_t>;
+
+/// Returns whether the cluster failed to decide the packet.
+constexpr bool is_failure(Verdict verdict) {
+  return get_action(verdict) == Action::kRefused || get_action(verdict) == Action::kTimeout;
+}
+
 /// One card's figures. Counts and seconds are totals since the incarnation started.
 struct CardStatistics {
   /// Set by the caller of fill_statistics(): true for a status request, false for a heartbeat.
@@ -87,6 +95,9 @@ struct CardStatistics {
   /// A service card's estimated rate, from the same sample as `hottest_partitions`.
   std::uint64_t packets_per_second = 0;
   std::vector<PartitionLoad> hottest_partitions;
+  /// An interface card's verdicts of the last kRecentDuration. A heartbeat has them only if one
+  /// is a failure.
+  std::map<Verdict, std::uint64_t> recent_verdict_counts;
 
   // The remaining fields are sent only if `is_detailed`, and need not be filled otherwise.
   double cpu_seconds = 0;
@@ -94,6 +105,9 @@ struct CardStatistics {
   std::map<std::string, std::uint64_t> counters;
   std::map<std::string, std::uint64_t> gauges;
   std::map<Verdict, std::uint64_t> verdict_counts;
+  /// The heaviest addresses of the packets that a service card refuses, estimated from a sample.
+  AddressRates refused_sources;
+  AddressRates refused_destinations;
   /// The verdict latency of an interface card, or the replication lag of a service card.
   DurationHistogram latency;
   /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().

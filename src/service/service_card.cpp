@@ -109,6 +109,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     replies_.fill_statistics(statistics);
     backlog_.fill_statistics(statistics);
     sampler_.fill_statistics(store_, statistics);
+    executor_.get_refusal_sampler().fill_statistics(statistics);
     if (!statistics.is_detailed) {
       return;
     }

@@ -230,6 +230,7 @@ void BatchProcessor::refuse_flood_lookups(KeyedLookups<Address>& lookups, Reason
         heavy_addresses_.matches_request(lookup.request) &&
         has_fresh_leases(store_.get_view(lookup.request.id, kIsIpv6<Address>).tags);
     if (is_refused) {
+      executor_.get_refusal_sampler().record_refusal(lookup.request);
       verdicts_[lookup.index] = verdict;
     }
     return is_refused;

@@ -195,6 +195,7 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
       if (*refusal == kDeferredReply) {
         return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
       }
+      refusal_sampler_.record_refusal(request);
       decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
     }
   } else if (decision.change == RecordChange::kWrite && has_replica) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "service/admission/admission_control.h"
+#include "service/admission/refusal_sampler.h"
 #include "service/datapath/unkeyed_requests.h"
 #include "service/policy/active_policy.h"
 #include "service/replication/output_commit.h"
@@ -65,6 +66,7 @@ class RequestExecutor {
   std::size_t get_held_request_count() const {
     return held_.get_request_count() + unkeyed_.get_request_count();
   }
+  RefusalSampler& get_refusal_sampler() { return refusal_sampler_; }
   std::uint64_t get_collision_count() const { return collision_count_; }
   std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
 
@@ -105,6 +107,7 @@ class RequestExecutor {
   /// Hashes of fragment records written since the last retry.
   std::vector<FlowHash> written_fragment_hashes_;
   UnkeyedRequests unkeyed_;
+  RefusalSampler refusal_sampler_;
   std::uint64_t orphan_fragment_count_ = 0;
   /// Packets that were refused because another key has their id.
   std::uint64_t collision_count_ = 0;
