@@ -49,6 +49,8 @@ def create_parser() -> argparse.ArgumentParser:
                  help="use the published durations; add latency runs, the echo and, to T5, Redis")
     add_argument("--cold", dest="is_cold", action="store_true",
                  help="start T4 at once, while the cards still fault in and resize their tables")
+    add_argument("--embedded", dest="embedded_worker_count", type=int, nargs="?", const=0,
+                 metavar="WORKERS", help="steer in the generator, on the interface cards' cores")
     add_argument("--up-arguments", default="", help="more arguments of flowring up")
     add_argument("--generate-arguments", default="", help="more arguments of flowring generate")
     add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")

@@ -10,7 +10,9 @@ from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from typing import Any
 
-from .layout import Layout, get_available_cpus, get_scale_factor, list_client_cpu_arguments
+from .layout import (
+    Layout, get_available_cpus, get_scale_factor, list_client_cpu_arguments, list_embedded_cpus,
+)
 from .local_cluster import LocalCluster, start_cluster
 from .measurement import Measurement
 
@@ -35,6 +37,7 @@ class Options:
     seed: int
     is_full: bool
     is_cold: bool
+    embedded_worker_count: int | None
     up_arguments: str
     generate_arguments: str
     build_directory: Path
@@ -88,11 +91,28 @@ class Benchmark:
         self.scale_factor = get_scale_factor(layout)
         overrides = {name: round(value) for name, value in get_overrides(options, layout).items()}
         self.layout = replace(layout.scale_by(self.scale_factor), **overrides)
+        # The processes that `up` starts.
+        self.cluster_layout = self.layout
         self.measurements: list[Measurement] = []
         if self.scale_factor < 1:
             print(f"scaled to {self.scale_factor:.0%} of the target's size, to fit this machine's "
                   f"{len(get_available_cpus())} cores and its memory")
+        if options.embedded_worker_count is not None:
+            self.embed_interface_cards(options.embedded_worker_count)
         print(self.layout, flush=True)
+
+    def embed_interface_cards(self, worker_count: int) -> None:
+        """The generator's workers become the layout's interface cards. One idle card remains."""
+        cpus = list_embedded_cpus(self.layout, worker_count)
+        cpu_list = ",".join(map(str, cpus))
+        print(f"embedded steering on CPUs {cpu_list}")
+        self.layout = replace(self.layout, interface_card_count=len(cpus))
+        self.cluster_layout = replace(self.layout, interface_card_count=1)
+        options = self.options
+        self.options = replace(
+            options, roles=["service"],
+            up_arguments=f"{options.up_arguments} --client-cpus={cpu_list}",
+            generate_arguments=f"{options.generate_arguments} --embedded --workers={len(cpus)}")
 
     def measure_main_load(self, load: Load) -> Measurement:
         """Measures the load that gives the figure, and that the options override."""
@@ -104,7 +124,7 @@ class Benchmark:
         up_arguments = [*self.link_arguments, *shlex.split(options.up_arguments)]
         if load.uses_control_cpu and "-cpus" not in options.up_arguments:
             up_arguments += list_client_cpu_arguments(self.layout)
-        with start_cluster(options.build_directory / "flowring", self.layout,
+        with start_cluster(options.build_directory / "flowring", self.cluster_layout,
                            up_arguments) as cluster:
             for setting in load.settings:
                 cluster.run_command("settings", "set", setting)

@@ -17,7 +17,7 @@ from .benchmark import Benchmark
 @contextmanager
 def start_benchmark_cluster(benchmark: Benchmark) -> Iterator[Deployment]:
     """Keeps the logs and the history if the context is left by an error."""
-    options, layout = benchmark.options, benchmark.layout
+    options, layout = benchmark.options, benchmark.cluster_layout
     plan = DeploymentPlan(
         layout.service_card_count, layout.interface_card_count, options.host_count, options.store,
         options.transport, [f"--capacity={layout.capacity}", *shlex.split(options.up_arguments)])

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REFERENCE_CORE_COUNT = 32
+# The chassis's interface cards start on six cores, and its generator has five.
+CHASSIS_INGRESS_CORE_COUNT = 11
 # Two IPv6 copies of 96 bytes, with room for one card's failure.
 BYTES_PER_CONNECTION = 220
 
@@ -46,6 +48,14 @@ def list_client_cpu_arguments(layout: Layout) -> list[str]:
     if len(cpus) != REFERENCE_CORE_COUNT or layout.card_count != DEDICATED.card_count:
         return []
     return [f"--client-cpus={','.join(map(str, cpus[layout.card_count:]))}"]
+
+
+def list_embedded_cpus(layout: Layout, worker_count: int) -> list[int]:
+    """Returns a CPU for each worker that steers. A `worker_count` of 0 selects the default."""
+    cpus = get_available_cpus()
+    default_count = (layout.interface_card_count if layout.card_count <= len(cpus)
+                     else max(1, len(cpus) * CHASSIS_INGRESS_CORE_COUNT // REFERENCE_CORE_COUNT))
+    return cpus[-(worker_count or default_count):]
 
 
 def get_scale_factor(layout: Layout) -> float:

@@ -202,7 +202,7 @@ void CardDirectory::handle_peer_event(const PeerEvent& event, TimePoint now) {
   update_routes();
 }
 
-void CardDirectory::process_tick(Duration elapsed, TimePoint now) {
+void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, TimePoint now) {
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
     session->process_tick(elapsed);
@@ -211,7 +211,7 @@ void CardDirectory::process_tick(Duration elapsed, TimePoint now) {
                                   session->get_status() == ClusterView::CardStatus::kAvailable);
   }
   for (const auto& [node_id, session] : sessions_) {
-    if (should_abandon(*session)) {
+    if (should_abandon(*session, has_embedded_route)) {
       abandon_session(*session, now);
       restart_session(*session);
       has_change = true;
@@ -224,12 +224,13 @@ void CardDirectory::process_tick(Duration elapsed, TimePoint now) {
 }
 
 /// A session without an alternative is kept, because its link delivers again after an outage.
-bool CardDirectory::should_abandon(const CardSession& session) const {
+bool CardDirectory::should_abandon(const CardSession& session, bool has_embedded_route) const {
   const bool is_suspected = session.get_status() == ClusterView::CardStatus::kSuspected;
   if (!session.is_overdue() && !(is_suspected && session.has_batches())) {
     return false;
   }
-  return !session.has_batches() || session.get_silent_time() >= view_.max_hold ||
+  return has_embedded_route || !session.has_batches() ||
+         session.get_silent_time() >= view_.max_hold ||
          get_rank(*find_best_sessions().front()) < get_rank(session);
 }
 

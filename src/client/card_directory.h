@@ -66,7 +66,7 @@ class CardDirectory {
   void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now);
 
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
-  void process_tick(Duration elapsed, TimePoint now);
+  void process_tick(Duration elapsed, bool has_embedded_route, TimePoint now);
 
   /// Sends discovery requests, kClientHello and kDevicePathRequest. Returns the latest time for the
   /// next call.
@@ -92,7 +92,7 @@ class CardDirectory {
   void restart_session(CardSession& session);
   void abandon_session(const CardSession& session, TimePoint now);
   void replace_view(const ClusterView& view, TimePoint now);
-  bool should_abandon(const CardSession& session) const;
+  bool should_abandon(const CardSession& session, bool has_embedded_route) const;
   std::vector<CardSession*> find_best_sessions() const;
   void update_routes();
 

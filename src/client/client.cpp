@@ -68,6 +68,7 @@ class Client::Implementation {
     member.pid = static_cast<std::uint32_t>(::getpid());
     member.fill_process_statistics = [this](CardStatistics& statistics) {
       statistics.busy_seconds = to_seconds(duty_cycle.get_busy_time());
+      statistics.gauges.merge(transport.get_gauges());
     };
     return EmbeddedCardConfig{member, derive_hash_key(transport_config.cluster_key)};
   }

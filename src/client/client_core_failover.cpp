@@ -101,7 +101,7 @@ void ClientCore::process_tick(TimePoint now) {
       std::min(now - std::min(now, last_tick_time_), directory_.get_view().suspicion_timeout);
   last_tick_time_ = now;
   polling_time_ += elapsed;
-  directory_.process_tick(elapsed, now);
+  directory_.process_tick(elapsed, is_steering_, now);
   for (const std::size_t ingress_index : active_indexes_) {
     expire_queued_batches(ingresses_[ingress_index]);
   }

@@ -42,14 +42,23 @@ def encode_fragment(packet: Descriptor) -> bytes:
 class LibraryClient:
     """Raises RuntimeError if a call fails."""
 
-    def __init__(self, library_path: Path, cluster_directory: Path) -> None:
+    def __init__(self, library_path: Path, cluster_directory: Path,
+                 is_embedded: bool = False) -> None:
         self._library = library = ctypes.CDLL(str(library_path))
-        library.flowring_open_client.restype = ctypes.c_void_p
+        open_client = (library.flowring_open_embedded_client if is_embedded
+                       else library.flowring_open_client)
+        open_client.restype = ctypes.c_void_p
         for name in ("error", "action_name", "reason_name"):
             getattr(library, f"flowring_get_{name}").restype = c_char_p
-        self._client = ctypes.c_void_p(library.flowring_open_client(bytes(cluster_directory), 5000))
+        self._client = ctypes.c_void_p(open_client(bytes(cluster_directory), 5000))
         self._check_success(bool(self._client))
         self._results = (Result * 1024)()
+
+    def close(self) -> None:
+        self._library.flowring_close_client(self._client)
+
+    def is_steering(self) -> bool:
+        return bool(self._library.flowring_is_steering(self._client))
 
     def submit_packet(self, ingress_index: int, packet: Descriptor, packet_id: int) -> None:
         prefix = self._client, c_size_t(ingress_index)

@@ -23,6 +23,17 @@ def wait_until(condition, timeout_s=60):
     return value
 
 
+def wait_for_steering(cluster):
+    """Returns the status of the only embedded card, once it has decided another packet."""
+
+    def find_card(min_packet_count):
+        cards = cluster.get_status()["embedded_cards"]
+        return len(cards) == 1 and cards[0]["packet_count"] >= min_packet_count and cards[0]
+
+    packet_count = wait_until(lambda: find_card(0))["packet_count"]
+    return wait_until(lambda: find_card(packet_count + 1))
+
+
 def is_process_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
@@ -90,11 +101,11 @@ class Cluster:
                 arguments += (option, value)
         return self.run("up", *arguments)
 
-    def start_traffic(self, duration_s, connection_count="20k", packet_rate="20k"):
+    def start_traffic(self, duration_s, connection_count="20k", packet_rate="20k", arguments=()):
         """Starts `generate`, and returns its process once the connections are open."""
         generator = self.start(
             "generate", "--json", "--connections", connection_count,
-            "--packet-rate", packet_rate, "--duration", duration_s,
+            "--packet-rate", packet_rate, "--duration", duration_s, *arguments,
         )
         lines = []
         for line in generator.stderr:

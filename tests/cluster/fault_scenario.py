@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from cluster import EXECUTABLE
+from cluster import EXECUTABLE, wait_for_steering
 from faults.convergence import wait_for_convergence
 from faults.deployment import DeploymentPlan, start_deployment
 from faults.traffic import IDLE_TIMEOUT_SETTINGS, audit_cluster, start_traffic
@@ -61,12 +61,16 @@ def check_single_fault(audit):
 
 
 @contextlib.contextmanager
-def run_scenario(directory, check_audit=check_single_fault, **cluster_options):
+def run_scenario(directory, check_audit=check_single_fault, is_embedded=False, **cluster_options):
     """Yields a Deployment under load. Afterwards, passes its Audit to `check_audit`."""
+    arguments = LOAD_ARGUMENTS + (("--embedded",) if is_embedded else ())
     with start_idle_cluster(directory, **cluster_options) as deployment:
-        with start_traffic(deployment, LOAD_ARGUMENTS, history_sample=1) as traffic:
+        with start_traffic(deployment, arguments, history_sample=1) as traffic:
             wait_for_convergence(deployment)
             yield deployment
+            if is_embedded:
+                wait_for_convergence(deployment)
+                wait_for_steering(deployment)
             audit = audit_cluster(deployment, traffic)
         assert sum(map(len, audit.history.values())) == audit.report["sent_packet_count"]
         assert audit.report["duplicate_verdict_count"] == 0

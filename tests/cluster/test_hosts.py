@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from cluster import finish_traffic, is_process_running, wait_until
+from cluster import finish_traffic, is_process_running, wait_for_steering, wait_until
 
 CARD_COUNTS = ("--service-cards", 2, "--interface-cards", 1)
 
@@ -88,7 +88,11 @@ def test_relays_carry_the_traffic_and_restart(start_cluster, create_cluster):
     second_host = create_cluster()
     second_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
     generator = second_host.start_traffic(3)
+    embedded_generator = second_host.start_traffic(1000, "1k", "2k", ["--embedded"])
     assert "restarting relay" in second_host.run("restart", "--rolling").stderr
+    assert wait_for_steering(first_host)["gauges"]["relayed_links"] > 0
+    embedded_generator.terminate()
+    finish_traffic(embedded_generator)
     finish_traffic(generator)
 
     def get_interface_cards():

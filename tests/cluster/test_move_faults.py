@@ -24,8 +24,10 @@ def list_step_cases():
     for (step_index, step), (role_index, role) in itertools.product(
             enumerate(MOVE_STEPS), enumerate(ROLES)):
         for index, fault_name in enumerate(PROCESS_FAULTS, step_index + role_index):
-            yield step, role, fault_name, TRANSPORTS[index % 2]
-        yield step, role, "isolation", "udp"
+            yield step, role, fault_name, TRANSPORTS[index % 2], False
+        yield step, role, "isolation", "udp", False
+    yield "transfer", "old_owner", "crash", "auto", True
+    yield "transfer", "new_owner", "isolation", "udp", True
 
 
 def advance_to_step(stepper, expected_kind, new_card_id):
@@ -51,10 +53,11 @@ def advance_to_step(stepper, expected_kind, new_card_id):
     raise AssertionError(f"the log has no step of kind={expected_kind}")
 
 
-@pytest.mark.parametrize("step, role, fault_name, transport", list_step_cases())
-def test_fault_at_move_step(tmp_path, step, role, fault_name, transport):
+@pytest.mark.parametrize("step, role, fault_name, transport, is_embedded", list_step_cases())
+def test_fault_at_move_step(tmp_path, step, role, fault_name, transport, is_embedded):
     host_count = None if fault_name in PROCESS_FAULTS else 1
-    with run_scenario(tmp_path, transport=transport, host_count=host_count) as deployment:
+    with run_scenario(tmp_path, transport=transport, host_count=host_count,
+                      is_embedded=is_embedded) as deployment:
         host = deployment.client_host
         new_card_id = max(index_members(deployment.get_status())) + 1
         with contextlib.ExitStack() as fault:

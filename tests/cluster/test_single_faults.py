@@ -40,11 +40,12 @@ def fail_each_role(deployment, store, fault_name):
             wait_for_convergence(deployment)
 
 
-@pytest.mark.parametrize("store", STORES)
-@pytest.mark.parametrize("transport", TRANSPORTS)
-@pytest.mark.parametrize("fault_name", PROCESS_FAULTS)
-def test_process_fault_of_each_role(tmp_path, fault_name, transport, store):
-    with run_scenario(tmp_path, transport=transport, store=store) as deployment:
+@pytest.mark.parametrize("fault_name, transport, store, is_embedded", [
+    *itertools.product(PROCESS_FAULTS, TRANSPORTS, STORES, [False]),
+    ("crash", "auto", "sqlite", True), ("pause", "udp", "etcd", True)])
+def test_process_fault_of_each_role(tmp_path, fault_name, transport, store, is_embedded):
+    with run_scenario(tmp_path, transport=transport, store=store,
+                      is_embedded=is_embedded) as deployment:
         fail_each_role(deployment, store, fault_name)
 
 
@@ -65,11 +66,12 @@ def test_card_that_reaches_only_its_own_host(tmp_path, fault_name):
             wait_for_convergence(deployment)
 
 
-@pytest.mark.parametrize("store", STORES)
-@pytest.mark.parametrize("transport", TRANSPORTS)
-@pytest.mark.parametrize("fault_name", FAULTS)
-def test_host_fault(tmp_path, fault_name, transport, store):
-    with run_scenario(tmp_path, transport=transport, store=store, **THREE_HOSTS) as deployment:
+@pytest.mark.parametrize("fault_name, transport, store, is_embedded", [
+    *itertools.product(FAULTS, TRANSPORTS, STORES, [False]),
+    ("crash", "auto", "etcd", True), ("isolation", "auto", "sqlite", True)])
+def test_host_fault(tmp_path, fault_name, transport, store, is_embedded):
+    with run_scenario(tmp_path, transport=transport, store=store, is_embedded=is_embedded,
+                      **THREE_HOSTS) as deployment:
         assert deployment.get_status()["same_host_partition_count"] == 0
         host = deployment.get_leader().host if store == "etcd" else deployment.hosts[1]
         with FAULTS[fault_name](deployment, host):

@@ -52,13 +52,17 @@ std::uint32_t count_shared_cores(std::uint32_t card_count, std::uint32_t max_cor
   return (card_count + cards_per_core - 1) / cards_per_core;
 }
 
-CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts) {
+CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts,
+                           const std::vector<int>& client_cpus) {
+  std::vector<int> cpus = machine.cpus;
+  std::erase_if(cpus, [&](int cpu) { return contains_cpu(client_cpus, cpu); });
   // Small clusters share a machine, and would all be pinned to its first cores.
   if (machine.core_count < kMinPinnedCoreCount || machine.core_count < machine.cpus.size() ||
-      2 * counts.get_total() <= machine.core_count) {
+      2 * counts.get_total() <= machine.core_count || cpus.size() < kMinPinnedCoreCount / 2) {
     return {};
   }
-  const std::uint32_t card_core_count = machine.core_count - machine.core_count / 8;
+  const std::uint32_t card_core_count =
+      std::min<std::uint32_t>(cpus.size(), machine.core_count - machine.core_count / 8);
   const std::uint32_t interface_share =
       counts.get_total() <= card_core_count ? counts.interface : std::min(counts.interface, card_core_count * 3 / 7);
   const std::uint32_t service_core_count =
@@ -67,8 +71,8 @@ CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts) {
       counts.interface, counts.get_total() <= card_core_count
                             ? interface_share
                             : std::max(1U, (card_core_count - service_core_count) / 2));
-  const auto service_end = machine.cpus.begin() + service_core_count;
-  return {.service_cpus = {machine.cpus.begin(), service_end},
+  const auto service_end = cpus.begin() + service_core_count;
+  return {.service_cpus = {cpus.begin(), service_end},
           .interface_cpus = {service_end, service_end + interface_core_count},
           .client_cpus = {}};
 }
@@ -113,7 +117,7 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                    {}};
   const bool is_automatic = overrides.service_cpus.empty() && overrides.interface_cpus.empty();
   if (is_automatic) {
-    layout = choose_card_cpus(machine, counts);
+    layout = choose_card_cpus(machine, counts, client_cpus);
   }
   layout.client_cpus = client_cpus;
   const std::size_t card_cpu_count = layout.service_cpus.size() + layout.interface_cpus.size();
@@ -125,6 +129,8 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   layout.uses_all_cpus = free_cpus.empty();
   if (overrides.client_cpus.empty() && card_cpu_count != 0) {
     add_client_cpus(machine, is_automatic, free_cpus, layout);
+  } else if (is_automatic && card_cpu_count != 0 && !client_cpus.empty()) {
+    layout.spare_cpus = free_cpus;
   }
   if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total()) {
     add_shared_cpus(layout);

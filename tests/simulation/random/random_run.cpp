@@ -136,6 +136,8 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
   }
   if (has_embedded_clients) {
     config.embedded_client_mask = random.draw_integer(1, (1U << config.client_count) - 1);
+    // With the first value, many faults outlast the membership of a silent embedded card.
+    config.settings.dead_member_retention = random.draw_element(std::array{200ms, 1000ms});
   }
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,

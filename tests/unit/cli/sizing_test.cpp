@@ -37,6 +37,12 @@ TEST(SizingTest, MemoryCheckAcceptsTheChassisOnlyWhereItFits) {
   }
 }
 
+TEST(SizingTest, automatic_layout_shares_all_cpus_but_those_of_clients_and_the_controller) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {48, 1}, {"", "", "21-31"});
+  EXPECT_EQ(layout.shared_cpus, make_machine(20).cpus);
+  EXPECT_EQ(choose_background_cpus(layout, MemberRole::kController), std::vector{20});
+}
+
 TEST(SizingTest, OneCardCanHoldAllOfATinyCapacity) { EXPECT_GE(compute_record_limit(10, 4), 10U); }
 
 TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {

@@ -1,0 +1,121 @@
+// Clients that steer their own packets.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class EmbeddedCardTest : public Scenario {
+ protected:
+  /// More than all other cards together.
+  static constexpr std::uint32_t kClientCount = 8;
+
+  static ClusterConfig make_embedded_config() {
+    ClusterConfig config = make_config();
+    config.settings.timeouts.tcp_established_ms = 10'000;
+    config.client_count = kClientCount;
+    config.embedded_client_mask = UINT32_MAX;
+    return config;
+  }
+
+  EmbeddedCardTest() : Scenario(make_embedded_config(), {.is_ipv6 = true}) {}
+
+  bool is_steering() const { return simulation_.clients.is_steering(0); }
+  bool wait_for_steering() {
+    return environment_.run_until([&] { return is_steering(); }, 1s);
+  }
+  void set_clients_paused(bool is_paused) {
+    for (std::uint32_t index = 0; index < kClientCount; ++index) {
+      Process& client = simulation_.clients.get_process(index);
+      is_paused ? client.pause_process() : client.resume_process();
+    }
+  }
+
+  Process& client_ = simulation_.clients.get_process(0);
+  const ClusterState& state_ = cluster_.get_state();
+  const Settings& settings_ = cluster_.config.settings;
+};
+
+TEST_F(EmbeddedCardTest, steady_traffic_needs_no_controller_and_no_standalone_card) {
+  network_.add_cut([](const Process& sender, const Process& /*receiver*/, Channel) {
+    return sender.address.port >= kFirstInterfaceCardId && sender.address.port < kFirstClientPort;
+  });
+  environment_.run_for(2 * settings_.dead_member_retention);
+  open_connection();
+}
+
+TEST_F(EmbeddedCardTest, failed_link_suspects_no_service_card_and_its_attempt_has_no_effect) {
+  resume_controller();
+  decide_packet(kLookup);  // A link without a reading of the owner's clock delivers nothing.
+  const auto cut = cut_data(client_, a_);
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  EXPECT_FALSE(is_steering());
+  EXPECT_TRUE(state_.is_reachable(a_.node_id));
+  EXPECT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  network_.remove_cut(cut);
+  EXPECT_TRUE(wait_for_steering());
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(EmbeddedCardTest, embedded_card_passes_on_the_fence_of_a_standalone_card) {
+  resume_controller();
+  const auto embedded_cut = cut_data(client_, a_);
+  decide_packet(kLookup);
+  network_.remove_cut(embedded_cut);
+  MemberProcess& other_interface = cluster_.get_member(kFirstInterfaceCardId + 1);
+  cut_link(client_, other_interface);
+  const auto request_cut = cut_data(interface_, a_);
+  const std::uint32_t operation = submit_packet(kSyn);
+  cut_link(client_, interface_);
+  cut_link(interface_, client_);
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptNew);
+  EXPECT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  network_.remove_cut(request_cut);
+  environment_.run_for(5ms);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(EmbeddedCardTest, paused_clients_delay_no_command_election_or_failover) {
+  resume_controller();
+  open_connection();
+  set_clients_paused(true);
+  const TimePoint start_time = environment_.get_time();
+  EXPECT_EQ(cluster_.run_command(GetStatusCommand{}).status.embedded_cards.size(), kClientCount);
+  cluster_.run_command(SetSettingsCommand{{{"max_open_transfers", "31"}}});
+  EXPECT_LT(environment_.get_time() - start_time, settings_.heartbeat_interval);
+
+  controller_.crash_process(true);
+  cluster_.start_member(kFirstControllerId);
+  a_.crash_process(false);
+  EXPECT_TRUE(environment_.run_until([&] { return !state_.is_reachable(a_.node_id); },
+                                     4 * settings_.heartbeat_timeout));
+  EXPECT_TRUE(environment_.run_until([&] { return state_.get_embedded_members().empty(); },
+                                     2 * settings_.dead_member_retention));
+
+  set_clients_paused(false);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  EXPECT_TRUE(wait_for_steering());
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(EmbeddedCardTest, card_that_cannot_reach_the_controller_learns_of_its_removal) {
+  resume_controller();
+  open_connection();
+  cut_link(client_, controller_);
+  cut_link(controller_, client_);
+  environment_.run_for(2 * settings_.dead_member_retention);
+  EXPECT_FALSE(is_steering());
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(EmbeddedCardTest, packet_survives_a_pause_of_its_client_without_a_second_attempt) {
+  client_.pause_process(/*is_inside_cycle=*/true);
+  const std::uint32_t operation = submit_packet(kSyn);
+  environment_.run_for(2 * settings_.max_hold);
+  client_.resume_process();
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptNew);
+  EXPECT_FALSE(flow_.operations[operation].is_resent);
+}
+
+}  // namespace
+}  // namespace flowring::simulation
