@@ -88,6 +88,8 @@ def main() -> int:
     arguments = vars(create_parser().parse_args())
     target_name = arguments.pop("target")
     output_file = arguments.pop("output")
+    if arguments["embedded_worker_count"] is not None:
+        arguments["roles"] = ["service"]  # No standalone interface card has packets.
     # SystemExit unwinds the stack, which stops the cluster.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))

@@ -110,8 +110,7 @@ class Benchmark:
         self.cluster_layout = replace(self.layout, interface_card_count=1)
         options = self.options
         self.options = replace(
-            options, roles=["service"],
-            up_arguments=f"{options.up_arguments} --client-cpus={cpu_list}",
+            options, up_arguments=f"{options.up_arguments} --client-cpus={cpu_list}",
             generate_arguments=f"{options.generate_arguments} --embedded --workers={len(cpus)}")
 
     def measure_main_load(self, load: Load) -> Measurement:
