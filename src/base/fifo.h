@@ -20,6 +20,7 @@ class Fifo {
   std::size_t get_size() const { return tail_ - head_; }
   /// Any other non-const method invalidates the result.
   std::span<Value> get_values() { return {head_, tail_}; }
+  std::span<const Value> get_values() const { return {head_, tail_}; }
 
   /// `value` must not be an element of this queue.
   [[gnu::always_inline]] void push_back(const Value& value) {
@@ -41,7 +42,7 @@ class Fifo {
   void pop_front(std::size_t count) {
     head_ += count;
     if (is_empty()) {
-      head_ = tail_ = storage_.get();
+      clear();
     } else if (static_cast<std::size_t>(head_ - storage_.get()) >
                2 * get_size() + kMinMoveDistance) {
       tail_ = std::copy(head_, tail_, storage_.get());
@@ -50,6 +51,10 @@ class Fifo {
   }
 
   void pop_back(std::size_t count) { tail_ -= count; }
+
+  /// Removes the values from `end` on.
+  void truncate_at(Value* end) { tail_ = end; }
+  void clear() { head_ = tail_ = storage_.get(); }
 
   /// Calls `predicate` once for each value, in order.
   template <typename Predicate>

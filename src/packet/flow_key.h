@@ -53,6 +53,7 @@ inline bool is_same_flow(const FlowKey<Address>& left, const FlowKey<Address>& r
   }
 }
 
+inline KeyRemainder get_remainder(const FlowKey<Ipv4Address>& /*key*/) { return {}; }
 inline KeyRemainder get_remainder(const FlowKey<Ipv6Address>& key) {
   KeyRemainder remainder{{}, key.low_address};
   std::memcpy(&remainder.high_address_prefix, &key.high_address,

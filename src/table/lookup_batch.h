@@ -4,8 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include <boost/container/vector.hpp>
-
+#include "base/fifo.h"
 #include "base/prefetch.h"
 #include "packet/request_columns.h"
 #include "table/table_view.h"
@@ -48,9 +47,7 @@ class LookupBatch {
                                                    std::span<const TableView> tables,
                                                    std::uint32_t first_tag) {
     using namespace request_format;
-    const std::size_t first_index = lookups_.size();
-    lookups_.resize(first_index + requests.ids.size(), boost::container::default_init);
-    const std::span added(lookups_.data() + first_index, requests.ids.size());
+    const std::span added(lookups_.extend_back(requests.ids.size()), requests.ids.size());
     const auto partition_count = static_cast<std::uint32_t>(tables.size() / 2);
     for (const FlowId& id : requests.ids) {
       prefetch_line(&tables[get_table_index(get_partition(id.get_hash(), partition_count), false)]);
@@ -89,7 +86,7 @@ class LookupBatch {
     prefetch_first_buckets();
     probe_home_buckets();
     probe_next_buckets(1);
-    while (!unfinished_.empty()) {
+    while (!unfinished_.is_empty()) {
       probe_next_buckets(kBucketsPerRound);
     }
     visit_lookups(visit);
@@ -98,9 +95,9 @@ class LookupBatch {
   /// The last step of run_lookups(), which may be repeated.
   template <typename Visitor>
   [[gnu::noinline]] void visit_lookups(Visitor visit) {
-    Lookup* unhandled_end = lookups_.data();
-    const Lookup* lookup = lookups_.data();
-    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
+    Lookup* unhandled_end = lookups_.get_values().data();
+    const Lookup* lookup = lookups_.get_values().data();
+    for (std::size_t count = lookups_.get_size(); count != 0; --count, ++lookup) {
       if (count > kRefetchDistance) {
         prefetch_line(lookup[kRefetchDistance].slot);
       }
@@ -108,15 +105,16 @@ class LookupBatch {
         *unhandled_end++ = *lookup;
       }
     }
-    lookups_.resize(unhandled_end - lookups_.data());
+    lookups_.truncate_at(unhandled_end);
   }
 
-  std::span<const Lookup> get_lookups() const { return {lookups_.data(), lookups_.size()}; }
+  std::span<const Lookup> get_lookups() const { return lookups_.get_values(); }
   void clear() { lookups_.clear(); }
 
  private:
   void prefetch_first_buckets() const {
-    for (const auto& lookup : get_lookups().first(std::min(lookups_.size(), kPrefetchDistance))) {
+    for (const auto& lookup :
+         get_lookups().first(std::min(lookups_.get_size(), kPrefetchDistance))) {
       prefetch_line(lookup.slot);
     }
   }
@@ -124,10 +122,9 @@ class LookupBatch {
   /// A prefetch retires only after its page walk, so the walks overlap only as far as the reorder
   /// buffer spans this loop. Keep it short. See journal/table-layout.md.
   [[gnu::noinline]] void probe_home_buckets() {
-    unfinished_.resize(lookups_.size(), boost::container::default_init);
-    Lookup** unfinished_end = unfinished_.data();
-    Lookup* lookup = lookups_.data();
-    for (std::size_t count = lookups_.size(); count != 0; --count, ++lookup) {
+    Lookup** unfinished_end = unfinished_.extend_back(lookups_.get_size());
+    Lookup* lookup = lookups_.get_values().data();
+    for (std::size_t count = lookups_.get_size(); count != 0; --count, ++lookup) {
       if (count > kPrefetchDistance) {
         prefetch_line(lookup[kPrefetchDistance].slot);
       }
@@ -136,14 +133,14 @@ class LookupBatch {
         *unfinished_end++ = lookup;
       }
     }
-    unfinished_.resize(unfinished_end - unfinished_.data());
+    unfinished_.truncate_at(unfinished_end);
   }
 
   /// Advances each unfinished probe by up to `bucket_count` buckets, and prefetches the next
   /// kBucketsPerRound.
   void probe_next_buckets(std::size_t bucket_count) {
-    Lookup** unfinished_end = unfinished_.data();
-    for (Lookup* lookup : unfinished_) {
+    Lookup** unfinished_end = unfinished_.get_values().data();
+    for (Lookup* lookup : unfinished_.get_values()) {
       std::size_t remaining_count = bucket_count;
       for (; remaining_count != 0 && !probe_bucket(*lookup); --remaining_count) {
         ++lookup->slot;
@@ -155,7 +152,7 @@ class LookupBatch {
         *unfinished_end++ = lookup;
       }
     }
-    unfinished_.resize(unfinished_end - unfinished_.data());
+    unfinished_.truncate_at(unfinished_end);
   }
 
   static constexpr std::size_t kPrefetchDistance = 96;
@@ -184,8 +181,8 @@ class LookupBatch {
     return last_slot->is_empty();
   }
 
-  boost::container::vector<Lookup> lookups_;
-  boost::container::vector<Lookup*> unfinished_;
+  Fifo<Lookup> lookups_;
+  Fifo<Lookup*> unfinished_;
 };
 
 }  // namespace flowring

@@ -33,7 +33,10 @@ Slot& RecordTable::insert_entry(Slot& empty_slot, const FlowId& id, const KeyRem
   slot->id = id;
   slot->value = value;
   if (is_ipv6_) {
-    *view_.get_remainder(*slot) = *remainder;
+    // A copy of the whole struct would stall on the stores of get_remainder().
+    KeyRemainder& stored = *view_.get_remainder(*slot);
+    stored.high_address_prefix = remainder->high_address_prefix;
+    stored.low_address = remainder->low_address;
   }
   add_entry_count(1);
   return *slot;

@@ -252,16 +252,14 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
   }
 
   if (written_value != nullptr) {
-    KeyRemainder remainder{};
-    if constexpr (kIsIpv6<Address>) {
-      remainder = get_remainder(request.key);
-    }
+    const KeyRemainder remainder = get_remainder(request.key);
     replicator_.write_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder,
                             *written_value, device_path_id, now);
   }
   const WriteNumber write_number =
-      is_unsent ? partition.last_write_number
-                : replicator_.get_last_write_number(partition, request.id.get_hash());
+      written_value != nullptr || is_unsent
+          ? partition.last_write_number
+          : replicator_.get_last_write_number(partition, request.id.get_hash());
   if (output_commit_.defer_verdict(partition,
                                    {origin.target, write_number, origin.ring_version,
                                     static_cast<std::uint16_t>(partition.id), decision.verdict})) {
