@@ -84,7 +84,7 @@ MUTATIONS = {
     "rollback_timer_restart": Edit(
         "service/migration/copy_sender.cpp", ").is_rolled_back;", ").term == 0;"),
     "carried_acknowledgements": Edit(
-        "service/replication/replicator.h", "key, value.max_ack,", "key, {},"),
+        "service/replication/replicator.h", "value.max_ack,", "{},"),
     "carried_flags": Edit(
         "conntrack/record.h", "kCarriedFlags = 0x3F", "kCarriedFlags = kRestartedTimerFlag"),
     "stale_acknowledgements": Edit(
@@ -96,6 +96,11 @@ MUTATIONS = {
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
         "service/replication/replicator.h", "] = partition.last_write_number;", "] = 0;"),
+    "replica_timer_restart": Edit(
+        "service/replication/lease_fences.cpp", "partition->role == PartitionRole::kOwner", "true"),
+    "late_held_request": Edit(
+        "service/datapath/request_executor.cpp",
+        "target, make_verdict(Action::kTimeout, Reason::kUnavailable)", "target, kRedirectReply"),
     "ring_balance": Edit(
         "ring/load_model.cpp", "kPreferredFraction = 0.018", "kPreferredFraction = 0.3"),
     "unkeyed_order": Edit(

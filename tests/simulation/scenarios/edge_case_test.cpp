@@ -57,6 +57,20 @@ TEST_F(EdgeCaseTest, confirmed_death_ends_the_wait_for_a_lease) {
   EXPECT_EQ(flow_.operations[data].verdict, kAcceptEstablished);
 }
 
+// An interface card with a slower clock would send it again, behind later packets.
+TEST_F(EdgeCaseTest, request_that_was_held_for_max_hold_is_not_redirected) {
+  const auto count_redirects = [&] {
+    return a_.get_card().get_statistics().counters.at("redirected_packet_count");
+  };
+  cut_link(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  ASSERT_EQ(a_.get_card().get_statistics().gauges.at("held_request_count"), 1);
+  const auto redirect_count = count_redirects();
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);
+  environment_.run_for(50ms);
+  EXPECT_EQ(count_redirects(), redirect_count);
+}
+
 TEST_F(EdgeCaseTest, last_reachable_card_answers_but_changes_nothing) {
   open_connection();
   commit_repair(b_, nullptr);

@@ -137,5 +137,29 @@ TEST_F(LongLeaseTest, packet_that_an_isolated_owner_accepted_counts_after_a_merg
   EXPECT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
 }
 
+TEST_F(LongLeaseTest, lease_fence_of_a_replica_restarts_no_timer_after_a_transfer) {
+  const auto has_other_replica = [&](const Flow& flow) {
+    const Assignment& assignment = cluster_.get_state().get_assignment(flow.partition);
+    return assignment.owner.holder == a_.node_id && assignment.replicas[0].holder != b_.node_id;
+  };
+  Flow* other_flow = &flow_;
+  while (!has_other_replica(*other_flow)) {
+    other_flow = &simulation_.clients.add_flow({});
+  }
+  const Process& replica = cluster_.get_process(
+      cluster_.get_state().get_assignment(other_flow->partition).replicas[0].holder);
+  open_connection();
+  environment_.run_for(100ms);
+  simulation_.clients.submit_packet(*other_flow, kSyn, kFirstIngress);  // Takes a lease.
+  simulation_.wait_for_results();
+  commit_repair(a_, replica);
+  environment_.run_for(100ms);
+  for (const StepKind kind : {StepKind::kMarkComplete, StepKind::kTransfer}) {
+    commit_step(kind, replica);
+  }
+  environment_.run_for(cluster_.config.settings.timeouts.tcp_established_ms * 1ms - 70ms);
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
 }  // namespace
 }  // namespace flowring::simulation
