@@ -1,0 +1,56 @@
+# Embedded steering
+
+## Problem
+
+A packet visited five polling loops on three cores: client, interface card, service card, interface card, client. The
+client link also costs two copies of each descriptor, into the client's batch and into the link. A skeleton with the
+generator inside the interface cards carried 1.2 times the packets, and its median latency fell from 8 to 5 µs.
+
+Moving the router is easy. The difficulty is that an application is a poor cluster member: it starts and exits at will, may
+not poll for minutes, and has no supervisor to restart it.
+
+## Membership
+
+| Option | Result |
+|---|---|
+| An ordinary member with a flag | About 20 loops over the members decide quorums, heard fractions, relay groups and the end of commands. Each would need an exception, and so would each new one. Not built. |
+| No member at all | Service cards would need their own expiry of reply state, and the log no recipient list. Not built. |
+| A member in a second list of `MemberTable` | Chosen. Lookups by node id find it, and `get_members()` does not. Only the log's distribution, the rejoin policy, events and the status opt in. |
+
+It is removed without first being declared dead, since it holds no lease and no record. It joins again under the same node
+id, because the transport and the sessions with standalone cards belong to that id. The router survives the membership:
+a new one would number its attempts from 0, and a late deferred reply could then match another packet.
+
+Nobody is given its address. A service card with a relay would otherwise send to a relay on the client's host, which
+may have none.
+
+## A cut link
+
+The first plan had no client link at all. The simulator's single faults include one cut link, after which no packet may time
+out. With only the embedded route, the controller would have to suspect the service card, so one client's bad route would
+cause repairs for everyone.
+
+So the embedded card is one more session of `ClientCore`, and the standalone cards stay as its substitutes. The session
+fences needed no change. The fallback also covers a start without a controller, and the time after a removal.
+
+A failover needs the descriptors, and keeping them would be the copy that this design removes. But a flow id with its
+remainder is invertible, so the router restores them from its requests when the client abandons it.
+
+The client could also decide by itself, after half of `max_hold`. Then a slow commit, or a dead card without a controller,
+would move every embedded client's load to a few standalone cards. Only the controller knows that the service card is up.
+
+## Time
+
+`submit()` reads no clock, and the application may sleep before or after it. The router therefore runs on a clock that
+omits idle time and all but a suspicion timeout of each gap. Deadlines and fences use the real one.
+
+That is not enough for an application that keeps polling at intervals over `max_hold`. A link's first clock reading is
+an interval old when it is read, so every deadline has passed, and a key remainder also comes too late. After a gap of half
+of `max_hold` new packets use a standalone card, and after a second such gap the pending ones do.
+
+## What the tests found
+
+- With one standalone card left and silent, the client waited for it although it could steer again, and the packet timed out. A
+  scripted schedule found it; 20,000 random seeds did not.
+- In 3 of those seeds the client never connected to the standalone cards again after they had all been replaced unobserved. Its
+  sessions were idle, so nothing became overdue. It now takes the card list from its own log.
