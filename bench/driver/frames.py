@@ -8,8 +8,9 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from .benchmark import Load, Options, Result, get_overrides
 from .firewalls import Attachment, join_cpus, run_dpdk_bridge, run_nftables, run_ovs, run_testpmd
@@ -20,15 +21,22 @@ from .measurement import Measurement
 LAYOUT = Layout(3, 1, 1_000_000, 12_000_000)
 # Generator workers, with a queue each, for one forwarding core.
 WORKER_COUNT = 3
-# The whole system has as many bridge threads as its cards can serve.
-SYSTEM_INTERFACE_CARD_COUNT = 2
-SYSTEM_THREAD_COUNT = 8
-SYSTEM_WORKER_COUNT = 16
+# The whole system and its generator fill 32 cores.
+SYSTEM_THREAD_COUNT = 9
+SYSTEM_WORKER_COUNT = 18
 # A network namespace cannot raise the kernel's limit of 262,144 records.
 MAX_KERNEL_CONNECTION_COUNT = 150_000
 LATENCY_LOAD = Load(rate=100e3, duration_s=2, warm_up_s=0.5, connection_count=10_000)
 FAULT_LOAD_FRACTION = 0.7
 FAULT_INTERVAL_S = 2
+
+
+@dataclass(frozen=True)
+class BridgeSetup:
+    thread_count: int = 1
+    worker_count: int = WORKER_COUNT
+    is_standalone: bool = False
+    is_zero_copy: bool = False
 
 
 def split_cpus(*counts: int) -> list[list[int]]:
@@ -51,12 +59,16 @@ def make_generator_command(build_directory: Path, attachment: Attachment) -> lis
             *([] if attachment.has_policy else ["--no-policy"])]
 
 
+def list_cards(cluster: LocalCluster, list_name: str) -> list[dict[str, Any]]:
+    return list(json.loads(cluster.run_command("status", "--json"))[list_name])
+
+
 def disturb_cluster(cluster: LocalCluster, wait_for_recovery: Callable[[], object]) -> None:
     """Adds a service card, kills another, and then kills the busiest interface card."""
     cluster.run_command("card", "add")
     for list_name in ("service_cards", "interface_cards"):
         wait_for_recovery()
-        cards = json.loads(cluster.run_command("status", "--json"))[list_name]
+        cards = list_cards(cluster, list_name)
         os.kill(max(cards, key=lambda card: int(card["packet_count"]))["pid"], signal.SIGKILL)
     wait_for_recovery()
 
@@ -84,42 +96,39 @@ class FrameBenchmark:
         self.measurements[name] = Measurement({**json.loads(report), "name": name})
 
     @contextmanager
-    def start_flowring(
-        self, name: str, layout: Layout, thread_count: int = 1, worker_count: int = WORKER_COUNT,
-        is_zero_copy: bool = False,
-    ) -> Iterator[tuple[LocalCluster, Attachment, list[int]]]:
+    def start_flowring(self, name: str, layout: Layout,
+                       setup: BridgeSetup) -> Iterator[tuple[LocalCluster, Attachment, list[int]]]:
         """Also yields the generator's CPUs."""
+        interface_core_count = layout.interface_card_count if setup.is_standalone else 0
         service_cpus, interface_cpus, bridge_cpus, cpus = split_cpus(
-            layout.service_card_count, layout.interface_card_count, thread_count, worker_count)
-        self.core_counts[name] = layout.card_count + thread_count
+            layout.service_card_count, interface_core_count, setup.thread_count, setup.worker_count)
+        self.core_counts[name] = len(service_cpus + interface_cpus + bridge_cpus)
         with start_cluster(self.options.build_directory / "flowring", layout, [
             f"--service-cpus={join_cpus(service_cpus)}",
-            f"--interface-cpus={join_cpus(interface_cpus)}",
+            f"--interface-cpus={join_cpus(interface_cpus or get_available_cpus()[:1])}",
             f"--client-cpus={join_cpus(bridge_cpus + cpus)}",
             *shlex.split(self.options.up_arguments),
-        ]) as cluster, run_dpdk_bridge(cluster, len(cpus), f"--threads={thread_count}",
-                                       f"--cpus={join_cpus(bridge_cpus)}",
-                                       is_zero_copy=is_zero_copy) as attachment:
+        ]) as cluster, run_dpdk_bridge(
+            cluster, len(cpus), f"--threads={len(bridge_cpus)}", f"--cpus={join_cpus(bridge_cpus)}",
+            *(["--standalone-steering"] if setup.is_standalone else []),
+            is_zero_copy=setup.is_zero_copy,
+        ) as attachment:
             yield cluster, attachment, cpus
+            count = sum(card["packet_count"] for card in list_cards(cluster, "interface_cards"))
+            total_count = self.measurements[name].report["sent_packet_count"]
+            if not setup.is_standalone and count > total_count / 100:
+                raise BenchmarkError(f"the interface cards have no core, but took {count} packets")
 
-    def measure_flowring(self, name: str, load: Load, is_zero_copy: bool = False) -> None:
-        with self.start_flowring(name, self.layout, is_zero_copy=is_zero_copy) as (
-                _, attachment, cpus):
+    def measure_flowring(self, name: str, load: Load, setup: BridgeSetup = BridgeSetup()) -> None:
+        with self.start_flowring(name, self.layout, setup) as (_, attachment, cpus):
             self.send_frames(name, attachment, cpus, load)
 
-    def measure_system(self, name: str) -> None:
-        layout = replace(self.layout, interface_card_count=(
-            self.options.interface_card_count or SYSTEM_INTERFACE_CARD_COUNT))
-        with self.start_flowring(name, layout, SYSTEM_THREAD_COUNT, SYSTEM_WORKER_COUNT) as (
-                _, attachment, cpus):
-            self.send_frames(name, attachment, cpus, self.load)
-
-    def measure_faults(self, name: str) -> None:
+    def measure_faults(self, name: str, setup: BridgeSetup) -> None:
         peak_rate = self.options.peak_rate or self.measurements["bridge"].packet_rate
         load = replace(self.load, rate=FAULT_LOAD_FRACTION * peak_rate,
                        duration_s=5 * FAULT_INTERVAL_S)
         layout = replace(self.layout, interface_card_count=max(2, self.layout.interface_card_count))
-        with self.start_flowring(name, layout) as (cluster, attachment, cpus):
+        with self.start_flowring(name, layout, setup) as (cluster, attachment, cpus):
 
             def disturb_during_load() -> None:
                 deadline = time.monotonic() + load.duration_s
@@ -186,10 +195,14 @@ def measure_frames(options: Options) -> Result:
         run_if_selected("testpmd" + suffix, benchmark.measure_testpmd, run_load)
         run_if_selected("ovs" + suffix, benchmark.measure_ovs, run_load)
         run_if_selected("nftables" + suffix, benchmark.measure_nftables, run_load)
-    run_if_selected("bridge-zero-copy", benchmark.measure_flowring, load, True)
+    standalone = BridgeSetup(is_standalone=True)
+    for name, setup in (("bridge-standalone", standalone),
+                        ("bridge-zero-copy", BridgeSetup(is_zero_copy=True)),
+                        ("system", BridgeSetup(SYSTEM_THREAD_COUNT, SYSTEM_WORKER_COUNT))):
+        run_if_selected(name, benchmark.measure_flowring, load, setup)
     run_if_selected("testpmd-zero-copy", benchmark.measure_testpmd, load, True)
-    run_if_selected("system", benchmark.measure_system)
-    run_if_selected("faults", benchmark.measure_faults)
+    run_if_selected("faults", benchmark.measure_faults, BridgeSetup())
+    run_if_selected("faults-standalone", benchmark.measure_faults, standalone)
     figure = measurements["bridge"].packet_rate
     if "testpmd" in measurements:
         print(f"a bridge core: {figure / measurements['testpmd'].packet_rate:.0%} of testpmd")

@@ -85,6 +85,11 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
           ->default_str("64M, or 1G with --dpdk");
   add_dpdk_options(*command, *arguments);
+  // It makes each thread faster, but the system needs more cores (journal/bridge-speed.md).
+  const CLI::Option* standalone_steering =
+      command->add_flag("--standalone-steering")
+          ->description("Send packets through the cluster's interface cards, as without --dpdk")
+          ->needs("--dpdk");
   command->add_option("--name", arguments->name,
                       "Its unique name in `status` [HOST:DEVICE:DEVICE]");
   command->add_flag("--propagate-link-state", arguments->propagates_link_state,
@@ -99,7 +104,11 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
       ->allow_extra_args(false);
   command->add_flag("--filter-neighbor-discovery", classifier.filters_neighbor_discovery,
                     "Let the policy decide IPv6 neighbor and multicast listener discovery");
-  command->callback([arguments, buffer_size, &options] {
+  command->callback([arguments, buffer_size, standalone_steering, &options] {
+    // A thread that sleeps on a packet socket would be late with an interface card's duties.
+    if (arguments->uses_dpdk && standalone_steering->empty()) {
+      arguments->steering = Steering::kEmbedded;
+    }
     if (arguments->uses_dpdk && buffer_size->empty()) {
       arguments->buffer_bytes = kDefaultDpdkBufferBytes;
     }

@@ -26,12 +26,20 @@ def start_frames(cluster, request):
         return generator
 
     local_cluster = LocalCluster(EXECUTABLE, cluster.directory)
-    with run_dpdk_bridge(local_cluster, 2, "--threads=2", "--buffer-size=100M") as attachment:
+    options = ("--threads=2", "--buffer-size=100M", *getattr(request, "param", "").split())
+    with run_dpdk_bridge(local_cluster, 2, *options) as attachment:
         yield start
 
 
-def test_no_frame_is_lost_or_reordered_while_cards_join_and_fail(cluster, start_frames):
+@pytest.mark.parametrize(
+    "start_frames, embedded_count", [("", 2), ("--standalone-steering", 0)],
+    indirect=["start_frames"],
+)
+def test_no_frame_is_lost_or_reordered_while_cards_join_and_fail(
+    cluster, start_frames, embedded_count
+):
     generator = start_frames(COMMAND_TIMEOUT_S)
+    wait_until(lambda: len(cluster.get_status()["embedded_cards"]) == embedded_count)
     disturb_cluster(LocalCluster(EXECUTABLE, cluster.directory), cluster.wait_until_balanced)
     generator.send_signal(signal.SIGINT)
     report = finish_traffic(generator)

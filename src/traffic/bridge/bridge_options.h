@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "flowring/client.h"
 #include "traffic/bridge/frame_classifier.h"
 
 namespace flowring::bridge {
@@ -34,6 +35,7 @@ struct BridgeOptions {
   /// The limit, for each thread, on frames that await a verdict.
   std::size_t buffer_bytes = 64'000'000;
   bool propagates_link_state = false;
+  Steering steering = Steering::kStandalone;
   bool uses_dpdk = false;
   DpdkOptions dpdk;
   ClassifierOptions classifier;

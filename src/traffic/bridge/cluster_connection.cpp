@@ -16,12 +16,14 @@ constexpr std::chrono::seconds kReconnectTimeout(1);
 }  // namespace
 
 ClusterConnection::ClusterConnection(std::filesystem::path directory, const ClientOptions& options,
+                                     Steering steering,
                                      std::function<void(Client&)> configure_client)
     : directory_(std::move(directory)),
       options_(options),
+      steering_(steering),
       configure_client_(std::move(configure_client)),
       credentials_(load_credentials()),
-      client_(directory_, options) {
+      client_(directory_, options, steering) {
   configure_client_(client_);
   options_.connect_timeout = kReconnectTimeout;
 }
@@ -63,7 +65,7 @@ bool ClusterConnection::run_check(TimePoint now) {
 void ClusterConnection::replace_client() {
   try {
     Credentials credentials = load_credentials();
-    Client client(directory_, options_);
+    Client client(directory_, options_, steering_);
     configure_client_(client);
     client_ = std::move(client);
     credentials_ = std::move(credentials);

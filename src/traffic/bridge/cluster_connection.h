@@ -20,7 +20,7 @@ class ClusterConnection {
 
   /// `configure_client` prepares each new Client. Throws as it and the constructor of Client do.
   ClusterConnection(std::filesystem::path directory, const ClientOptions& options,
-                    std::function<void(Client&)> configure_client);
+                    Steering steering, std::function<void(Client&)> configure_client);
 
   Client& get_client() { return client_; }
 
@@ -51,6 +51,7 @@ class ClusterConnection {
 
   std::filesystem::path directory_;
   ClientOptions options_;
+  Steering steering_;
   std::function<void(Client&)> configure_client_;
   Credentials credentials_;
   Client client_;

@@ -40,7 +40,7 @@ Forwarder::Forwarder(const BridgeOptions& options, std::array<std::string, 2> de
       ingress_index_(ingress_index),
       queues_(queues.size()),
       connection_(options.directory, {.has_dedicated_core = !options.cpus.empty()},
-                  std::bind_front(&Forwarder::configure_client, this)),
+                  options.steering, std::bind_front(&Forwarder::configure_client, this)),
       pending_frames_(options.buffer_bytes),
       // A cycle can take more results than frames, so a backlog shrinks under any load.
       results_(4 * kBurstSize * queues.size()) {
