@@ -8,11 +8,10 @@ different interface cards, and reach 5 M packets/s in bounded memory.
 ## Design
 
 - **Order.** Connections hash to 65,536 FIFO queues, so there is no connection map to grow or expire.
-  A queue releases a whole run of packets in one direction at once. A capture of a single connection
-  is therefore limited to one change of direction per round trip.
-- **Fragments.** Compressed time breaks the cluster's assumptions: a later fragment can overtake its
-  queued first fragment by more than 500 ms, or meet the record of an earlier datagram with the same
-  identifier. Replay therefore queues later fragments behind their first.
+  A queue releases a whole run of packets in one direction at once.
+- **Fragments.** In compressed time, a later fragment can overtake its queued first fragment by more
+  than 500 ms. Replay first had its own matcher for that, which hid a fault of every other client
+  (`fragments.md`). It now releases a fragment only after all earlier packets, and matches nothing.
 - **Output.** An orphan fragment delays every later line by 500 ms, which is 2.5 M packets at the
   target. Results wait in their own ring of 4 bytes each, so that packet slots are reused meanwhile.
 - **Reader.** libpcap rejects pcapng files whose interfaces differ in link type, so the decoder is ours.
@@ -43,3 +42,39 @@ At a load average of 36 to 47, with the same capture and cards, one run each:
 | Prefetch free, ready and successor slots: no gain, not kept (sampled at 300 Hz) | 6.1 | 8.3 s |
 
 At a load average of 65, beside a build, a version close to the first row's reached 1.7 M packets/s.
+
+## Busy two-way connections
+
+Each change of direction cost a round trip, so five connections with half of the packets limited the
+capture to 2.2 M packets/s. Sending both directions through one interface card would keep their order,
+but the command promises different cards; it was not built.
+
+Data packets commute once three runs of them have been decided in order: for UDP, the first may be
+denied, the second creates the record and the third replies. The last one must also stay last, because
+an RST is judged by the packet before it. The comparison with a sequential tracker detects the loss of
+either rule. It missed the first until its flows began behind an ICMP error.
+
+20 M packets, 4 + 2 cards on an idle machine with 32 vCPUs, alternating runs, M packets/s:
+
+| Version | `--hot-connections 5` | Even |
+|---|---|---|
+| 1f1bd9e | 2.20, 2.25, 2.20 | 7.03, 7.03, 6.95 |
+| Data packets commute | 5.61, 5.74, 6.10 | 6.26, 6.66, 6.30 |
+| 1f1bd9e, second machine | 2.20, 2.26, 2.23 | 7.28, 6.51, 6.69 |
+| Also parsing directly into the slot; the cards use flow ids | 5.94, 5.45, 6.24 | 6.08, 6.37, 6.54 |
+
+The even capture is 5 to 10% slower than before. By callgrind, releasing a packet takes 79 instructions
+where it took 34; moving the comparison of tuples out of line gave 73 and was not kept. Parsing into
+the slot shows no clear gain in these runs.
+
+## Port scans
+
+A window of 4,096 packets is a standing queue, so after 200 ms the cards refused a scan's source as a
+flood: 95 and 98% of 3 M SYNs in two runs on a loaded machine.
+
+| Option | Result |
+|---|---|
+| Shrink the window after a refusal | Not built: only 64 packets are safe, which is 64,000 a second at a round trip of 1 ms, and every probe for more costs 5 s of refusals. |
+| Pause for 60 ms after each 100 ms of mostly new connections, and retry what is still refused | All 3 M accepted in 2.4 s, at a load average of 34. |
+
+A SYN and a packet with two steps are each a run of their own, so that a retry changes no later verdict.
