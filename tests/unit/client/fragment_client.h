@@ -24,6 +24,9 @@ class FragmentClient final : private FragmentTracker::Listener {
       PendingRequest request = requests_.front();
       requests_.pop_front();
       const auto decide_step = [&](auto& steps) -> std::optional<Verdict> {
+        if (steps.get_descriptor().kind == refused_kind) {
+          return make_verdict(Action::kRefused, Reason::kTableFull);
+        }
         const Decision decision = cluster_.apply_descriptor(steps.get_descriptor());
         const bool is_waiting = decision.change == RecordChange::kAwaitFragment &&
                                 now - request.time < kFragmentTimeout;
@@ -41,6 +44,7 @@ class FragmentClient final : private FragmentTracker::Listener {
   FragmentTracker tracker{*this};
   std::map<std::uint64_t, Verdict> results;
   std::size_t request_count = 0;
+  std::optional<PacketKind> refused_kind;
 
  private:
   struct PendingRequest {

@@ -219,6 +219,14 @@ TYPED_TEST(FragmentTrackerTest, other_identifiers_directions_and_offsets_find_no
   this->expect_datagram_verdicts();
 }
 
+TYPED_TEST(FragmentTrackerTest, accepted_fragment_times_out_if_its_record_is_refused) {
+  this->clients_[0].refused_kind = PacketKind::kFragmentVerdict;
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kFirst, kDenied);
+  EXPECT_THAT(this->take_verdicts(),
+              ElementsAre(make_verdict(Action::kTimeout, Reason::kTableFull), kDenied));
+}
+
 TYPED_TEST(FragmentTrackerTest, incomplete_datagrams_take_bounded_memory) {
   for (std::size_t count = 0; count < FragmentTracker::kMaxRememberedCount + 1000; ++count) {
     this->fields_ = {.source_host = static_cast<std::uint8_t>(count >> 16U),
