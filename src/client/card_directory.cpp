@@ -131,6 +131,14 @@ void CardDirectory::handle_view(CardSession& session, const SessionHeader& heade
   update_routes();
 }
 
+void CardDirectory::update_view(const ClusterView& view, RingVersion ring_version, TimePoint now) {
+  if (ring_version > view_version_) {
+    view_version_ = ring_version;
+    replace_view(view, now);
+    update_routes();
+  }
+}
+
 void CardDirectory::replace_view(const ClusterView& view, TimePoint now) {
   view_ = view;
   remove_distant_cards(view_.cards, preferred_host_);

@@ -60,6 +60,8 @@ class CardDirectory {
 
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
                    TimePoint now);
+  /// Takes the view of an embedded card. An idle session would not notice that its card is gone.
+  void update_view(const ClusterView& view, RingVersion ring_version, TimePoint now);
   void handle_peer_event(const PeerEvent& event, TimePoint now);
 
   /// Fences the sessions with `interface_card` up to `session_id` (rule 15).

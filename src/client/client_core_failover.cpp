@@ -27,6 +27,10 @@ bool has_ordered_packet(const PacketBatch& batch) {
 }  // namespace
 
 void ClientCore::select_steering(TimePoint now) {
+  if (const std::optional<ClusterView> view = embedded_card_->take_changed_view()) {
+    directory_.update_view(*view, embedded_card_->get_ring_version(), now);
+    directory_.open_sessions(now);
+  }
   using Status = EmbeddedCard::Status;
   const Status status = embedded_card_->get_status();
   is_steering_ = status == Status::kAvailable ||

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "steering/cluster_view.h"
+
 namespace flowring {
 namespace {
 
@@ -38,6 +40,13 @@ EmbeddedCard::Status EmbeddedCard::get_status() const {
 bool EmbeddedCard::has_lost_membership() const {
   return agent_->is_removed() || has_missed_removal_ ||
          cluster_id_ != directory_.get_view().cluster_id;
+}
+
+std::optional<ClusterView> EmbeddedCard::take_changed_view() {
+  if (!std::exchange(has_view_change_, false) || has_lost_membership()) [[likely]] {
+    return std::nullopt;
+  }
+  return make_cluster_view(*agent_);
 }
 
 bool EmbeddedCard::is_controller_address(const NodeAddress& address) const {
@@ -123,6 +132,7 @@ void EmbeddedCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
 
 void EmbeddedCard::handle_state_change(const StateChange& change, TimePoint /*now*/) {
   driver_.handle_state_change(change);
+  has_view_change_ |= change.has_member_change || change.has_settings_change;
   if (const Member* self = agent_->get_state().find_member(get_node_id())) {
     has_missed_removal_ |= joined_version_ != 0 && joined_version_ != self->joined_version;
     joined_version_ = self->joined_version;
@@ -155,7 +165,7 @@ void EmbeddedCard::join_again() {
                  static_cast<MemberAgent::Listener&>(*this));
   cluster_id_ = directory_.get_view().cluster_id;
   joined_version_ = 0;
-  has_missed_removal_ = false;
+  has_missed_removal_ = has_view_change_ = false;
   device_path_ids_ = {};
 }
 

@@ -39,6 +39,9 @@ class EmbeddedCard final : public IngressSession,
 
   NodeId get_node_id() const { return agent_->get_config().node_id; }
   Status get_status() const;
+  RingVersion get_ring_version() const { return agent_->get_state().get_version(); }
+  /// Returns the view if a member or a setting has changed since the previous call.
+  std::optional<ClusterView> take_changed_view();
   bool has_batches() const { return batch_count_ != 0; }
   bool is_controller_address(const NodeAddress& address) const;
 
@@ -114,6 +117,7 @@ class EmbeddedCard final : public IngressSession,
   /// A snapshot has skipped this card's removal and its next admission.
   bool has_missed_removal_ = false;
   bool is_suspected_ = false;
+  bool has_view_change_ = false;
   /// By path index.
   std::array<std::optional<DevicePathId>, kMaxDevicePathId + 1> device_path_ids_;
 

@@ -108,6 +108,23 @@ TEST_F(EmbeddedCardTest, card_that_cannot_reach_the_controller_learns_of_its_rem
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
+TEST_F(EmbeddedCardTest, idle_sessions_follow_unobserved_restarts_of_all_standalone_cards) {
+  resume_controller();
+  for (MemberProcess* card : cluster_.list_live_members(MemberRole::kInterfaceCard)) {
+    card->crash_process(false);
+    cluster_.start_member(card->get_config().card_id);
+  }
+  simulation_.wait_until_recovered();
+  environment_.run_for(5ms);
+  client_.pause_process();
+  environment_.run_for(settings_.max_hold);
+  client_.resume_process();
+  environment_.run_for(1ms);
+  EXPECT_FALSE(is_steering());
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  EXPECT_FALSE(flow_.operations.back().is_resent);
+}
+
 TEST_F(EmbeddedCardTest, packet_survives_a_pause_of_its_client_without_a_second_attempt) {
   client_.pause_process(/*is_inside_cycle=*/true);
   const std::uint32_t operation = submit_packet(kSyn);
