@@ -10,12 +10,18 @@ BridgeReporter::BridgeReporter(const std::filesystem::path& directory)
     : directory_(directory), thread_(std::bind_front(&BridgeReporter::send_reports, this)) {}
 
 void BridgeReporter::publish_report(const bridge::BridgeReport& report) {
-  const std::lock_guard lock(mutex_);
-  if (!report_ || report_->state != report.state) {
+  std::unique_lock lock(mutex_);
+  const bool is_first = !report_;
+  if (is_first || report_->state != report.state) {
     has_new_state_ = true;
     state_changed_.notify_one();
   }
   report_ = report;
+  if (is_first) {
+    // The status then lists the bridge by the time it announces itself.
+    state_changed_.wait_for(lock, BridgeRegistry::kReportInterval,
+                            [&] { return has_sent_report_; });
+  }
 }
 
 void BridgeReporter::send_reports(const std::stop_token& stop_token) {
@@ -35,6 +41,9 @@ void BridgeReporter::send_reports(const std::stop_token& stop_token) {
         fmt::print(stderr, "warning: cannot report to the controllers: {}\n", error.what());
       }
     }
+    lock.lock();
+    has_sent_report_ = true;
+    state_changed_.notify_one();
   }
 }
 

@@ -16,6 +16,7 @@ class BridgeReporter {
  public:
   explicit BridgeReporter(const std::filesystem::path& directory);
 
+  /// The first call waits up to a second for the report to be sent.
   void publish_report(const bridge::BridgeReport& report);
   /// Stops reporting, and removes the bridge from `status`. Otherwise it would be shown as missing.
   void withdraw_report();
@@ -28,6 +29,7 @@ class BridgeReporter {
   std::condition_variable_any state_changed_;
   std::optional<bridge::BridgeReport> report_;
   bool has_new_state_ = false;
+  bool has_sent_report_ = false;  ///< Successfully or not.
   std::jthread thread_;
 };
 

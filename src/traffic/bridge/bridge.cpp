@@ -54,21 +54,25 @@ BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& i
   LinkMonitor links({&backend->get_link(0), &backend->get_link(1)}, options.propagates_link_state);
   ForwarderPool pool(options, *backend);
   pool.start_threads();
-  links.update_links(true, Clock::now());
+  // Returns the reason why the bridge does not forward, if any.
+  const auto update_state = [&] {
+    const std::string outage_reason = pool.get_outage_reason();
+    links.update_links(outage_reason.empty(), Clock::now());
+    BridgeReport report = pool.add_statistics(description);
+    set_state(links, outage_reason, report);
+    publish_report(report);
+    return report.failure_reason;
+  };
+  update_state();
   fmt::print(stderr, "bridging {} and {}\n", description.devices[0].name,
              description.devices[1].name);
 
   std::string logged_reason;
   while (!is_stopped && !pool.has_failed()) {
-    const std::string outage_reason = pool.get_outage_reason();
-    links.update_links(outage_reason.empty(), Clock::now());
-    BridgeReport report = pool.add_statistics(description);
-    set_state(links, outage_reason, report);
-    if (std::exchange(logged_reason, report.failure_reason) != report.failure_reason) {
+    if (const std::string reason = update_state(); std::exchange(logged_reason, reason) != reason) {
       fmt::print(stderr, "{}{}\n",
                  logged_reason.empty() ? "forwarding" : "warning: not forwarding: ", logged_reason);
     }
-    publish_report(report);
     std::this_thread::sleep_for(kSupervisionInterval);
   }
   pool.stop_threads();
