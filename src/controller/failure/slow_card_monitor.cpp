@@ -14,10 +14,11 @@ using namespace std::chrono_literals;
 
 /// A backlogged card is slow below this fraction of a healthy card's rate.
 constexpr double kMinRateFraction = 2.0 / 3;
-/// The limits of the interval over which that is measured, as multiples of `slow_delay`.
-constexpr int kMinMeasurementFactor = 2;
+// These intervals are multiples of `slow_delay`.
+/// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
+constexpr int kMinLostTimeFactor = 3;
 constexpr int kMaxMeasurementFactor = 10;
-/// Likewise for the shortest response time. A regulated queue gets short within it, unlike a path.
+/// Of the shortest response time. A regulated queue gets short within it, unlike a path.
 constexpr int kResponseIntervalFactor = 6;
 constexpr double kPeakHalfLifeSeconds = 5;
 constexpr Duration kRecurrenceInterval = 1s;
@@ -83,7 +84,7 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   }
   record.reporter = reporter;
   record.backlog_start_time = start_time;
-  if (now - start_time >= kMinMeasurementFactor * state_.get_settings().slow_delay) {
+  if (now - start_time >= 2 * state_.get_settings().slow_delay) {
     record.last_long_report_time = now;
   }
 }
@@ -210,21 +211,6 @@ Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
                       : Duration{});
 }
 
-/// The card had packets waiting throughout, so this is the most that it can decide.
-std::optional<double> SlowCardMonitor::measure_backlogged_rate(const Member& card) const {
-  const CardRecord& record = records_.at(card.node_id);
-  const auto first =
-      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
-  if (first == record.replies.end()) {
-    return std::nullopt;
-  }
-  const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
-  if (seconds < kMinMeasurementFactor * to_seconds(state_.get_settings().slow_delay)) {
-    return std::nullopt;
-  }
-  return (record.replies.back().packet_count - first->packet_count) / card.weight / seconds;
-}
-
 /// Returns a rate that cards have recently reached, and for which the others still have the time.
 /// Without the first condition a saturated network would make a card look slow, and without the
 /// second a change to costlier packets would.
@@ -247,15 +233,23 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
     return fmt::format("its round trip is {} ms longer than that of other cards",
                        compute_excess_response_time(node) / 1ms);
   }
-  const Member& card = *state_.find_member(node);
-  if (const std::optional<double> rate = measure_backlogged_rate(card)) {
-    const double healthy_rate = estimate_healthy_rate(card, now);
-    if (*rate < kMinRateFraction * healthy_rate) {
-      return fmt::format("it decides {:.0f}% of the packets that a healthy card does",
-                         100 * *rate / healthy_rate);
-    }
+  // The card had packets waiting between these replies, so it decided as many as it could.
+  const CardRecord& record = records_.at(node);
+  const auto first =
+      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  if (record.replies.end() - first < 2) {
+    return {};
   }
-  return {};
+  const Member& card = *state_.find_member(node);
+  const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
+  const double count = (record.replies.back().packet_count - first->packet_count) / card.weight;
+  const double healthy_rate = estimate_healthy_rate(card, now);
+  const double min_lost_seconds = kMinLostTimeFactor * to_seconds(state_.get_settings().slow_delay);
+  if (count >= healthy_rate * std::min(kMinRateFraction * seconds, seconds - min_lost_seconds)) {
+    return {};
+  }
+  return fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does",
+                     1000 * seconds, 100 * count / (healthy_rate * seconds));
 }
 
 }  // namespace flowring

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,7 +61,7 @@ class SlowCardMonitor {
     /// Of the reports that were at most a second apart.
     TimePoint first_report_time = TimePoint::min();
     TimePoint last_report_time = TimePoint::min();
-    /// Of a backlog that had lasted long enough for a measurement.
+    /// Of a backlog that had lasted twice `slow_delay`.
     TimePoint last_long_report_time = TimePoint::min();
     /// The interface card with the longest uninterrupted backlog, and the start of that.
     NodeId reporter = kNoNode;
@@ -86,7 +85,6 @@ class SlowCardMonitor {
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
   Duration compute_excess_response_time(NodeId node) const;
-  std::optional<double> measure_backlogged_rate(const Member& card) const;
   double estimate_healthy_rate(const Member& card, TimePoint now) const;
 
   NodeId self_;
