@@ -127,6 +127,7 @@ void ControllerSession::report_backlogs(std::span<const Backlog> backlogs) {
   for (const Backlog& backlog : backlogs) {
     proto::Backlog& item = *message.mutable_failure_report()->add_backlogs();
     item.set_node(backlog.node);
+    item.set_is_severe(backlog.is_severe);
     item.set_duration_ms(backlog.duration / std::chrono::milliseconds(1));
   }
   send_to_controllers(message);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace flowring {
 /// Derives an interface card's Backlog reports from samples of its packets' waits. Not thread-safe.
 class SlowLinkMonitor {
  public:
+  /// Returns the service cards for which a packet has waited longer than the argument.
+  using DelayedCardLookup = std::function<std::vector<NodeId>(Duration)>;
+
   explicit SlowLinkMonitor(NodeId self) : self_(self) {}
 
   /// Records a batch that has waited `queueing_delay` in its client.
@@ -20,10 +24,9 @@ class SlowLinkMonitor {
 
   TimePoint get_next_sample_time() const { return next_sample_time_; }
 
-  /// `delayed_nodes` are those of `service_card_count` cards for which a packet has waited
-  /// `slow_delay`. If they are the majority, or if the clients' packets have waited that long on
-  /// average, returns only the backlog of this card.
-  std::vector<Backlog> take_sample(std::vector<NodeId> delayed_nodes,
+  /// Returns the cards for which a packet has waited `slow_delay`. Returns only this card if those
+  /// are most of `service_card_count`, or if its clients' packets have waited that long on average.
+  std::vector<Backlog> take_sample(const DelayedCardLookup& list_delayed_cards,
                                    std::size_t service_card_count, Duration slow_delay,
                                    TimePoint now);
 
@@ -31,6 +34,7 @@ class SlowLinkMonitor {
   NodeId self_;
   std::int64_t client_packet_count_ = 0;
   Duration client_delay_sum_{};
+  TimePoint client_wait_end_time_ = TimePoint::min();
   TimePoint next_sample_time_ = TimePoint::min();
   /// Of the backlogs in the last sample.
   std::map<NodeId, TimePoint> start_times_;

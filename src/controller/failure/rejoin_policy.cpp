@@ -29,13 +29,15 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     if (member.role == MemberRole::kServiceCard && !is_suspected_for_slowness(member)) {
       refuted_suspicion_version_ = std::max(refuted_suspicion_version_, history.transition_version);
     }
+    if (slow_card_monitor_.answers_late(member.node_id)) {
+      histories_[member.node_id].symptom_time = now;
+    }
     // A back-off is not worth refusing every new connection.
     const bool is_needed = lacks_replica && member.role == MemberRole::kServiceCard;
     // A card that is still applying the entries that it missed would grant its leases late.
     const bool is_current =
         peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
-    if (is_needed || (is_current && has_backoff_elapsed(history, now) &&
-                      !slow_card_monitor_.answers_late(member.node_id))) {
+    if (is_needed || (is_current && has_backoff_elapsed(history, now))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.failure_reason.clear();
@@ -65,8 +67,7 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
 
 bool RejoinPolicy::has_backoff_elapsed(const History& history, TimePoint now) const {
   const Duration delay = state_.get_settings().rejoin_delay;
-  return history.overdue_report_time < now - delay &&
-         now - history.transition_time >= history.backoff;
+  return history.symptom_time < now - delay && now - history.transition_time >= history.backoff;
 }
 
 }  // namespace flowring

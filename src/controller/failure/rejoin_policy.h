@@ -18,7 +18,7 @@ class RejoinPolicy {
       : state_(state), peers_(peers), slow_card_monitor_(slow_card_monitor) {}
 
   void record_overdue_report(NodeId reporter, TimePoint now) {
-    histories_[reporter].overdue_report_time = now;
+    histories_[reporter].symptom_time = now;
   }
 
   /// Adds the rejoins that are due. Until the log has them, each call adds them again.
@@ -30,7 +30,8 @@ class RejoinPolicy {
 
  private:
   struct History {
-    TimePoint overdue_report_time = TimePoint::min();
+    /// When it last reported a peer, or answered probes late.
+    TimePoint symptom_time = TimePoint::min();
     bool is_suspected = false;
     /// The last change of `is_suspected`.
     TimePoint transition_time = TimePoint::min();

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 /// A backlogged card is slow below this fraction of a healthy card's rate.
 constexpr double kMinRateFraction = 2.0 / 3;
+/// The same, of their present rate, if the backlog is severe and packets will soon fail.
+constexpr double kMinSevereRateFraction = 0.9;
 // These intervals are multiples of `slow_delay`.
 /// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
 constexpr int kMinLostTimeFactor = 3;
@@ -22,13 +24,6 @@ constexpr int kMaxMeasurementFactor = 10;
 constexpr int kResponseIntervalFactor = 6;
 constexpr double kPeakHalfLifeSeconds = 5;
 constexpr Duration kRecurrenceInterval = 1s;
-
-/// Returns 0 for no values.
-double find_median(std::vector<double> values) {
-  const auto middle = values.begin() + std::ssize(values) / 2;
-  std::nth_element(values.begin(), middle, values.end());
-  return values.empty() ? 0 : *middle;
-}
 
 }  // namespace
 
@@ -64,8 +59,9 @@ void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sam
   }
   const LoadSample previous = std::exchange(record.heartbeat, sample);
   const double packet_count = (sample.packet_count - previous.packet_count) / card.weight;
-  record.peak_rate = std::max(packet_count / seconds,
-                              record.peak_rate * std::exp2(-seconds / kPeakHalfLifeSeconds));
+  record.rate = packet_count / seconds;
+  record.peak_rate =
+      std::max(record.rate, record.peak_rate * std::exp2(-seconds / kPeakHalfLifeSeconds));
   const double busy_seconds = sample.busy_seconds - previous.busy_seconds;
   record.busy_rate = packet_count > 0 && busy_seconds > 0 ? packet_count / busy_seconds
                                                           : std::numeric_limits<double>::infinity();
@@ -74,6 +70,9 @@ void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sam
 void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now) {
   CardRecord& record = records_[backlog.node()];
   const TimePoint start_time = now - backlog.duration_ms() * 1ms;
+  if (backlog.is_severe()) {
+    record.severe_report_time = now;
+  }
   if (reporter != record.reporter && start_time >= record.backlog_start_time &&
       is_backlogged(backlog.node(), now)) {
     return;
@@ -126,9 +125,8 @@ bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
 }
 
 bool SlowCardMonitor::has_recent_backlog(NodeId node, TimePoint now) const {
-  return is_backlogged(node, now) ||
-         (records_.contains(node) &&
-          records_.at(node).last_long_report_time > now - kRecurrenceInterval);
+  return records_.contains(node) &&
+         records_.at(node).last_long_report_time > now - kRecurrenceInterval;
 }
 
 std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {
@@ -211,21 +209,19 @@ Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
                       : Duration{});
 }
 
-/// Returns a rate that cards have recently reached, and for which the others still have the time.
-/// Without the first condition a saturated network would make a card look slow, and without the
-/// second a change to costlier packets would.
-double SlowCardMonitor::estimate_healthy_rate(const Member& card, TimePoint now) const {
-  std::vector<double> peak_rates;
-  std::vector<double> busy_rates;
-  for (const auto& [node, record] : records_) {
-    if (state_.is_reachable(node) && state_.find_member(node)->role == card.role &&
-        !is_backlogged(node, now)) {
-      peak_rates.push_back(record.peak_rate);
-      busy_rates.push_back(record.busy_rate);
+/// Returns 0 if every card with `role` is backlogged.
+double SlowCardMonitor::find_healthy_median(double CardRecord::*field, MemberRole role,
+                                            TimePoint now) const {
+  std::vector<double> values;
+  for (const Member& card : state_.get_members()) {
+    if (card.is_reachable() && card.role == role && records_.contains(card.node_id) &&
+        !is_backlogged(card.node_id, now)) {
+      values.push_back(records_.at(card.node_id).*field);
     }
   }
-  return std::min(std::max(records_.at(card.node_id).peak_rate, find_median(peak_rates)),
-                  find_median(busy_rates));
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return values.empty() ? 0 : *middle;
 }
 
 std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
@@ -242,14 +238,25 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   }
   const Member& card = *state_.find_member(node);
   const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
-  const double count = (record.replies.back().packet_count - first->packet_count) / card.weight;
-  const double healthy_rate = estimate_healthy_rate(card, now);
-  const double min_lost_seconds = kMinLostTimeFactor * to_seconds(state_.get_settings().slow_delay);
-  if (count >= healthy_rate * std::min(kMinRateFraction * seconds, seconds - min_lost_seconds)) {
+  const double rate =
+      (record.replies.back().packet_count - first->packet_count) / card.weight / seconds;
+  // A rate that cards have recently reached, or a saturated network would make one look slow. The
+  // others must also still have the time for it, or a change to costlier packets would.
+  const double healthy_rate = std::min(
+      std::max(record.peak_rate, find_healthy_median(&CardRecord::peak_rate, card.role, now)),
+      find_healthy_median(&CardRecord::busy_rate, card.role, now));
+  const Duration slow_delay = state_.get_settings().slow_delay;
+  const double min_seconds = to_seconds(kMinLostTimeFactor * slow_delay);
+  const bool is_far_behind =
+      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds);
+  const bool is_failing =
+      record.severe_report_time > now - slow_delay && seconds >= 2 * min_seconds &&
+      rate < kMinSevereRateFraction * find_healthy_median(&CardRecord::rate, card.role, now);
+  if (!is_far_behind && !is_failing) {
     return {};
   }
   return fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does",
-                     1000 * seconds, 100 * count / (healthy_rate * seconds));
+                     1000 * seconds, 100 * rate / healthy_rate);
 }
 
 }  // namespace flowring

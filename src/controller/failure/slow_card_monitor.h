@@ -36,7 +36,7 @@ class SlowCardMonitor {
   }
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
-  /// Returns whether it is backlogged, or had a lasting backlog within the last second.
+  /// Returns whether it had a lasting backlog within the last second.
   bool has_recent_backlog(NodeId node, TimePoint now) const;
 
  private:
@@ -53,6 +53,7 @@ class SlowCardMonitor {
   struct CardRecord {
     LoadSample heartbeat;
     // Packets per unit of weight.
+    double rate = 0;
     /// The highest recent rate.
     double peak_rate = 0;
     /// The latest rate per busy second, which is infinite without packets.
@@ -66,6 +67,7 @@ class SlowCardMonitor {
     /// The interface card with the longest uninterrupted backlog, and the start of that.
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
+    TimePoint severe_report_time = TimePoint::min();
     /// The healthy card that is probed for comparison.
     NodeId reference = kNoNode;
 
@@ -85,7 +87,7 @@ class SlowCardMonitor {
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
   Duration compute_excess_response_time(NodeId node) const;
-  double estimate_healthy_rate(const Member& card, TimePoint now) const;
+  double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
 
   NodeId self_;
   const ClusterState& state_;

@@ -32,6 +32,22 @@ bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards
   });
 }
 
+/// In an overloaded cluster, the clients' windows move from one card's queue to another's.
+bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
+                        const SlowCardMonitor& monitor, TimePoint now) {
+  constexpr int kMaxBackloggedDivisor = 4;
+  int card_count = 0;
+  int backlogged_count = 0;
+  for (const Member& card : state.get_members()) {
+    if (card.role != MemberRole::kController && card.is_reachable() &&
+        !part.contains(card.node_id)) {
+      ++card_count;
+      backlogged_count += monitor.has_recent_backlog(card.node_id, now) ? 1 : 0;
+    }
+  }
+  return kMaxBackloggedDivisor * backlogged_count > card_count;
+}
+
 /// Returns none if another part is suspected for slowness.
 Suspicions list_part(const ClusterState& state, const Member& slow_card, const std::string& reason,
                      const std::vector<NodeId>& backlogged_nodes) {
@@ -58,9 +74,8 @@ Suspicions list_part(const ClusterState& state, const Member& slow_card, const s
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
                             TimePoint now) {
   const std::vector<NodeId> nodes = monitor.list_backlogged_cards(now);
-  // In an overloaded cluster, the clients' windows move from one card's queue to another's.
   const auto is_backlogged = [&](const Member& member) {
-    return monitor.has_recent_backlog(member.node_id, now);
+    return std::ranges::binary_search(nodes, member.node_id);
   };
   if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0 ||
       count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0) {
@@ -72,7 +87,8 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
       continue;
     }
     Suspicions part = list_part(state, *state.find_member(node), slowness, nodes);
-    if (!part.empty() && !holds_last_complete_copy(state, part)) {
+    if (!part.empty() && !is_rest_overloaded(state, part, monitor, now) &&
+        !holds_last_complete_copy(state, part)) {
       for (auto& [card, reason] : part) {
         reason =
             fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,

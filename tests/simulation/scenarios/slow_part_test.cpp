@@ -22,6 +22,8 @@ class SlowPartTest : public LoadedScenario {
       environment_.run_for(5ms);
     }
     EXPECT_EQ(is_suspected(card_id), is_expected);
+    fmt::print("is_suspected={} after {} ms\n", is_expected,
+               (environment_.get_time() - start_time) / 1ms);
     return environment_.get_time() - start_time;
   }
 };
@@ -85,16 +87,33 @@ TEST_P(SlowHostTest, host_with_capped_bandwidth_loses_its_load) {
 // Card 1 shares its host with the controller.
 INSTANTIATE_TEST_SUITE_P(Hosts, SlowHostTest, testing::Values(1, 2));
 
-TEST_F(SlowPartTest, distant_host_returns_only_when_its_delay_has_ended) {
-  HostPort& port = start_load(LoadedCluster::make_config(6), 0.01).get_member(2).host.outbound;
+/// The parameter is a service card of the distant host.
+class DistantHostTest : public SlowPartTest, public testing::WithParamInterface<CardId> {};
+
+INSTANTIATE_TEST_SUITE_P(Hosts, DistantHostTest, testing::Values(1, 2));
+
+TEST_P(DistantHostTest, distant_host_returns_only_when_its_delay_has_ended) {
+  HostPort& port =
+      start_load(LoadedCluster::make_config(6), 0.01).get_member(GetParam()).host.outbound;
   port.added_latency = 100ms;
-  wait_for_suspicion(2);
+  wait_for_suspicion(GetParam());
   environment_.run_for(1s);
   const RingVersion version = loaded_->cluster.get_state().get_version();
   environment_.run_for(7s);
   EXPECT_EQ(loaded_->cluster.get_state().get_version(), version);
   port.added_latency = {};
-  wait_for_suspicion(2, false);
+  wait_for_suspicion(GetParam(), false);
+}
+
+TEST_F(SlowPartTest, card_that_falls_behind_gradually_is_failed_over_before_packets_fail) {
+  // No card has shown a higher rate, and this one keeps about 80% of it.
+  const ClusterConfig config = LoadedCluster::make_config(6);
+  loaded_.emplace(environment_, config)
+      .set_packet_rate(0.39 * config.service_card_count / to_seconds(config.cpu_costs.lookup));
+  loaded_->cluster.get_member(2).slowdown_factor = 3;
+  wait_for_suspicion(2, true, 3s);
+  environment_.run_for(1s);
+  check_saved_packets(1s);
 }
 
 TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {

@@ -13,9 +13,11 @@ class SlowLinkMonitorTest : public testing::Test {
  protected:
   static constexpr NodeId kSelf = 9;
 
-  std::vector<Backlog> take_sample(const std::vector<NodeId>& delayed_nodes) {
+  std::vector<Backlog> take_sample(const std::vector<NodeId>& delayed_nodes, Duration wait = 60ms) {
     now_ += 10ms;
-    return monitor_.take_sample(delayed_nodes, /*service_card_count=*/4, 50ms, now_);
+    return monitor_.take_sample(
+        [&](Duration limit) { return wait > limit ? delayed_nodes : std::vector<NodeId>{}; },
+        /*service_card_count=*/4, 50ms, now_);
   }
 
   SlowLinkMonitor monitor_{kSelf};
@@ -32,12 +34,18 @@ TEST_F(SlowLinkMonitorTest, card_that_waits_for_most_others_reports_itself) {
   EXPECT_THAT(take_sample({1, 2, 3}), ElementsAre(Backlog{kSelf, 0ms}));
 }
 
+TEST_F(SlowLinkMonitorTest, long_wait_is_severe) {
+  EXPECT_THAT(take_sample({1}, 300ms), ElementsAre(Backlog{1, 0ms, true}));
+}
+
 TEST_F(SlowLinkMonitorTest, client_delays_are_weighted_by_packets) {
-  for (const std::uint32_t prompt_count : {1, 64}) {
+  for (const std::uint32_t prompt_count : {64, 1}) {
     monitor_.record_client_batch(prompt_count, 0ms);
     monitor_.record_client_batch(8, 100ms);
     EXPECT_EQ(take_sample({}).empty(), prompt_count == 64);
   }
+  EXPECT_THAT(take_sample({}), ElementsAre(Backlog{kSelf, 10ms}));
+  now_ += 50ms;
   EXPECT_THAT(take_sample({}), IsEmpty());
 }
 
