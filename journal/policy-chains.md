@@ -61,3 +61,6 @@ Counted by callgrind over 10,000 queries of `SyntheticPolicy` with seed 1.
 Each classifier selects one of eight instances of its search, so it pays for neither skips nor devices unless it has
 them. A small policy also omits the source port and the zone if no rule tests them, which pays for the default
 policy's device match. These two changes were not measured apart.
+
+Compilation became dearer. Generating, compiling and querying 10,000 IPv6 rules takes about 30% more instructions: a rule has
+twelve fields instead of eight, and is copied once more.
