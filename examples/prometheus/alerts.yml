@@ -8,47 +8,96 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No controller leads, so no card can fail over."}
 
+      # The leader finds these problems, and `flowring status` gives their causes.
       - alert: FlowringStoreUnavailable
-        expr: max by (job) (flowring_store_available) == 0
+        expr: max by (job) (flowring_health_problem{kind="store_unavailable"})
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The metadata store is unavailable, so no card can fail over."}
 
-      # The count is in the cluster log, so it continues from one leader to the next.
+      - alert: FlowringStoreDiskFull
+        expr: max by (job) (flowring_health_problem{kind="store_disk_full"})
+        labels: {severity: warning}
+        annotations: {summary: "The disk of the metadata store is full."}
+
       - alert: FlowringPartitionsLost
-        expr: >
-          max by (job) (flowring_lost_partitions_total)
-          - min by (job) (min_over_time(flowring_lost_partitions_total[15m])) > 0
+        expr: max by (job) (flowring_health_problem{kind="partitions_lost"})
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} partitions lost their connections."}
+        annotations: {summary: "Partitions lost their connections."}
 
       - alert: FlowringPartitionsDegraded
-        expr: max by (job) (flowring_degraded_partitions) > 0
+        expr: max by (job) (flowring_health_problem{kind=~"repairing|repair_blocked"})
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} partitions have fewer than two copies."}
+        annotations: {summary: "Partitions have fewer than two copies."}
+
+      - alert: FlowringRepairBlocked
+        expr: max by (job) (flowring_health_problem{kind="repair_blocked"})
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "A repair cannot proceed."}
 
       - alert: FlowringPacketsFailing
         expr: >
-          sum by (job, action, reason) (rate(flowring_verdicts_total{action=~"refused|timeout"}[2m])) > 0
+          max by (job, action, reason) (
+            max_over_time(flowring_health_problem{kind="packets_failing"}[2m]))
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Packets get the verdict {{ $labels.action }} {{ $labels.reason }}."}
 
+      - alert: FlowringNoInterfaceCard
+        expr: max by (job) (flowring_health_problem{kind="no_interface_card"})
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No interface card is reachable."}
+
       - alert: FlowringCardDown
-        expr: max without (instance) (flowring_card_up) == 0
+        expr: max by (job, card, host) (flowring_health_problem{kind="card_down"})
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Card {{ $labels.card }} on {{ $labels.host }} is suspected or dead."}
 
-      - alert: FlowringCardNearlyFull
+      - alert: FlowringCardSlow
         expr: >
-          max without (instance) (
-            (flowring_owned_records + flowring_replica_records) / flowring_record_limit) > 0.85
+          max by (job, card, host) (
+            max_over_time(flowring_health_problem{kind="card_slow"}[2m]))
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "Card {{ $labels.card }} on {{ $labels.host }} is slow."}
+
+      - alert: FlowringCardNearlyFull
+        expr: max by (job) (flowring_health_problem{kind="table_nearly_full"})
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Card {{ $labels.card }} is {{ $value | humanizePercentage }} full."}
+        annotations: {summary: "A service card's table is nearly full."}
 
+      - alert: FlowringQuotaNearlyFull
+        expr: max by (job) (flowring_health_problem{kind="quota_nearly_full"})
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A service card's quota of half-open records is nearly full."}
+
+      - alert: FlowringHotConnection
+        expr: max by (job) (flowring_health_problem{kind="hot_connection"})
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A connection has too many packets for any placement."}
+
+      - alert: FlowringBridgeDown
+        expr: max by (job, bridge) (flowring_health_problem{kind="bridge_down"})
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Bridge {{ $labels.bridge }} does not forward."}
+
+      - alert: FlowringBridgeLosingFrames
+        expr: >
+          max by (job, bridge, outcome) (
+            max_over_time(flowring_health_problem{kind="bridge_losing_frames"}[2m]))
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "Bridge {{ $labels.bridge }} loses frames: {{ $labels.outcome }}."}
+
+      # Adjust these limits to the deployment.
       - alert: FlowringCardLagsLog
         expr: >
           max without (instance) (flowring_card_ring_version and flowring_card_up == 1)
@@ -72,17 +121,3 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The p99 of the replication lag of card {{ $labels.card }} exceeds 10 ms."}
-
-      - alert: FlowringBridgeDown
-        expr: max without (instance) (flowring_bridge_up) == 0
-        for: 30s
-        labels: {severity: critical}
-        annotations: {summary: "Bridge {{ $labels.bridge }} does not forward."}
-
-      - alert: FlowringBridgeLosingFrames
-        expr: >
-          sum by (job, bridge, outcome) (
-            rate(flowring_bridge_frames_total{outcome!~"forwarded|dropped|not_ip"}[2m])) > 0
-        for: 3m
-        labels: {severity: warning}
-        annotations: {summary: "Bridge {{ $labels.bridge }} loses frames: {{ $labels.outcome }}."}

@@ -23,83 +23,107 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: flowring_store_available{job="flowring"}
-        values: 1+0x10 0+0x20
+      - series: flowring_health_problem{kind="store_unavailable"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="store_disk_full"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="partitions_lost"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="repairing"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="repair_blocked"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="packets_failing",action="refused",reason="table_full"}
+        values: _x11 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale
+      - series: flowring_health_problem{kind="no_interface_card"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="card_down",card="3",host="edge1"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="card_slow",card="3",host="edge1"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="table_nearly_full"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="quota_nearly_full"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="hot_connection"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="bridge_down",bridge="edge"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="bridge_losing_frames",bridge="edge",outcome="buffer_full"}
+        values: _x11 1+0x20
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m}
     alert_rule_test:
-      - {alertname: FlowringStoreUnavailable, eval_time: 10m}
       - alertname: FlowringStoreUnavailable
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: critical}
+          - exp_labels: {severity: critical}
             exp_annotations: {summary: "The metadata store is unavailable, so no card can fail over."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_lost_partitions_total{job="flowring",instance="a"}
-        values: 2+0x15 stale
-      - series: flowring_lost_partitions_total{job="flowring",instance="b"}
-        values: _x16 9+0x15
-    alert_rule_test:
-      - {alertname: FlowringPartitionsLost, eval_time: 10m}
+      - alertname: FlowringStoreDiskFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The disk of the metadata store is full."}
       - alertname: FlowringPartitionsLost
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: critical}
-            exp_annotations: {summary: "7 partitions lost their connections."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_degraded_partitions{job="flowring"}
-        values: 0+0x9 40 0 12+0x20
-    alert_rule_test:
-      - {alertname: FlowringPartitionsDegraded, eval_time: 10m}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Partitions lost their connections."}
       - alertname: FlowringPartitionsDegraded
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: critical}
-            exp_annotations: {summary: "12 partitions have fewer than two copies."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_verdicts_total{job="flowring",action="drop",reason="policy"}
-        values: 0+50x30
-      - series: flowring_verdicts_total{job="flowring",action="refused",reason="table_full"}
-        values: 0+0x10 0+50x20
-    alert_rule_test:
-      - {alertname: FlowringPacketsFailing, eval_time: 10m}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Partitions have fewer than two copies."}
+      - alertname: FlowringRepairBlocked
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A repair cannot proceed."}
       - alertname: FlowringPacketsFailing
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: critical, action: refused, reason: table_full}
+          - exp_labels: {severity: critical, action: refused, reason: table_full}
             exp_annotations: {summary: "Packets get the verdict refused table_full."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_card_up{job="flowring",card="3",host="edge1"}
-        values: 1+0x10 0+0x20
-    alert_rule_test:
-      - {alertname: FlowringCardDown, eval_time: 10m}
+      - alertname: FlowringNoInterfaceCard
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No interface card is reachable."}
       - alertname: FlowringCardDown
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: warning, card: "3", host: edge1}
+          - exp_labels: {severity: warning, card: "3", host: edge1}
             exp_annotations: {summary: "Card 3 on edge1 is suspected or dead."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_owned_records{job="flowring",card="3"}
-        values: 45+0x30
-      - series: flowring_replica_records{job="flowring",card="3"}
-        values: 30+0x10 45+0x20
-      - series: flowring_record_limit{job="flowring",card="3"}
-        values: 100+0x30
-    alert_rule_test:
-      - {alertname: FlowringCardNearlyFull, eval_time: 10m}
+      - alertname: FlowringCardSlow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, card: "3", host: edge1}
+            exp_annotations: {summary: "Card 3 on edge1 is slow."}
       - alertname: FlowringCardNearlyFull
         eval_time: 25m
         exp_alerts:
-          - exp_labels: {job: flowring, severity: warning, card: "3"}
-            exp_annotations: {summary: "Card 3 is 90% full."}
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A service card's table is nearly full."}
+      - alertname: FlowringQuotaNearlyFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A service card's quota of half-open records is nearly full."}
+      - alertname: FlowringHotConnection
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A connection has too many packets for any placement."}
+      - alertname: FlowringBridgeDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, bridge: edge}
+            exp_annotations: {summary: "Bridge edge does not forward."}
+      - alertname: FlowringBridgeLosingFrames
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, bridge: edge, outcome: buffer_full}
+            exp_annotations: {summary: "Bridge edge loses frames: buffer_full."}
 
   - interval: 1m
     input_series:
@@ -148,25 +172,3 @@ tests:
         exp_alerts:
           - exp_labels: {job: flowring, severity: warning, card: "3"}
             exp_annotations: {summary: "The p99 of the replication lag of card 3 exceeds 10 ms."}
-
-  - interval: 1m
-    input_series:
-      - series: flowring_bridge_up{job="flowring",instance="a",bridge="edge"}
-        values: 1+0x10 0+0x20
-      - series: flowring_bridge_frames_total{job="flowring",bridge="edge",outcome="dropped"}
-        values: 0+100x30
-      - series: flowring_bridge_frames_total{job="flowring",bridge="edge",outcome="buffer_full"}
-        values: 0+0x10 0+100x20
-    alert_rule_test:
-      - {alertname: FlowringBridgeDown, eval_time: 10m}
-      - {alertname: FlowringBridgeLosingFrames, eval_time: 10m}
-      - alertname: FlowringBridgeDown
-        eval_time: 25m
-        exp_alerts:
-          - exp_labels: {job: flowring, severity: critical, bridge: edge}
-            exp_annotations: {summary: "Bridge edge does not forward."}
-      - alertname: FlowringBridgeLosingFrames
-        eval_time: 25m
-        exp_alerts:
-          - exp_labels: {job: flowring, severity: warning, bridge: edge, outcome: buffer_full}
-            exp_annotations: {summary: "Bridge edge loses frames: buffer_full."}

@@ -82,9 +82,11 @@ json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
 }
 
 json get_status(AdminBackend& backend, const HttpRequest& request) {
-  json status = run_admin_command(backend, request, GetStatusCommand{}).status;
-  status["bridges"] = backend.get_bridges().list_reports(Clock::now());
-  return status;
+  const ClusterStatus status = run_admin_command(backend, request, GetStatusCommand{}).status;
+  const auto bridges = backend.get_bridges().list_reports(Clock::now());
+  json reply = status;
+  reply.update({{"bridges", bridges}, {"health", assess_health(status, bridges)}});
+  return reply;
 }
 
 json store_bridge_report(AdminBackend& backend, const HttpRequest& request) {

@@ -5,6 +5,19 @@
 #include <stdexcept>
 
 namespace flowring {
+namespace {
+
+std::map<std::string, std::uint64_t> sum_lost_frames(const bridge::BridgeReport& report) {
+  std::map<std::string, std::uint64_t> counts;
+  for (const bridge::DeviceReport& device : report.devices) {
+    for (const auto& [outcome, count] : device.frame_counts) {
+      if (bridge::is_loss_outcome(outcome)) counts[outcome] += count;
+    }
+  }
+  return counts;
+}
+
+}  // namespace
 
 void BridgeRegistry::store_report(bridge::BridgeReport report, TimePoint now) {
   constexpr std::size_t kMaxReportBytes = 16384;
@@ -20,7 +33,10 @@ void BridgeRegistry::store_report(bridge::BridgeReport report, TimePoint now) {
     throw std::invalid_argument(fmt::format("a cluster lists at most {} bridges", kMaxBridgeCount));
   }
   Entry& entry = entries_[report.name];
-  entry = {std::move(report), now};
+  if (report.pid != entry.report.pid) entry.lost_counts = {};
+  report.recent_lost_counts = entry.lost_counts.record_totals(sum_lost_frames(report), now);
+  entry.report = std::move(report);
+  entry.time = now;
 }
 
 bool BridgeRegistry::remove_report(const std::string& name) {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/recent_counts.h"
 #include "traffic/bridge/bridge_report.h"
 
 namespace flowring {
@@ -38,6 +38,7 @@ class BridgeRegistry {
   struct Entry {
     bridge::BridgeReport report;
     TimePoint time;
+    RecentCounts<std::string> lost_counts;
   };
 
   mutable std::mutex mutex_;

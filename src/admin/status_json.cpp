@@ -76,6 +76,35 @@ void to_json(json& output, const MemberStatus& status) {
   }
 }
 
+void to_json(json& output, const ClusterEvent& event) {
+  constexpr std::array kKindNames = {"change", "rebalance", "failure", "loss"};
+  output = {{"kind", kKindNames.at(static_cast<std::size_t>(event.kind))},
+            {"unix_time_ms", event.unix_time_ms},
+            {"end_unix_time_ms", event.end_unix_time_ms ? json(*event.end_unix_time_ms) : json()},
+            {"ring_version", event.ring_version},
+            {"message", event.message},
+            {"outcome", event.outcome},
+            {"lost_partition_count", event.lost_partition_count}};
+}
+
+void to_json(json& output, const AddressRate& rate) {
+  output = {{"address", rate.address}, {"packets_per_second", rate.packets_per_second}};
+}
+
+void to_json(json& output, const HealthProblem& problem) {
+  output = {{"severity", to_string(problem.severity)},
+            {"kind", problem.kind},
+            {"message", problem.message},
+            {"labels", problem.labels}};
+}
+
+void to_json(json& output, const Health& health) {
+  output = {{"state", to_string(health.state)},
+            {"problems", health.problems},
+            {"refused_sources", health.refused_sources},
+            {"refused_destinations", health.refused_destinations}};
+}
+
 void to_json(json& output, const ClusterStatus& status) {
   output = {{"ring_version", status.ring_version},
             {"policy_version", status.policy_version},
@@ -86,7 +115,10 @@ void to_json(json& output, const ClusterStatus& status) {
             {"degraded_partition_count", status.degraded_partition_count},
             {"lost_partition_count", status.lost_partition_count},
             {"moving_partition_count", status.moving_partition_count},
+            {"rebalance_partition_count", status.rebalance_partition_count},
             {"same_host_partition_count", status.same_host_partition_count},
+            {"unix_time_ms", status.unix_time_ms},
+            {"events", status.events},
             {"service_cards", status.service_cards},
             {"interface_cards", status.interface_cards},
             {"embedded_cards", status.embedded_cards},

@@ -1,4 +1,5 @@
-#include <fmt/core.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include "admin/bridge_registry.h"
 #include "cli/commands.h"
@@ -31,7 +32,10 @@ Row format_member(const json& member) {
   return row;
 }
 
+/// Starts with an empty line. Prints nothing if `rows` has only the header.
 void print_table(const std::vector<Row>& rows) {
+  if (rows.size() == 1) return;
+  fmt::print("\n");
   std::vector<std::size_t> widths(rows.front().size());
   for (const Row& row : rows) {
     for (std::size_t column = 0; column < row.size(); ++column) {
@@ -46,73 +50,78 @@ void print_table(const std::vector<Row>& rows) {
   }
 }
 
-/// Returns a note for each bridge that does not forward.
-std::string print_bridges(const std::vector<bridge::BridgeReport>& reports) {
+void print_bridges(const std::vector<bridge::BridgeReport>& reports) {
   std::vector<Row> rows = {
       {"BRIDGE", "STATE", "PID", "DEVICE", "LINK", "FORWARDED", "DROPPED", "LOST"}};
-  std::string notes;
   for (const bridge::BridgeReport& report : reports) {
     for (auto [name, link, counts] : report.devices) {
-      std::uint64_t total_count = 0;
-      for (const auto& [outcome, count] : counts) total_count += count;
-      const std::uint64_t dropped_count = counts["dropped"] + counts["not_ip"];
+      std::uint64_t lost_count = 0;
+      for (const auto& [outcome, count] : counts) {
+        lost_count += bridge::is_loss_outcome(outcome) ? count : 0;
+      }
       rows.push_back({report.name, report.state, std::to_string(report.pid), name, link,
-                      std::to_string(counts["forwarded"]), std::to_string(dropped_count),
-                      std::to_string(total_count - counts["forwarded"] - dropped_count)});
-    }
-    if (!report.failure_reason.empty()) {
-      notes += fmt::format("bridge {}: {}\n", report.name, report.failure_reason);
+                      std::to_string(counts["forwarded"]),
+                      std::to_string(counts["dropped"] + counts["not_ip"]),
+                      std::to_string(lost_count)});
     }
   }
-  if (!reports.empty()) {
-    fmt::print("\n");
-    print_table(rows);
+  print_table(rows);
+}
+
+void print_health(const json& health) {
+  fmt::print("health: {}\n", format_field(health, "state"));
+  for (const json& problem : health.at("problems")) {
+    fmt::print("  {}: {}\n", format_field(problem, "severity"), format_field(problem, "message"));
   }
-  return notes;
+  for (const std::string direction : {"sources", "destinations"}) {
+    std::vector<std::string> items;
+    for (const json& rate : health.at("refused_" + direction)) {
+      items.push_back(fmt::format("{} ({}/s)", format_field(rate, "address"),
+                                  format_field(rate, "packets_per_second")));
+    }
+    if (!items.empty()) fmt::print("  most refused {}: {}\n", direction, fmt::join(items, ", "));
+  }
+}
+
+/// Prints the last events of each kind, so that a restart's events do not hide the failure.
+void print_events(const json& events) {
+  constexpr int kMaxCountPerKind = 4;
+  std::map<std::string, int> counts;
+  std::vector<Row> rows = {{"TIME", "EVENT"}};
+  for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    if (++counts[event->at("kind")] > kMaxCountPerKind) continue;
+    const std::time_t time = event->at("unix_time_ms").get<std::int64_t>() / 1000;
+    const std::string outcome = event->at("outcome");
+    rows.push_back({fmt::format("{:%F %T}", fmt::localtime(time)),
+                    format_field(*event, "message") + (outcome.empty() ? "" : "; " + outcome)});
+  }
+  print_table(rows);
 }
 
 void print_status(const json& status) {
+  // During an upgrade, the controller can be of release 0.1.0.
+  if (status.contains("health")) print_health(status.at("health"));
+  const int total_count = status.value("rebalance_partition_count", 0);
   fmt::print(
-      "ring version: {}{}\nconnections: {}\npartitions: {} degraded, {} lost, {} moving, {} on one "
-      "host\n\n",
+      "ring version: {}{}\nconnections: {}\npartitions: {} degraded, {} lost, {} moving{}, {} on "
+      "one "
+      "host\n",
       format_field(status, "ring_version"),
       status.value("rebalancing", false) ? " (rebalancing)" : "",
       format_field(status, "connection_count"), format_field(status, "degraded_partition_count"),
       format_field(status, "lost_partition_count"), format_field(status, "moving_partition_count"),
+      total_count == 0 ? "" : fmt::format(" of {}", total_count),
       format_field(status, "same_host_partition_count"));
   std::vector<Row> rows = {{"ID", "ROLE", "STATE", "HOST", "PID", "OWNED", "REPLICAS", "PACKETS",
                             "BUSY_S", "MEMORY_MIB"}};
-  std::string notes;
-  if (const std::string problem = status.value("store_problem", ""); !problem.empty()) {
-    notes = fmt::format("the metadata store {}: {}\n",
-                        status.value("store_available", true)
-                            ? "is using its reserved space"
-                            : "is unavailable, so no card can fail over",
-                        problem);
-  }
   for (const char* list_name : kMemberLists) {
-    for (const json& member : status.at(list_name)) {
+    for (const json& member : status.value(list_name, json::array())) {
       rows.push_back(format_member(member));
-      if (const std::string reason = member.at("failure_reason"); !reason.empty()) {
-        notes += fmt::format("{} {} is {}: {}\n", format_field(member, "role"),
-                             format_field(member, "id"), format_field(member, "state"), reason);
-      }
-      if (const std::string reason = member.value("slowness_reason", ""); !reason.empty()) {
-        notes += fmt::format("{} {} on host {} is slow: {}\n", format_field(member, "role"),
-                             format_field(member, "id"), format_field(member, "host"), reason);
-      }
     }
   }
-  for (const json& hot : status.at("unplaceable_connections")) {
-    notes += fmt::format(
-        "connection {} on service card {} carries {:.0f}% of all packets: too many for any "
-        "placement\n",
-        format_field(hot, "connection"), format_field(hot, "card_id"),
-        100 * hot.at("packet_fraction").get<double>());
-  }
   print_table(rows);
-  notes += print_bridges(status.value("bridges", json::array()));
-  if (!notes.empty()) fmt::print("\n{}", notes);
+  print_bridges(status.value("bridges", json::array()));
+  print_events(status.value("events", json::array()));
 }
 
 }  // namespace

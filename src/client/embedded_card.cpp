@@ -170,7 +170,7 @@ void EmbeddedCard::join_again() {
 }
 
 void EmbeddedCard::fill_statistics(CardStatistics& statistics) {
-  verdict_counts_.fill_statistics(statistics);
+  verdict_counts_.fill_statistics(statistics, cycle_time_);
   router_.fill_statistics(statistics);
   statistics.counters["malformed_data_messages"] = malformed_message_count_;
 }

@@ -69,6 +69,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   cluster_id_ = entry.cluster_id();
   history_hash_ = entry.history_hash();
   leader_ = entry.author();
+  annotation_ = decode_annotation(entry.annotation());
   if (is_start) {
     start_cluster(entry.start().generation(), entry.start().partition_count());
   }

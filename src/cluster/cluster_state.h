@@ -26,6 +26,18 @@ struct VersionedPolicy {
   StoredSets sets = {};
 };
 
+/// Both are 0 outside a rebalance.
+struct RebalanceProgress {
+  std::uint32_t total_partition_count = 0;
+  std::uint32_t moved_partition_count = 0;
+};
+
+/// What the leader knew when it built an entry. It is shown to operators, and decides nothing.
+struct EntryAnnotation {
+  std::int64_t unix_time_ms = 0;
+  RebalanceProgress rebalance;
+};
+
 /// What one log entry or snapshot changed.
 struct StateChange {
   /// The ranges may overlap, and may include unchanged partitions.
@@ -86,6 +98,9 @@ class ClusterState {
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
+  /// Of the last entry.
+  const EntryAnnotation& get_annotation() const { return annotation_; }
+
   const Settings& get_settings() const { return settings_; }
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
@@ -120,6 +135,7 @@ class ClusterState {
   std::uint64_t start_generation_ = 0;
   std::uint64_t lost_partition_count_ = 0;
   NodeId leader_ = kNoNode;
+  EntryAnnotation annotation_;
   MemberTable members_;
   std::vector<Token> tokens_;
   std::uint64_t ring_input_hash_ = 0;

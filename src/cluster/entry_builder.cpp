@@ -92,7 +92,7 @@ void EntryBuilder::add_device_path(const DevicePath& path) {
   }
 }
 
-std::string EntryBuilder::serialize_entry() const {
+std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) const {
   for (const PartitionStep& step : steps_) {
     check_step(step);
   }
@@ -103,6 +103,7 @@ std::string EntryBuilder::serialize_entry() const {
   entry.set_version(get_version());
   entry.set_previous_history_hash(state_.get_history_hash());
   entry.set_author(author_);
+  *entry.mutable_annotation() = encode_annotation(annotation);
   std::span<const Token> old_tokens = state_.get_tokens();
   if (start_generation_) {
     entry.mutable_start()->set_generation(*start_generation_);

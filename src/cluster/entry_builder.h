@@ -45,7 +45,7 @@ class EntryBuilder {
   /// Has no effect if `path` has an id, or no id is free.
   void add_device_path(const DevicePath& path);
 
-  std::string serialize_entry() const;
+  std::string serialize_entry(const EntryAnnotation& annotation = {}) const;
 
  private:
   void store_member(Member member);

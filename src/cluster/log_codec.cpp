@@ -97,6 +97,19 @@ Member decode_member(const proto::Member& message) {
   };
 }
 
+proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation) {
+  proto::EntryAnnotation message;
+  message.set_unix_time_ms(annotation.unix_time_ms);
+  message.set_rebalance_partition_count(annotation.rebalance.total_partition_count);
+  message.set_moved_partition_count(annotation.rebalance.moved_partition_count);
+  return message;
+}
+
+EntryAnnotation decode_annotation(const proto::EntryAnnotation& message) {
+  return {message.unix_time_ms(),
+          {message.rebalance_partition_count(), message.moved_partition_count()}};
+}
+
 proto::DevicePath encode_device_path(const DevicePath& path) {
   const auto get_name = [](const Device& device) {
     return std::string(device.name.begin(), std::ranges::find(device.name, 0));

@@ -27,6 +27,9 @@ std::uint64_t compute_stable_hash(std::string_view bytes);
 proto::Member encode_member(const Member& member);
 Member decode_member(const proto::Member& message);
 
+proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation);
+EntryAnnotation decode_annotation(const proto::EntryAnnotation& message);
+
 proto::DevicePath encode_device_path(const DevicePath& path);
 DevicePath decode_device_path(const proto::DevicePath& message);
 

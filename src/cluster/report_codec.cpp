@@ -7,7 +7,7 @@ namespace {
 
 using NamedCounts = std::map<std::string, std::uint64_t>;
 using NamedCountMessages = google::protobuf::RepeatedPtrField<proto::NamedCount>;
-using VerdictCounts = std::map<Verdict, std::uint64_t>;
+using CountsByVerdict = std::map<Verdict, std::uint64_t>;
 using VerdictCountMessages = google::protobuf::RepeatedPtrField<proto::IndexedCount>;
 
 NamedCountMessages encode_named_counts(const NamedCounts& counts) {
@@ -28,7 +28,7 @@ NamedCounts decode_named_counts(const NamedCountMessages& messages) {
   return counts;
 }
 
-VerdictCountMessages encode_verdict_counts(const VerdictCounts& counts) {
+VerdictCountMessages encode_verdict_counts(const CountsByVerdict& counts) {
   VerdictCountMessages messages;
   for (const auto& [verdict, count] : counts) {
     proto::IndexedCount* message = messages.Add();
@@ -38,8 +38,8 @@ VerdictCountMessages encode_verdict_counts(const VerdictCounts& counts) {
   return messages;
 }
 
-VerdictCounts decode_verdict_counts(const VerdictCountMessages& messages) {
-  VerdictCounts counts;
+CountsByVerdict decode_verdict_counts(const VerdictCountMessages& messages) {
+  CountsByVerdict counts;
   for (const proto::IndexedCount& message : messages) {
     counts[static_cast<Verdict>(message.index())] = message.count();
   }

@@ -159,6 +159,7 @@ std::string ClusterState::serialize_snapshot() const {
   snapshot.set_version(version_);
   snapshot.set_history_hash(history_hash_);
   snapshot.set_leader(leader_);
+  *snapshot.mutable_annotation() = encode_annotation(annotation_);
   snapshot.mutable_start()->set_generation(start_generation_);
   snapshot.mutable_start()->set_partition_count(get_partition_count());
   snapshot.set_lost_partition_count(lost_partition_count_);
@@ -202,6 +203,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.cluster_id_ = snapshot.cluster_id();
   state.history_hash_ = snapshot.history_hash();
   state.leader_ = snapshot.leader();
+  state.annotation_ = decode_annotation(snapshot.annotation());
   state.start_generation_ = snapshot.start().generation();
   state.lost_partition_count_ = snapshot.lost_partition_count();
   for (const proto::Member& message : snapshot.members()) {

@@ -349,7 +349,8 @@ class Controller::Implementation {
     }
     // A read may only have missed the newest entries, so the append is tried in any case.
     if (!builder.is_empty() && (allows_paced_entry || !store_.is_store_behind())) {
-      store_.append_entry(builder.serialize_entry(), is_failover, now);
+      const EntryAnnotation annotation{config_.read_unix_time_ms(), rebalancer_.get_progress()};
+      store_.append_entry(builder.serialize_entry(annotation), is_failover, now);
     }
   }
 
@@ -402,7 +403,8 @@ class Controller::Implementation {
       [this](const StateChange& change, TimePoint now) { handle_state_change(change, now); }};
   /// Makes this controller a member like any other while it does not lead.
   ControllerSession session_{config_.member, state_, sink_, channel_, [](CardStatistics&) {}};
-  StoreSession store_{config_, state_, replicator_, listener_};
+  EventHistory event_history_{state_};
+  StoreSession store_{config_, state_, replicator_, event_history_, listener_};
   ChunkCache chunk_cache_{state_};
   ChunkReplicator chunk_replicator_{config_.member.node_id, state_, chunk_cache_, channel_};
   ChunkKeeper chunk_keeper_{state_, chunk_cache_, store_, listener_};
@@ -417,13 +419,13 @@ class Controller::Implementation {
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
-  const ControllerContext context_{config_,     state_,      peers_,
-                                   membership_, rebalancer_, chunk_keeper_};
+  const ControllerContext context_{config_,     state_,         peers_,       membership_,
+                                   rebalancer_, event_history_, chunk_keeper_};
   PolicyActivator policy_activator_{context_};
   PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};
   StatusPoller status_poller_{context_, failure_detector_, session_, store_, channel_, listener_};
-  EventReporter event_reporter_{state_, listener_};
+  EventReporter event_reporter_{state_, event_history_, listener_};
   DevicePathRequests device_path_requests_;
 
   bool has_untransmitted_entry_ = false;

@@ -48,6 +48,8 @@ struct ControllerConfig {
   Duration status_timeout = std::chrono::milliseconds(300);
   /// A runnable member gets longer to answer a probe: it is late, not paused or cut off.
   ProcessStateReader read_process_state = [](const Member&) { return ProcessState::kUnknown; };
+  /// The wall clock, which only dates events.
+  std::function<std::int64_t()> read_unix_time_ms = [] { return 0; };
 };
 
 /// Something that an operator wants in the log, such as a suspicion with its reason.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/admin/event_history.h"
 #include "controller/log/chunk_keeper.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/peer_record_table.h"
@@ -14,6 +15,7 @@ struct ControllerContext {
   const PeerRecordTable& peers;
   const Membership& membership;
   const Rebalancer& rebalancer;
+  const EventHistory& event_history;
   ChunkKeeper& chunk_keeper;
 
   /// False while the state is empty, or is that of an earlier start generation.

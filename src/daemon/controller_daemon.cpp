@@ -136,6 +136,9 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     }
     config.setting_overrides = options.settings;
     config.read_process_state = ProcessStateSampler(config.member.address.host);
+    config.read_unix_time_ms = [] {
+      return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+    };
     return config;
   }
 

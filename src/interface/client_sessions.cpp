@@ -170,8 +170,8 @@ void ClientSessions::close_idle_sessions(TimePoint now) {
   }
 }
 
-void ClientSessions::fill_statistics(CardStatistics& statistics) const {
-  verdict_counts_.fill_statistics(statistics);
+void ClientSessions::fill_statistics(CardStatistics& statistics, TimePoint now) {
+  verdict_counts_.fill_statistics(statistics, now);
   if (!statistics.is_detailed) {
     return;
   }

@@ -59,7 +59,7 @@ class ClientSessions final : public VerdictSink {
   void send_output(TimePoint now);
 
   void close_idle_sessions(TimePoint now);
-  void fill_statistics(CardStatistics& statistics) const;
+  void fill_statistics(CardStatistics& statistics, TimePoint now);
 
  private:
   struct Session {

@@ -122,7 +122,7 @@ void InterfaceCard::handle_state_change(const StateChange& change, TimePoint /*n
 }
 
 void InterfaceCard::fill_statistics(CardStatistics& statistics) {
-  sessions_.fill_statistics(statistics);
+  sessions_.fill_statistics(statistics, cycle_time_);
   statistics.clock_seconds = to_seconds(cycle_time_.time_since_epoch());
   if (statistics.is_detailed) {
     router_.fill_statistics(statistics);

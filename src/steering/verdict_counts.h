@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
 
+#include "base/recent_counts.h"
 #include "cluster/reports.h"
 
 namespace flowring {
@@ -15,18 +17,29 @@ class VerdictCounts {
     counts_[static_cast<std::uint8_t>(verdict)] += std::popcount(packet_mask);
   }
 
-  void fill_statistics(CardStatistics& statistics) const {
+  /// Call it for every heartbeat too.
+  void fill_statistics(CardStatistics& statistics, TimePoint now) {
+    std::map<Verdict, std::uint64_t> totals;
     statistics.packet_count = 0;
     for (std::size_t value = 0; value < counts_.size(); ++value) {
       statistics.packet_count += counts_[value];
-      if (statistics.is_detailed && counts_[value] != 0) {
-        statistics.verdict_counts[static_cast<Verdict>(value)] = counts_[value];
+      if (counts_[value] != 0) {
+        totals[static_cast<Verdict>(value)] = counts_[value];
       }
+    }
+    auto increments = recent_counts_.record_totals(totals, now);
+    if (statistics.is_detailed ||
+        std::ranges::any_of(increments, [](const auto& item) { return is_failure(item.first); })) {
+      statistics.recent_verdict_counts = std::move(increments);
+    }
+    if (statistics.is_detailed) {
+      statistics.verdict_counts = std::move(totals);
     }
   }
 
  private:
   std::array<std::uint64_t, 256> counts_{};
+  RecentCounts<Verdict> recent_counts_;
 };
 
 }  // namespace flowring

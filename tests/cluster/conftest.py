@@ -1,11 +1,13 @@
 import contextlib
 import itertools
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from cluster import Cluster
+from dashboard_page import start_browser
 
 
 def pytest_addoption(parser):
@@ -68,3 +70,23 @@ def start_cluster(create_cluster):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture
+def namespace_prefix():
+    """Returns the command prefix of a private network namespace that has 192.0.2.1 and .2."""
+    script = (
+        "ip link set lo up && ip address add 192.0.2.1 dev lo && "
+        "ip address add 192.0.2.2 dev lo && echo ready && exec cat"
+    )
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this user cannot create a network namespace")
+        yield "nsenter", "--target", holder.pid, "--user", "--net", "--preserve-credentials"
+
+
+@pytest.fixture
+def browser():
+    with start_browser() as driver:
+        yield driver

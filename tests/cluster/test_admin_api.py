@@ -38,20 +38,6 @@ def call_controller(cluster, *arguments, **options):
     return send_request(connection, *arguments, **options)
 
 
-@pytest.fixture
-def namespace_prefix():
-    """Returns the command prefix of a private network namespace that has 192.0.2.1 and .2."""
-    script = (
-        "ip link set lo up && ip address add 192.0.2.1 dev lo && "
-        "ip address add 192.0.2.2 dev lo && echo ready && exec cat"
-    )
-    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("this user cannot create a network namespace")
-        yield "nsenter", "--target", holder.pid, "--user", "--net", "--preserve-credentials"
-
-
 def test_requests_need_the_token(cluster):
     token = cluster.run("key", "token").stdout.strip()
     for path in ["/v1/status", "/v1/policy", "/v1/settings", "/v1/members", "/v1/bootstrap"]:

@@ -5,41 +5,16 @@ import http.server
 import itertools
 import json
 import os
-import shutil
 import signal
 import threading
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from cluster import REPOSITORY_DIRECTORY, wait_until
+from dashboard_page import get_texts, open_dashboard, wait_for_text
 
 MARKUP = "<b id=injected>&amp;</b>"
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for flag in (
-        "headless", "disable-gpu", "disable-quic", "disable-background-networking", "disable-sync",
-        "disable-component-update", "disable-dev-shm-usage", "no-first-run", "window-size=1400,1200"
-    ):
-        options.add_argument(f"--{flag}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
-
-
-def get_texts(browser, selector):
-    """Reads in one step, because each refresh replaces the elements."""
-    return browser.execute_script(
-        "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)",
-        selector,
-    )
 
 
 def make_large_sample(time_s):
@@ -61,8 +36,12 @@ def make_large_sample(time_s):
         "time_s": time_s, "ring_version": 90, "policy_version": 1, "store_available": True,
         "connection_count": 150_000_000, "partition_count": 65536, "rebalancing": True,
         "degraded_partition_count": 0, "lost_partition_count": 0,
-        "moving_partition_count": 100 if time_s else 400, "cards": cards, "rules": [],
-        "bridges": [],
+        "moving_partition_count": 100, "rebalance_partition_count": 400, "cards": cards,
+        "rules": [], "bridges": [], "events": [],
+        "health": {
+            "state": "rebalancing", "problems": [], "refused_sources": [],
+            "refused_destinations": [],
+        },
         "ring_owners": [1 + index % 960 for index in range(1024)],
         "ring_health": [int(index % 100 == 0) for index in range(1024)],
     }
@@ -108,7 +87,7 @@ def test_dashboard_shows_traffic_and_failures_as_text(start_cluster, browser, tm
     policy_path.write_text(policy.replace("counter accept", f'counter accept comment "{MARKUP}"'))
     cluster = start_cluster("--host", MARKUP, "--policy", policy_path)
     cluster.start_traffic(120)
-    browser.get(cluster.run("dashboard").stdout.strip())
+    open_dashboard(browser, cluster)
 
     def has_all_figures():
         figures = get_texts(browser, "#summary strong")
@@ -119,8 +98,7 @@ def test_dashboard_shows_traffic_and_failures_as_text(start_cluster, browser, tm
     wait_until(lambda: len(set(get_texts(browser, "#ring title"))) == 4)
 
     os.kill(cluster.get_member(3)["pid"], signal.SIGSTOP)
-    expected_problem = f"service card 3 on {MARKUP} is suspected: "
-    wait_until(lambda: expected_problem in get_texts(browser, "#problems")[0])
+    wait_for_text(browser, "#problems li", f"Service card 3 on host {MARKUP} is suspected: ")
     assert MARKUP in get_texts(browser, "#cards td")
     assert MARKUP in get_texts(browser, "#rules")[0]
     assert get_texts(browser, "#injected") == []
@@ -128,7 +106,7 @@ def test_dashboard_shows_traffic_and_failures_as_text(start_cluster, browser, tm
     assert browser.get_log("browser") == []
 
     cluster.run("down")
-    wait_until(lambda: get_texts(browser, "#health") == ["Disconnected"])
+    wait_until(lambda: get_texts(browser, "#health") == ["Unknown"])
 
 
 def test_dashboard_summarizes_1000_cards(large_cluster_url, browser, tmp_path):
@@ -155,7 +133,7 @@ def test_dashboard_shows_a_bridge(cluster, browser):
     bridge = cluster.start(
         "bridge", "--dpdk", "--buffer-size=1M", "--name", MARKUP, "net_null0", "net_null1"
     )
-    browser.get(cluster.run("dashboard").stdout.strip())
+    open_dashboard(browser, cluster)
 
     def has_drop_rate():
         cells = get_texts(browser, "#bridges td")
@@ -164,5 +142,5 @@ def test_dashboard_shows_a_bridge(cluster, browser):
 
     wait_until(has_drop_rate)
     bridge.kill()
-    wait_until(lambda: f"{MARKUP} is in the state missing" in get_texts(browser, "#problems")[0])
+    wait_for_text(browser, "#problems li", f"Bridge {MARKUP}: ", "state missing")
     assert get_texts(browser, "#injected") == []

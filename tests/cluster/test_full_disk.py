@@ -49,7 +49,7 @@ def test_card_fails_over_on_a_full_disk(small_disk_cluster, tmp_path, store):
     finish_traffic(generator)
     status = cluster.wait_until_balanced()
     assert status["store_available"] and status["service_cards"][0]["state"] == "dead"
-    assert "is using its reserved space" in cluster.run("status").stdout
+    assert "warning: the metadata store is using its reserved" in cluster.run("status").stdout
 
 
 def test_processes_restart_on_a_full_disk(small_disk_cluster):

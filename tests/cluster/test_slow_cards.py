@@ -1,5 +1,6 @@
 """Cards that answer, but late. `status` names them."""
 
+import re
 import time
 
 from fault_scenario import THREE_HOSTS, run_scenario
@@ -22,7 +23,8 @@ def test_status_names_a_card_that_is_starved_of_cpu_time(tmp_path):
             with pause_processes(deployment, [card]):
                 time.sleep(0.2)
             text = deployment.client_host.run_command("status")
-            return [] if f"\nservice card {card.id} on host" in text else [text]
+            pattern = rf"warning: service card {card.id} on host \S+ is slow"
+            return [] if re.search(pattern, text) else [text]
 
         wait_until_empty(find_missing_note)
         wait_until_empty(lambda: [f"{card_id} is slow" for card_id in list_slow_cards(deployment)])

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "admin/bridge_registry.h"
+#include "admin/status_json.h"
 
 namespace flowring {
 namespace {
@@ -37,6 +38,8 @@ json format_card(const MemberStatus& card) {
           {"busy_seconds", statistics.busy_seconds},
           {"record_count", statistics.owned_record_count + statistics.replica_record_count},
           {"record_limit", member.record_limit},
+          {"unconfirmed_count", card.get_gauge("unconfirmed_record_count")},
+          {"unconfirmed_quota", card.get_gauge("unconfirmed_record_quota")},
           {"latency_buckets", statistics.latency.bucket_counts},
           {"verdict_counts", std::move(verdict_counts)}};
 }
@@ -71,14 +74,16 @@ std::string format_dashboard_json(const ClusterSample& sample) {
                    {"degraded_partition_count", status.degraded_partition_count},
                    {"moving_partition_count", status.moving_partition_count},
                    {"lost_partition_count", status.lost_partition_count},
+                   {"rebalance_partition_count", status.rebalance_partition_count},
+                   {"health", assess_health(status, sample.bridges)},
+                   {"events", status.events},
                    {"rules", format_most_hit_rules(sample)},
                    {"bridges", sample.bridges},
                    {"cards", json::array()},
                    {"ring_owners", json::array()},
                    {"ring_health", json::array()}};
-  for (const auto* cards : {&status.service_cards, &status.interface_cards, &status.embedded_cards,
-                            &status.controllers}) {
-    for (const MemberStatus& card : *cards) document["cards"].push_back(format_card(card));
+  for (const MemberStatus* card : status.list_members()) {
+    document["cards"].push_back(format_card(*card));
   }
   for (const RingSegment& segment : sample.ring) {
     document["ring_owners"].push_back(segment.owner);

@@ -7,6 +7,8 @@
 #include <limits>
 #include <unordered_map>
 
+#include "admin/monitoring/health.h"
+
 namespace flowring {
 namespace {
 
@@ -177,10 +179,31 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
                     status.degraded_partition_count);
   metrics.add_gauge("moving_partitions", "Partitions that have yet to reach their planned cards.",
                     status.moving_partition_count);
+  metrics.add_gauge("rebalance_partitions", "Moved and moving partitions of the current rebalance.",
+                    status.rebalance_partition_count);
   metrics.add_gauge("same_host_partitions", "Partitions with all copies on one host.",
                     status.same_host_partition_count);
   metrics.add_counter("lost_partitions_total", "Partitions that lost all their copies.",
                       status.lost_partition_count);
+}
+
+void add_health_metrics(const Health& health, MetricSet& metrics) {
+  for (const std::string_view state : kHealthStateNames) {
+    metrics.add_gauge("health_state", "1 for the state that `flowring status` shows.",
+                      state == to_string(health.state), {{"state", std::string(state)}});
+  }
+  std::map<Labels, int> problem_counts;
+  for (const HealthProblem& problem : health.problems) {
+    Labels labels = {{"kind", std::string(problem.kind)},
+                     {"severity", std::string(to_string(problem.severity))}};
+    for (const auto& [name, value] : problem.labels) {
+      labels.push_back({name, replace_invalid_utf8(value)});
+    }
+    ++problem_counts[labels];
+  }
+  for (const auto& [labels, count] : problem_counts) {
+    metrics.add_gauge("health_problem", "Problems that `flowring status` shows.", count, labels);
+  }
 }
 
 void add_bridge_metrics(const bridge::BridgeReport& report, MetricSet& metrics) {
@@ -226,10 +249,8 @@ std::string format_metrics(const std::optional<ClusterSample>& sample) {
   if (sample) {
     const ClusterStatus& status = sample->status;
     add_cluster_metrics(status, metrics);
-    for (const auto* cards : {&status.service_cards, &status.interface_cards,
-                              &status.embedded_cards, &status.controllers}) {
-      for (const MemberStatus& card : *cards) add_member_metrics(card, metrics);
-    }
+    add_health_metrics(assess_health(status, sample->bridges), metrics);
+    for (const MemberStatus* card : status.list_members()) add_member_metrics(*card, metrics);
     for (const bridge::BridgeReport& report : sample->bridges) add_bridge_metrics(report, metrics);
     add_rule_metrics(*sample, metrics);
   }

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
 #include "admin/admin_routes.h"
 #include "admin/http_error.h"
 #include "admin/monitoring/dashboard_json.h"
@@ -74,6 +76,22 @@ HttpResponse make_sample_response(std::string content, const char* content_type)
           .body = std::move(content)};
 }
 
+HttpResponse make_follower_response(AdminBackend& backend) {
+  nlohmann::json content;
+  backend.read_controller([&](const Controller& controller) {
+    const std::string problem = controller.describe_store_problem(Clock::now());
+    content["error"] = "this controller is not the leader" +
+                       (problem.empty() ? "" : "; its metadata store has a problem: " + problem);
+    const ClusterState& state = controller.get_state();
+    if (const Member* leader = state.find_member(state.get_leader())) {
+      content["leader_url"] = format_admin_url(leader->address);
+    }
+  });
+  HttpResponse response = make_json_response(content);
+  response.status = kHttpUnavailable;
+  return response;
+}
+
 HttpResponse make_file_response(const StaticFile& file) {
   return {.headers = {{"Content-Type", file.content_type},
                       {"Content-Security-Policy",
@@ -103,9 +121,9 @@ void add_monitoring_routes(HttpRoutes& routes, AdminBackend& backend) {
     return make_sample_response(format_metrics(collector->collect_sample(request)),
                                 "text/plain; version=0.0.4; charset=utf-8");
   };
-  routes[method + kDashboardDataPath] = [collector](const HttpRequest& request) {
+  routes[method + kDashboardDataPath] = [collector, &backend](const HttpRequest& request) {
     const std::optional<ClusterSample> sample = collector->collect_sample(request);
-    if (!sample) throw HttpError(kHttpUnavailable, "this controller is not the leader");
+    if (!sample) return make_follower_response(backend);
     return make_sample_response(format_dashboard_json(*sample), "application/json");
   };
   for (const StaticFile& file : kStaticFiles) {

@@ -9,6 +9,7 @@
 #include "cluster/member.h"
 #include "cluster/reports.h"
 #include "cluster/settings.h"
+#include "controller/admin/cluster_event.h"
 #include "policy/stored_set.h"
 
 // The commands that an operator gives a controller, and their results. `policy show` and
@@ -92,6 +93,11 @@ struct MemberStatus {
   /// record counts of 0 if it is suspected or dead.
   bool is_fresh = false;
   CardStatistics statistics;
+
+  /// Returns 0 if there is no such gauge.
+  std::uint64_t get_gauge(const std::string& name) const {
+    return statistics.gauges.contains(name) ? statistics.gauges.at(name) : 0;
+  }
 };
 
 struct HotConnection {
@@ -105,20 +111,31 @@ struct ClusterStatus {
   RingVersion ring_version = 0;
   RingVersion policy_version = 0;
   bool is_rebalancing = false;
+  /// False if a candidate answers.
+  bool has_leader = true;
   bool is_store_available = true;
   /// Why the store is unavailable, or soon will be. Empty for a healthy one.
   std::string store_problem;
   std::uint64_t connection_count = 0;
   std::uint32_t degraded_partition_count = 0;
+  /// The degraded partitions without a complete copy on a reachable card.
+  std::uint32_t unreachable_partition_count = 0;
+  /// For how long `degraded_partition_count` has not changed.
+  Duration repair_idle_duration{};
   std::uint64_t lost_partition_count = 0;
   /// Partitions that are not yet where the planner puts them.
   std::uint32_t moving_partition_count = 0;
+  /// Those, and the ones that the current rebalance has moved.
+  std::uint32_t rebalance_partition_count = 0;
   /// Partitions with all copies on one host.
   std::uint32_t same_host_partition_count = 0;
   /// Connections that are too hot for any placement.
   std::vector<HotConnection> unplaceable_connections;
   /// When the members were asked for their statistics.
   TimePoint poll_time;
+  std::int64_t unix_time_ms = 0;
+  /// The oldest first.
+  std::vector<ClusterEvent> events;
   /// See RuleHitTotals::get_hit_counts(). Up to 10 ms per member older than the other statistics.
   std::vector<std::uint64_t> rule_hit_counts;
   /// The newest incarnation of each card, by card id.
@@ -126,6 +143,16 @@ struct ClusterStatus {
   std::vector<MemberStatus> interface_cards;
   std::vector<MemberStatus> embedded_cards;
   std::vector<MemberStatus> controllers;
+
+  std::vector<const MemberStatus*> list_members() const {
+    std::vector<const MemberStatus*> members;
+    for (const auto* list : {&service_cards, &interface_cards, &embedded_cards, &controllers}) {
+      for (const MemberStatus& member : *list) {
+        members.push_back(&member);
+      }
+    }
+    return members;
+  }
 };
 
 struct RebalanceSummary {

@@ -105,6 +105,8 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
   const ClusterState& state = context_.state;
   ClusterStatus status;
   status.poll_time = deadline_ - context_.config.status_timeout;
+  status.unix_time_ms = context_.config.read_unix_time_ms();
+  status.has_leader = state.get_leader() == context_.config.member.node_id;
   status.is_store_available = store_.is_available(now);
   status.store_problem = store_.describe_problem(now);
   status.is_rebalancing = !context_.is_started() || context_.rebalancer.is_rebalancing();
@@ -121,6 +123,13 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
                              context_.rebalancer.get_summary().degraded_partition_count;
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
+    status.rebalance_partition_count = context_.rebalancer.get_progress().total_partition_count;
+    if (context_.rebalancer.is_degraded()) {
+      status.unreachable_partition_count =
+          count_unreachable_partitions(state.get_assignments(), known_members);
+      status.repair_idle_duration = now - context_.rebalancer.get_repair_progress_time();
+    }
+    status.events = context_.event_history.list_events(status.is_rebalancing);
     status.same_host_partition_count = count_same_host_partitions(state);
     for (const Member& member : known_members.get_all_members()) {
       members[member.card_id] = member;

@@ -54,8 +54,8 @@ void StoreSession::save_snapshot(TimePoint now) {
   is_saving_snapshot_ = true;
   snapshot_version_ = state_.get_version();
   earliest_snapshot_time_ = now + state_.get_settings().heartbeat_interval;
-  listener_.start_store_request(
-      {StoreRequest::Kind::kSaveSnapshot, snapshot_version_, state_.serialize_snapshot()});
+  listener_.start_store_request({StoreRequest::Kind::kSaveSnapshot, snapshot_version_,
+                                 state_.serialize_snapshot() + event_history_.serialize_events()});
 }
 
 void StoreSession::record_space_shortage(const StoreResult& result) {
@@ -117,6 +117,7 @@ void StoreSession::apply_read_result(const StoreResult& result, RingVersion requ
   auto version = static_cast<RingVersion>(result.last_version - result.entries.size());
   if (!result.snapshot.empty() && version > state_.get_version()) {
     replicator_.apply_snapshot(result.snapshot, now);
+    event_history_.restore_events(result.snapshot);
     snapshot_version_ = version;
   }
   for (const std::string& entry : result.entries) {

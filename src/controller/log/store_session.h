@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/log_replicator.h"
+#include "controller/admin/event_history.h"
 #include "controller/controller.h"
 
 namespace flowring {
@@ -17,8 +18,12 @@ class StoreSession {
  public:
   /// The references must outlive the session.
   StoreSession(const ControllerConfig& config, const ClusterState& state, LogReplicator& replicator,
-               Controller::Listener& listener)
-      : config_(config), state_(state), replicator_(replicator), listener_(listener) {}
+               EventHistory& event_history, Controller::Listener& listener)
+      : config_(config),
+        state_(state),
+        replicator_(replicator),
+        event_history_(event_history),
+        listener_(listener) {}
 
   /// No read or append is outstanding or needed.
   bool is_ready() const { return !request_version_ && !needs_read_; }
@@ -51,6 +56,7 @@ class StoreSession {
   const ControllerConfig& config_;
   const ClusterState& state_;
   LogReplicator& replicator_;
+  EventHistory& event_history_;
   Controller::Listener& listener_;
 
   /// The version of the outstanding read or append.

@@ -1,8 +1,16 @@
 #include "controller/placement/assignment_summary.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace flowring {
+namespace {
+
+bool is_usable_copy(const MemberTable& members, const Copy& copy) {
+  return copy.is_complete && members.is_reachable(copy.holder);
+}
+
+}  // namespace
 
 void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t count) {
   if (assignment.term == 0) {
@@ -34,9 +42,7 @@ void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t cou
 }
 
 bool is_degraded(const Assignment& assignment, const MemberTable& members) {
-  const auto is_usable = [&](const Copy& copy) {
-    return copy.is_complete && members.is_reachable(copy.holder);
-  };
+  const auto is_usable = std::bind_front(is_usable_copy, std::cref(members));
   return std::count_if(assignment.replicas.begin(), assignment.replicas.end(), is_usable) <
          (is_usable(assignment.owner) ? 1 : 2);
 }
@@ -46,6 +52,19 @@ std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
   std::uint32_t count = 0;
   for (const auto& [range, assignment] : assignments.get_runs()) {
     count += is_degraded(assignment, members) ? range.end - range.begin : 0;
+  }
+  return count;
+}
+
+std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
+                                           const MemberTable& members) {
+  const auto is_usable = std::bind_front(is_usable_copy, std::cref(members));
+  std::uint32_t count = 0;
+  for (const auto& [range, assignment] : assignments.get_runs()) {
+    if (!is_usable(assignment.owner) && std::ranges::none_of(assignment.replicas, is_usable) &&
+        std::ranges::none_of(assignment.retired_copies, is_usable, &RetiredCopy::copy)) {
+      count += range.end - range.begin;
+    }
   }
   return count;
 }

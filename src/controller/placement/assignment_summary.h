@@ -40,6 +40,10 @@ bool is_degraded(const Assignment& assignment, const MemberTable& members);
 std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
                                         const MemberTable& members);
 
+/// Counts the partitions without a complete copy, live or retired, on a reachable card.
+std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
+                                           const MemberTable& members);
+
 /// Counts the partitions whose live copies are all on one host.
 std::uint32_t count_same_host_partitions(const ClusterState& state);
 

@@ -50,10 +50,20 @@ void Rebalancer::update_progress(TimePoint now) {
   }
   targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                           state_.get_partition_count());
+  const std::uint32_t old_degraded_count = get_summary().degraded_partition_count;
   tracker_.apply_changes(targets_);
+  if (get_summary().degraded_partition_count != old_degraded_count) {
+    repair_progress_time_ = now;
+  }
   moving_partition_count_ = tracker_.get_moving_partitions().count();
   const bool was_rebalancing = std::exchange(
       is_rebalancing_, moving_partition_count_ != 0 || ring_manager_.has_stale_tokens());
+  const RebalanceProgress& logged = state_.get_annotation().rebalance;
+  const std::uint32_t total_count = std::max(
+      logged.total_partition_count, logged.moved_partition_count + moving_partition_count_);
+  progress_ = is_rebalancing_
+                  ? RebalanceProgress{total_count, total_count - moving_partition_count_}
+                  : RebalanceProgress{};
   if (was_rebalancing) {
     end_time_ = now;
     end_version_ = state_.get_version();

@@ -35,6 +35,10 @@ class Rebalancer {
   void update_progress(TimePoint now);
   const AssignmentSummary& get_summary() const { return tracker_.get_summary(); }
   std::uint32_t get_moving_partition_count() const { return moving_partition_count_; }
+  /// Continues the last entry's figures, so that the total outlasts a change of leader.
+  RebalanceProgress get_progress() const { return progress_; }
+  /// When the number of degraded partitions last changed.
+  TimePoint get_repair_progress_time() const { return repair_progress_time_; }
   bool is_degraded() const { return get_summary().degraded_partition_count != 0; }
   bool is_rebalancing() const { return is_rebalancing_; }
   /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
@@ -54,6 +58,8 @@ class Rebalancer {
   AssignmentTracker tracker_{state_};
   std::uint32_t moving_partition_count_ = 0;
   bool is_rebalancing_ = false;
+  RebalanceProgress progress_;
+  TimePoint repair_progress_time_;
 
   // The current or latest rebalance.
   TimePoint start_time_;

@@ -4,8 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 
 namespace flowring::bridge {
+
+/// Returns whether frames with `outcome` are discarded although the policy may allow them.
+constexpr bool is_loss_outcome(std::string_view outcome) {
+  return outcome != "forwarded" && outcome != "dropped" && outcome != "not_ip";
+}
 
 struct DeviceReport {
   std::string name;
@@ -32,6 +38,8 @@ struct BridgeReport {
   double busy_seconds = 0;
   std::uint64_t pending_frame_count = 0;
   std::array<DeviceReport, 2> devices;
+  /// The lost frames of the last kRecentDuration, by outcome. Only a controller has them.
+  std::map<std::string, std::uint64_t> recent_lost_counts = {};
 };
 
 }  // namespace flowring::bridge

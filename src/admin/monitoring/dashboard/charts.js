@@ -52,13 +52,22 @@ function createAxisLabel(x, anchor, text) {
   return createSvg("text", { x, y: PLOT.bottom + 15, "text-anchor": anchor }, text);
 }
 
-/** Each of `series` is {key, label, colorClass}. An unknown value leaves a gap in its line. */
+/**
+ * Each of `series` is {key, label, colorClass}. An unknown value leaves a gap in its line, and an
+ * interval without rates is shaded.
+ */
 export function drawTimeSeries(container, points, series, formatValue, makeScale) {
   const values = series.flatMap(({ key }) => points.map((point) => point[key]));
   const { svg, right, getY } = createPlot(container, values, formatValue, makeScale);
   const endTime = points.at(-1).time;
   const timeRange = Math.max(MIN_TIME_RANGE_SECONDS, endTime - points[0].time);
   const getX = (time) => right - ((right - PLOT.left) * (endTime - time)) / timeRange;
+  points.forEach((point, index) => {
+    if (index === 0 || Number.isFinite(point.packetRate)) return;
+    const x = getX(points[index - 1].time);
+    const area = { x, y: PLOT.top, width: getX(point.time) - x, height: PLOT.bottom - PLOT.top };
+    svg.append(createSvg("rect", { class: "gap", ...area }, createSvg("title", {}, "No data")));
+  });
   for (const { key, colorClass } of series) {
     const commands = points.map((point, index) => {
       const command = Number.isFinite(points[index - 1]?.[key]) ? "L" : "M";

@@ -6,12 +6,15 @@ import { drawLoad, drawRing, drawTimeSeries, makeLogarithmicScale } from "./char
 import {
   createHtml, formatCount, formatInteger, formatPercent, formatSeconds, getElement,
 } from "./elements.js";
-import { deriveRates, hasFailed, sumValues } from "./rates.js";
+import { showEvents, showHealthState, showProblems } from "./health.js";
+import { deriveRates, hasFailed, hasMissedPoll, sumValues } from "./rates.js";
 
 const HISTORY_SECONDS = 300;
 const REQUEST_TIMEOUT_MS = 10000;
 const MIN_POLL_INTERVAL_MS = 1000;
 const POLL_INTERVAL_PER_CARD_MS = 4;
+const MAX_RESPONSE_DELAY_MS = 2000;
+const AGE_UPDATE_INTERVAL_MS = 250;
 const RATE_SERIES = [
   { key: "acceptRate", label: "accepted", colorClass: "healthy" },
   { key: "dropRate", label: "dropped", colorClass: "warning" },
@@ -22,14 +25,17 @@ const LATENCY_SERIES = [
   { key: "latencyP99", label: "verdict p99", colorClass: "" },
   { key: "lagP99", label: "replication lag p99", colorClass: "secondary" },
 ];
-const ERROR_MESSAGES = {
-  401: "The token is missing or wrong. Open the URL that `flowring dashboard` prints.",
-  503: "This controller does not lead. `flowring dashboard` prints the URL of the leader.",
-};
+const TOKEN_ERROR_MESSAGE = "The token is missing or wrong. Open the URL that `flowring dashboard` prints.";
+
+const getPageSeconds = () => Date.now() / 1000;
 
 const cardTable = new CardTable();
 let cluster;
 let points = [];
+/** When the last sample arrived, or the page was loaded. */
+let sampleTime = getPageSeconds();
+/** {message, leaderUrl} if the last request failed. */
+let requestError;
 
 /** Moves the token from the URL fragment, which the browser never sends, out of the address bar. */
 function getToken() {
@@ -41,41 +47,25 @@ function getToken() {
   return sessionStorage.getItem("token") ?? "";
 }
 
-function showHealth(text, colorClass) {
-  Object.assign(getElement("health"), { textContent: text, className: colorClass });
+function getPollIntervalMs() {
+  return Math.max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_PER_CARD_MS * (cluster?.cards.length ?? 0));
 }
 
-function showProblems() {
-  const problems = [
-    !cluster.store_available && "The metadata store is unavailable, so no card can fail over.",
-    cluster.degraded_partition_count &&
-      `${formatInteger(cluster.degraded_partition_count)} partitions have fewer than two copies.`,
-    cluster.lost_partition_count &&
-      `${formatInteger(cluster.lost_partition_count)} partitions have lost all copies since the start.`,
-    ...cluster.cards.filter(hasFailed).map((card) =>
-      `The ${card.role} ${card.id} on ${card.host} is ${card.state}: ${card.failure_reason}`),
-    ...cluster.cards.filter((card) => card.slowness_reason).map((card) =>
-      `The ${card.role} ${card.id} on ${card.host} is slow: ${card.slowness_reason}`),
-    ...cluster.bridges.filter((bridge) => bridge.state !== "forwarding").map((bridge) =>
-      `The bridge ${bridge.name} is in the state ${bridge.state}: ${bridge.failure_reason}`),
-  ].filter(Boolean);
-  getElement("problem-panel").hidden = problems.length === 0;
-  getElement("problems").replaceChildren(...problems.map((text) => createHtml("li", {}, text)));
-  if (problems.length > 0) showHealth("Needs attention", "critical");
-  else if (cluster.rebalancing) showHealth("Rebalancing", "warning");
-  else showHealth("Healthy", "healthy");
-}
+const getAgeSeconds = () => getPageSeconds() - sampleTime;
+const isStale = () => 1000 * getAgeSeconds() > getPollIntervalMs() + MAX_RESPONSE_DELAY_MS;
 
 function showSummary() {
   const { cards, point } = cluster;
   const serviceCards = cluster.serviceCards.filter((card) => !hasFailed(card));
-  const occupancy = sumValues(serviceCards.map((card) => card.record_count)) /
-    sumValues(serviceCards.map((card) => card.record_limit));
+  const formatShare = (countKey, limitKey) => formatPercent(
+    sumValues(serviceCards.map((card) => card[countKey])) / sumValues(serviceCards.map((card) => card[limitKey])));
   const hostCount = new Set(cards.map((card) => card.host)).size;
   const tiles = [
     ["Packets per second", formatCount(point.packetRate),
       `${formatCount(point.failureRate)} refused or timed out`],
-    ["Connections", formatCount(cluster.connection_count), `${formatPercent(occupancy)} of the record limit`],
+    ["Connections", formatCount(cluster.connection_count),
+      `table ${formatShare("record_count", "record_limit")} · ` +
+      `half-open quota ${formatShare("unconfirmed_count", "unconfirmed_quota")}`],
     ["Verdict latency p99", formatSeconds(point.latencyP99), `p50 ${formatSeconds(point.latencyP50)}`],
     ["Replication lag p99", formatSeconds(point.lagP99), `p50 ${formatSeconds(point.lagP50)}`],
     ["Cards and controllers up",
@@ -90,13 +80,13 @@ function showSummary() {
 }
 
 function showRebalance() {
-  const { remainingCount, peakRemainingCount } = cluster;
+  const { moving_partition_count: remainingCount, rebalance_partition_count: totalCount } = cluster;
   const idleText = cluster.rebalancing ? "Rebalancing" : "Balanced";
   getElement("rebalance").textContent = remainingCount
-    ? `Rebalancing: ${formatInteger(remainingCount)} of ${formatInteger(peakRemainingCount)} partitions remain`
+    ? `Rebalancing: ${formatInteger(remainingCount)} of ${formatInteger(totalCount)} partitions remain`
     : idleText;
   Object.assign(getElement("rebalance-progress"), {
-    value: remainingCount ? 1 - remainingCount / peakRemainingCount : 1,
+    value: remainingCount ? 1 - remainingCount / totalCount : 1,
     className: remainingCount || cluster.rebalancing ? "warning" : "healthy",
   });
 }
@@ -112,30 +102,49 @@ function showReasonsAndRules() {
       createHtml("td", { class: "number" }, formatCount(rule.hit_count)))));
 }
 
+function showTimeSeries() {
+  const plottedPoints = requestError || isStale() ? [...points, { time: getPageSeconds() }] : points;
+  drawTimeSeries(getElement("rate-chart"), plottedPoints, RATE_SERIES, formatCount);
+  drawTimeSeries(getElement("latency-chart"), plottedPoints, LATENCY_SERIES, formatSeconds, makeLogarithmicScale);
+}
+
 function showCharts() {
   if (!cluster) return;
   const loadKey = getElement("load-metric").value;
   const formatLoad = loadKey === "busyFraction" ? formatPercent : formatCount;
-  drawTimeSeries(getElement("rate-chart"), points, RATE_SERIES, formatCount);
-  drawTimeSeries(getElement("latency-chart"), points, LATENCY_SERIES, formatSeconds, makeLogarithmicScale);
+  showTimeSeries();
   drawLoad(getElement("load-chart"), cluster.serviceCards, loadKey, formatLoad);
   drawRing(getElement("ring"), cluster);
 }
 
-/** An empty `message` removes the error. */
-function showError(message) {
-  Object.assign(getElement("error"), { textContent: message, hidden: !message });
+/** Runs on a timer too, because a request to a hung controller does not return. */
+function showFreshness() {
+  const age = `${formatInteger(Math.floor(getAgeSeconds()))} s`;
+  const message = requestError?.message ?? (isStale() ? `The controller has not answered for ${age}.` : "");
+  getElement("error").hidden = !message;
+  getElement("error-text").textContent = message;
+  getElement("leader-link").hidden = !requestError?.leaderUrl;
+  if (requestError?.leaderUrl) getElement("leader-link").href = `${requestError.leaderUrl}/#token=${getToken()}`;
   document.querySelector("main").classList.toggle("stale", Boolean(message));
-  if (message) showHealth("Disconnected", "critical");
+  if (message) showHealthState("unknown", "critical");
+  if (!cluster) return;
+  const silentCount = cluster.cards.filter(hasMissedPoll).length;
+  getElement("age").textContent =
+    `Data is ${age} old${silentCount ? ` · ${formatInteger(silentCount)} of the cards did not answer` : ""}`;
+  if (message) showTimeSeries();
+  else showHealthState(cluster.health.state, cluster.health.state);
 }
 
 function showSample(sample) {
-  cluster = deriveRates(sample, cluster);
-  points = points.filter(({ time }) => time < sample.time_s && time > sample.time_s - HISTORY_SECONDS);
-  points.push(cluster.point);
+  // The mean over an outage would hide it, so the first sample after one has no rates.
+  cluster = deriveRates(sample, requestError || isStale() ? undefined : cluster);
+  requestError = undefined;
+  sampleTime = getPageSeconds();
+  points = points.filter(({ time }) => time < sampleTime && time > sampleTime - HISTORY_SECONDS);
+  points.push({ ...cluster.point, time: sampleTime });
   document.querySelector("main").hidden = false;
-  showError("");
-  showProblems();
+  showProblems(cluster.health);
+  showEvents(cluster.events);
   showSummary();
   showRebalance();
   showReasonsAndRules();
@@ -150,19 +159,28 @@ async function refreshPage() {
       headers: { Authorization: `Bearer ${getToken()}` },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    if (response.ok) showSample(await response.json());
-    else showError(ERROR_MESSAGES[response.status] ?? `The controller returned HTTP status ${response.status}.`);
+    const body = await response.json();
+    if (response.ok) {
+      showSample(body);
+    } else {
+      const message = response.status === 401 ? TOKEN_ERROR_MESSAGE : `No data: ${body.error}.`;
+      requestError = { message, leaderUrl: body.leader_url };
+    }
   } catch (error) {
-    showError(`The controller does not answer: ${error.message}`);
+    requestError = {
+      message: `The controller does not answer: ${error.message}. \`flowring dashboard\` prints the leader's URL.`,
+    };
   }
+  showFreshness();
 }
 
 async function pollController() {
   if (!document.hidden) await refreshPage();
-  const cardCount = cluster?.cards.length ?? 0;
-  setTimeout(pollController, Math.max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_PER_CARD_MS * cardCount));
+  setTimeout(pollController, getPollIntervalMs());
 }
 
+getElement("event-filter").addEventListener("change", () => showEvents(cluster.events));
 getElement("load-metric").addEventListener("change", showCharts);
 addEventListener("resize", showCharts);
+setInterval(showFreshness, AGE_UPDATE_INTERVAL_MS);
 pollController();

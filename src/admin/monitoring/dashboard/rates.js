@@ -4,9 +4,11 @@ export const sumValues = (values) => values.reduce((sum, value) => sum + (value 
 
 export const hasFailed = (card) => card.state === "suspected" || card.state === "dead";
 
+export const hasMissedPoll = (card) => card?.state === "active" && !card.fresh;
+
 export function getStateClass(card) {
   if (hasFailed(card)) return "critical";
-  return card.state === "active" ? "healthy" : "warning";
+  return card.state === "active" && !card.slowness_reason ? "healthy" : "warning";
 }
 
 /** Interpolates within a bucket. Bucket k ends at 2^k microseconds, and the last is unbounded. */
@@ -57,19 +59,17 @@ export function deriveRates(sample, previous) {
   for (const [verdict, rate] of interfaceCards.flatMap((card) => card.verdictRates)) {
     verdictRates.set(verdict, (verdictRates.get(verdict) ?? 0) + rate);
   }
-  const hasRates = interfaceCards.some((card) => Number.isFinite(card.packetRate));
+  // A sum that lacks an active card would look like a fall in traffic.
+  const hasRates = interfaceCards.some((card) => Number.isFinite(card.packetRate)) &&
+    !interfaceCards.some((card) => hasMissedPoll(card) || hasMissedPoll(previousCards.get(card.incarnation)));
   const sumVerdictRates = (pattern) =>
     hasRates ? sumValues([...verdictRates].map(([verdict, rate]) => pattern.test(verdict) && rate)) : NaN;
-  const remainingCount = Math.max(sample.moving_partition_count, sample.degraded_partition_count);
   return {
     ...sample,
     cards,
     serviceCards,
     verdictRates,
-    remainingCount,
-    peakRemainingCount: remainingCount && Math.max(remainingCount, previous?.peakRemainingCount ?? 0),
     point: {
-      time: sample.time_s,
       packetRate: sumVerdictRates(/./),
       acceptRate: sumVerdictRates(/^accept/),
       dropRate: sumVerdictRates(/^drop/),

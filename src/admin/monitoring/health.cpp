@@ -1,0 +1,245 @@
+#include "admin/monitoring/health.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/recent_counts.h"
+
+namespace flowring {
+namespace {
+
+using enum HealthState;
+using Problems = std::vector<HealthProblem>;
+
+constexpr std::chrono::minutes kLossReportDuration{15};
+constexpr std::chrono::seconds kRepairProgressTimeout{10};
+/// Below the 7/8 of the quota from which heavy addresses are refused.
+constexpr double kNearlyFullPercent = 85;
+constexpr std::size_t kMaxAddressCount = 5;
+
+double compute_percent(std::uint64_t count, std::uint64_t total_count) {
+  return total_count == 0 ? 0 : 100 * static_cast<double>(count) / static_cast<double>(total_count);
+}
+
+std::ptrdiff_t count_serving_cards(const std::vector<MemberStatus>& cards) {
+  return std::ranges::count_if(cards, [](const MemberStatus& card) {
+    return card.member.is_reachable() && card.state != "joining";
+  });
+}
+
+void check_control_plane(const ClusterStatus& status, Problems& problems) {
+  if (status.ring_version == 0) {
+    problems.push_back({kCritical, "not_started",
+                        fmt::format("the cluster has not started: {} service cards have asked to "
+                                    "join so far",
+                                    status.service_cards.size())});
+  } else if (!status.has_leader) {
+    problems.push_back({kCritical, "no_leader", "no controller leads, so no card can fail over"});
+  }
+  if (!status.is_store_available) {
+    problems.push_back(
+        {kCritical, "store_unavailable",
+         "the metadata store is unavailable, so no card can fail over: " + status.store_problem});
+  } else if (!status.store_problem.empty()) {
+    problems.push_back({kWarning, "store_disk_full",
+                        "the metadata store is using its reserved space: " + status.store_problem});
+  }
+}
+
+std::string_view describe_failure_cause(Reason reason) {
+  switch (reason) {
+    case Reason::kTableFull:
+      return "the owner's table is full, or nearly full and the source holds much of it";
+    case Reason::kReplicaFull:
+      return "the replica's table is full";
+    case Reason::kUnconfirmedQuota:
+      return "half-open and unreplied connections fill their quota, as in a flood";
+    case Reason::kOverload:
+      return "cards get more packets than they can decide in time";
+    default:
+      return "the owner is unreachable or has no replica";
+  }
+}
+
+void check_verdicts(const ClusterStatus& status, Problems& problems) {
+  std::map<Verdict, std::uint64_t> counts;
+  std::uint64_t total_count = 0;
+  for (const MemberStatus* card : status.list_members()) {
+    // The last heartbeat of a silent card would otherwise count forever.
+    if (!card->member.is_reachable() || card->state == "silent") continue;
+    for (const auto& [verdict, count] : card->statistics.recent_verdict_counts) {
+      counts[verdict] += count;
+      total_count += count;
+    }
+  }
+  for (const auto& [verdict, count] : counts) {
+    if (!is_failure(verdict)) continue;
+    const double percent = compute_percent(count, total_count);
+    const std::string reason(to_string(get_reason(verdict)));
+    problems.push_back(
+        {kCritical,
+         "packets_failing",
+         fmt::format("{}% of packets ({} in the last {} s) {} with {}: {}",
+                     percent < 1 ? "under 1" : fmt::format("{:.0f}", percent), count,
+                     kRecentDuration.count(),
+                     get_action(verdict) == Action::kRefused ? "were refused" : "timed out", reason,
+                     describe_failure_cause(get_reason(verdict))),
+         {{"action", std::string(to_string(get_action(verdict)))}, {"reason", reason}}});
+  }
+}
+
+/// Returns "" if the repair can proceed.
+std::string describe_repair_blocker(const ClusterStatus& status) {
+  if (!status.is_store_available) return "the metadata store is unavailable";
+  if (!status.has_leader) return "no controller leads";
+  if (status.unreachable_partition_count != 0) {
+    return fmt::format("{} of them have no complete copy on a reachable card",
+                       status.unreachable_partition_count);
+  }
+  if (count_serving_cards(status.service_cards) < 2) {
+    return "fewer than two service cards are reachable";
+  }
+  if (status.repair_idle_duration < kRepairProgressTimeout) return "";
+  return fmt::format("no card has completed a copy for {:.0f} s",
+                     to_seconds(status.repair_idle_duration));
+}
+
+void check_partitions(const ClusterStatus& status, Problems& problems) {
+  std::uint64_t lost_count = 0;
+  for (const ClusterEvent& event : status.events) {
+    const std::chrono::milliseconds age(status.unix_time_ms - event.unix_time_ms);
+    if (event.kind == ClusterEvent::Kind::kLoss && age < kLossReportDuration) {
+      lost_count += event.lost_partition_count;
+    }
+  }
+  if (lost_count != 0) {
+    problems.push_back({kCritical, "partitions_lost",
+                        fmt::format("{} partitions lost connections in the last {} minutes: every "
+                                    "card with a complete copy was dead",
+                                    lost_count, kLossReportDuration.count())});
+  }
+  if (status.degraded_partition_count == 0) return;
+  const std::string effect =
+      fmt::format("{} partitions have fewer than two copies", status.degraded_partition_count);
+  const std::string blocker = describe_repair_blocker(status);
+  if (blocker.empty()) {
+    problems.push_back(
+        {kWarning, "repairing", effect + " after a failure, and are being repaired"});
+  } else {
+    problems.push_back(
+        {kCritical, "repair_blocked", effect + ", and the repair cannot proceed: " + blocker});
+  }
+}
+
+double compute_table_percent(const MemberStatus& card) {
+  return compute_percent(card.statistics.owned_record_count + card.statistics.replica_record_count,
+                         card.member.record_limit);
+}
+
+double compute_quota_percent(const MemberStatus& card) {
+  return compute_percent(card.get_gauge("unconfirmed_record_count"),
+                         card.get_gauge("unconfirmed_record_quota"));
+}
+
+/// The cards fill evenly, so one problem describes them all.
+void check_occupancy(const ClusterStatus& status, double (*get_percent)(const MemberStatus&),
+                     std::string_view kind, std::string_view resource, Problems& problems) {
+  const std::vector<MemberStatus>& cards = status.service_cards;
+  const auto get_live_percent = [&](const MemberStatus& card) {
+    return card.member.is_reachable() ? get_percent(card) : 0;
+  };
+  const auto full_count = std::ranges::count_if(
+      cards, [&](const MemberStatus& card) { return get_live_percent(card) > kNearlyFullPercent; });
+  if (full_count == 0) return;
+  const MemberStatus& fullest = *std::ranges::max_element(cards, {}, get_live_percent);
+  problems.push_back(
+      {kWarning, kind,
+       fmt::format("{} is over {}% full on {} of {} service cards: {:.0f}% on card {}", resource,
+                   kNearlyFullPercent, full_count, count_serving_cards(cards), get_percent(fullest),
+                   fullest.member.card_id)});
+}
+
+void check_members(const ClusterStatus& status, Problems& problems) {
+  if (status.ring_version != 0 && !status.interface_cards.empty() &&
+      count_serving_cards(status.interface_cards) == 0) {
+    problems.push_back({kCritical, "no_interface_card",
+                        "no interface card is reachable, so their clients get no verdicts"});
+  }
+  for (const MemberStatus* card : status.list_members()) {
+    const Member& member = card->member;
+    const auto add_problem = [&](std::string_view kind, std::string_view state,
+                                 std::string_view cause) {
+      problems.push_back(
+          {kWarning,
+           kind,
+           fmt::format("{} on host {} is {}: {}", format_member_name(member), member.address.host,
+                       state, cause),
+           {{"card", std::to_string(member.card_id)}, {"host", member.address.host}}});
+    };
+    // An application may stop or pause at any time.
+    if (member.is_embedded()) continue;
+    if (!member.is_reachable()) add_problem("card_down", card->state, card->failure_reason);
+    if (!card->slowness_reason.empty()) add_problem("card_slow", "slow", card->slowness_reason);
+  }
+  for (const HotConnection& hot : status.unplaceable_connections) {
+    problems.push_back(
+        {kWarning, "hot_connection",
+         fmt::format("connection {} on service card {} carries {:.0f}% of all packets: too many "
+                     "for any placement",
+                     hot.load.connection, hot.card_id, 100 * hot.packet_fraction)});
+  }
+}
+
+void check_bridge(const bridge::BridgeReport& report, Problems& problems) {
+  if (report.state != "forwarding") {
+    problems.push_back(
+        {kCritical,
+         "bridge_down",
+         fmt::format("bridge {}: {} (state {})", report.name, report.failure_reason, report.state),
+         {{"bridge", report.name}}});
+    return;
+  }
+  for (const auto& [outcome, count] : report.recent_lost_counts) {
+    problems.push_back({kWarning,
+                        "bridge_losing_frames",
+                        fmt::format("bridge {} lost {} frames in the last {} s: {}", report.name,
+                                    count, kRecentDuration.count(), outcome),
+                        {{"bridge", report.name}, {"outcome", outcome}}});
+  }
+}
+
+std::vector<AddressRate> find_heaviest_addresses(const ClusterStatus& status,
+                                                 AddressRates CardStatistics::*card_rates) {
+  AddressRates total_rates;
+  for (const MemberStatus& card : status.service_cards) {
+    for (const auto& [address, rate] : card.statistics.*card_rates) total_rates[address] += rate;
+  }
+  std::vector<AddressRate> rates;
+  for (const auto& [address, rate] : total_rates) rates.push_back({address, rate});
+  std::ranges::stable_sort(rates, std::greater(), &AddressRate::packets_per_second);
+  rates.resize(std::min(rates.size(), kMaxAddressCount));
+  return rates;
+}
+
+}  // namespace
+
+Health assess_health(const ClusterStatus& status, std::span<const bridge::BridgeReport> bridges) {
+  Problems problems;
+  check_control_plane(status, problems);
+  check_verdicts(status, problems);
+  check_partitions(status, problems);
+  check_occupancy(status, compute_table_percent, "table_nearly_full", "the table", problems);
+  check_occupancy(status, compute_quota_percent, "quota_nearly_full",
+                  "the quota of half-open and unreplied connections", problems);
+  check_members(status, problems);
+  for (const bridge::BridgeReport& report : bridges) check_bridge(report, problems);
+  std::ranges::stable_sort(problems, std::greater(), &HealthProblem::severity);
+
+  const HealthState state_without_problems = status.is_rebalancing ? kRebalancing : kHealthy;
+  return {problems.empty() ? state_without_problems : problems.front().severity, problems,
+          find_heaviest_addresses(status, &CardStatistics::refused_sources),
+          find_heaviest_addresses(status, &CardStatistics::refused_destinations)};
+}
+
+}  // namespace flowring

@@ -1,0 +1,126 @@
+#include "admin/monitoring/health.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "admin/bridge_registry.h"
+
+namespace flowring {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HealthTest : public testing::Test {
+ protected:
+  HealthTest() {
+    status_.ring_version = 1;
+    status_.service_cards.resize(3);
+    status_.service_cards[0].member.card_id = 7;
+    status_.service_cards[0].member.address.host = "edge";
+    status_.interface_cards.resize(2);
+    EXPECT_EQ(describe_health(), "healthy");
+  }
+
+  std::string describe_health() const {
+    const Health health = assess_health(status_, bridges_.list_reports(now_));
+    std::string text(to_string(health.state));
+    for (const HealthProblem& problem : health.problems) {
+      text += fmt::format(" [{}] {}", problem.kind, problem.message);
+    }
+    return text;
+  }
+
+  ClusterStatus status_;
+  BridgeRegistry bridges_;
+  TimePoint now_;
+};
+
+TEST_F(HealthTest, refusals_and_timeouts_are_critical_but_drops_are_not) {
+  status_.interface_cards[0].statistics.recent_verdict_counts = {
+      {make_verdict(Action::kDrop, Reason::kPolicy), 310}};
+  EXPECT_EQ(describe_health(), "healthy");
+  auto& counts = status_.interface_cards[1].statistics.recent_verdict_counts;
+  counts = {{make_verdict(Action::kRefused, Reason::kUnconfirmedQuota), 690}};
+  EXPECT_THAT(describe_health(), StartsWith("critical [packets_failing] 69% of packets (690 in the "
+                                            "last 10 s) were refused with unconfirmed_quota: "));
+  counts = {{make_verdict(Action::kTimeout, Reason::kUnavailable), 1}};
+  EXPECT_THAT(describe_health(), HasSubstr("under 1% of packets (1 in the last 10 s) timed out"));
+  status_.interface_cards[1].member.is_suspected = true;
+  EXPECT_THAT(describe_health(), StartsWith("warning [card_down]"));
+  status_.interface_cards[0].member.is_suspected = true;
+  EXPECT_THAT(describe_health(), StartsWith("critical [no_interface_card]"));
+}
+
+TEST_F(HealthTest, nearly_full_resources_and_slow_cards_are_warnings) {
+  MemberStatus& card = status_.service_cards[0];
+  card.slowness_reason = "late";
+  EXPECT_EQ(describe_health(), "warning [card_slow] service card 7 on host edge is slow: late");
+  card.statistics.gauges = {{"unconfirmed_record_count", 9}, {"unconfirmed_record_quota", 10}};
+  EXPECT_THAT(describe_health(), StartsWith("warning [quota_nearly_full]"));
+  card.member.record_limit = 100;
+  card.statistics.owned_record_count = card.statistics.replica_record_count = 48;
+  EXPECT_THAT(describe_health(), StartsWith("warning [table_nearly_full] the table is over 85% "
+                                            "full on 1 of 3 service cards: 96% on card 7"));
+  status_.store_problem = "the disk is full";
+  EXPECT_THAT(describe_health(), StartsWith("warning [store_disk_full]"));
+}
+
+TEST_F(HealthTest, blocked_repair_names_its_cause) {
+  status_.degraded_partition_count = 9;
+  EXPECT_THAT(describe_health(), StartsWith("warning [repairing]"));
+  status_.repair_idle_duration = 12s;
+  EXPECT_THAT(describe_health(), StartsWith("critical [repair_blocked]"));
+  EXPECT_THAT(describe_health(), HasSubstr("proceed: no card has completed a copy for 12 s"));
+  status_.service_cards.resize(1);
+  EXPECT_THAT(describe_health(), HasSubstr("proceed: fewer than two service cards"));
+  status_.unreachable_partition_count = 4;
+  EXPECT_THAT(describe_health(), HasSubstr("proceed: 4 of them have no complete copy"));
+  status_.has_leader = false;
+  EXPECT_THAT(describe_health(), HasSubstr("proceed: no controller leads"));
+  status_.is_store_available = false;
+  EXPECT_THAT(describe_health(), HasSubstr("proceed: the metadata store is unavailable"));
+}
+
+TEST_F(HealthTest, loss_is_critical_for_15_minutes) {
+  ClusterEvent& event = status_.events.emplace_back();
+  event.kind = ClusterEvent::Kind::kLoss;
+  event.lost_partition_count = 5;
+  status_.is_rebalancing = true;
+  status_.unix_time_ms = 15min / 1ms - 1;
+  EXPECT_THAT(describe_health(), StartsWith("critical [partitions_lost] 5 partitions"));
+  ++status_.unix_time_ms;
+  EXPECT_EQ(describe_health(), "rebalancing");
+}
+
+TEST_F(HealthTest, bridge_is_a_problem_while_it_loses_frames_or_is_missing) {
+  bridge::BridgeReport report;
+  report.name = report.devices[0].name = "edge";
+  report.state = "forwarding";
+  const auto report_frames = [&](const std::string& outcome) {
+    report.devices[0].frame_counts[outcome] += 3;
+    bridges_.store_report(report, now_ += 1s);
+  };
+  report_frames("forwarded");
+  report_frames("buffer_full");
+  EXPECT_EQ(describe_health(),
+            "warning [bridge_losing_frames] bridge edge lost 3 frames in the last 10 s: "
+            "buffer_full");
+  for (int index = 0; index < 10; ++index) report_frames("dropped");
+  EXPECT_EQ(describe_health(), "healthy");
+  now_ += 6s;
+  EXPECT_THAT(describe_health(), StartsWith("critical [bridge_down]"));
+}
+
+TEST_F(HealthTest, refused_addresses_are_summed_over_the_cards) {
+  status_.service_cards[0].statistics.refused_sources = {{"a", 5}, {"b", 4}};
+  status_.service_cards[1].statistics.refused_sources = {{"b", 3}};
+  EXPECT_THAT(assess_health(status_, {}).refused_sources,
+              ElementsAre(FieldsAre("b", 7), FieldsAre("a", 5)));
+}
+
+}  // namespace
+}  // namespace flowring
