@@ -16,7 +16,7 @@ from test_hosts import CARD_COUNTS, get_host_options
 from test_metrics import fetch_metrics, select_values
 from test_overload import SETTINGS
 
-REPAIRED = "No connection was lost; two copies were back after"
+REPAIRED = "No connection was lost; two copies were back"
 
 
 def wait_for_problem(cluster, browser, state, kind, text):
@@ -84,8 +84,11 @@ def test_events_outlast_a_store_outage_a_restart_and_a_change_of_leader(start_cl
     wait_for_problem(cluster, browser, "critical", "store_unavailable", "no card can fail over")
     os.kill(pids["service-card-2"], signal.SIGKILL)
     wait_for_problem(cluster, browser, "critical", "repair_blocked", "proceed: the metadata store")
+    assert get_texts(browser, "#ring path.critical")
     for name in "etcd-1", "etcd-2":
         os.kill(pids[name], signal.SIGCONT)
+    cluster.wait_until_balanced()
+    open_dashboard(browser, cluster)  # Any controller may lead after the outage.
     row = wait_for_text(browser, "#events tr", "Service card 2 is dead", REPAIRED)
 
     leader = cluster.get_leader()
@@ -118,10 +121,11 @@ def test_two_hosts_over_https_report_a_loss(namespace_prefix, create_cluster, tm
         open_dashboard(browser, second_host)
         wait_for_text(browser, "#summary", "10 / 10", "on 2 hosts")
         assert browser.current_url == "https://192.0.2.1:7400/"
-        pids = [card["pid"] for card in first_host.get_status()["service_cards"][2:5]]
-        for signal_number in signal.SIGSTOP, signal.SIGKILL:
-            for pid in pids:
-                os.kill(pid, signal_number)
+        os.kill(second_host.get_pids()["service-card-8"], signal.SIGSTOP)
+        for card_id in 1, 2:
+            os.kill(first_host.get_pids()[f"service-card-{card_id}"], signal.SIGKILL)
+        wait_for_text(browser, "#problems li.critical", "no complete copy on a reachable card")
+        second_host.run("card", "remove", "--force", 8)
         wait_for_text(browser, "#events tr", "partitions lost connections; two copies were back")
         lost_count = first_host.get_status()["lost_partition_count"]
         wait_for_text(browser, "#problems li.critical", f"{lost_count} partitions lost connections")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "controller/placement/assignment_summary.h"
 #include "policy/policy.h"
 
 namespace flowring {
@@ -11,14 +12,9 @@ namespace {
 constexpr std::size_t kMaxRuleTextBytes = 120;
 constexpr std::uint32_t kMaxSegmentCount = 1024;
 
-RingSegment::Health get_health(const Assignment& assignment) {
-  const auto& replicas = assignment.replicas;
-  if (!assignment.owner.is_complete ||
-      std::none_of(replicas.begin(), replicas.end(),
-                   [](const Copy& copy) { return copy.is_complete; })) {
-    return RingSegment::Health::kDegraded;
-  }
-  return replicas.size() > 1 || assignment.transfer_source != kNoNode
+RingSegment::Health get_health(const Assignment& assignment, const MemberTable& members) {
+  if (is_degraded(assignment, members)) return RingSegment::Health::kDegraded;
+  return assignment.replicas.size() > 1 || assignment.transfer_source != kNoNode
              ? RingSegment::Health::kMoving
              : RingSegment::Health::kReplicated;
 }
@@ -43,7 +39,7 @@ std::vector<RuleDescription> describe_rules(const PolicySource& source) {
   return rules;
 }
 
-std::vector<RingSegment> summarize_ring(const ClusterState& state) {
+std::vector<RingSegment> summarize_ring(const ClusterState& state, const MemberTable& members) {
   const std::uint32_t partition_count = state.get_partition_count();
   const std::uint32_t segment_count = std::min(partition_count, kMaxSegmentCount);
   std::vector<RingSegment> segments(segment_count);
@@ -56,7 +52,7 @@ std::vector<RingSegment> summarize_ring(const ClusterState& state) {
     }
     state.get_assignments().visit_range(
         range, [&](PartitionRange /*run*/, const Assignment& assignment) {
-          segment.health = std::max(segment.health, get_health(assignment));
+          segment.health = std::max(segment.health, get_health(assignment, members));
         });
   }
   return segments;

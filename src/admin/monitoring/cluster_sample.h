@@ -43,8 +43,9 @@ struct ClusterSample {
 /// Returns the rules of a valid policy, followed by the chain's default.
 std::vector<RuleDescription> describe_rules(const PolicySource& source);
 
-/// Divides the ring into at most 1,024 segments of equal size.
-std::vector<RingSegment> summarize_ring(const ClusterState& state);
+/// Divides the ring into at most 1,024 segments of equal size. `members` can have failures that
+/// are not committed.
+std::vector<RingSegment> summarize_ring(const ClusterState& state, const MemberTable& members);
 
 /// Replaces invalid UTF-8 with U+FFFD. One invalid label makes Prometheus reject a whole scrape.
 std::string replace_invalid_utf8(std::string_view text);

@@ -39,13 +39,18 @@ class SampleCollector {
     VersionedPolicy policy;
     backend_.read_controller([&](const Controller& controller) {
       if (!controller.is_leader()) return;
-      const ClusterState& state = controller.get_state();
-      sample.emplace().partition_count = state.get_partition_count();
-      sample->ring = summarize_ring(state);
-      policy = state.get_active_policy();
+      sample.emplace().partition_count = controller.get_state().get_partition_count();
+      policy = controller.get_state().get_active_policy();
     });
     if (!sample) return sample;
     sample->status = run_admin_command(backend_, request, GetStatusCommand{}).status;
+    MemberTable members;
+    for (const MemberStatus& card : sample->status.service_cards) {
+      members.update_member(card.member);
+    }
+    backend_.read_controller([&](const Controller& controller) {
+      sample->ring = summarize_ring(controller.get_state(), members);
+    });
     sample->bridges = backend_.get_bridges().list_reports(Clock::now());
     if (policy.text && policy.version == sample->status.policy_version) {
       sample->rules = get_rules(policy);

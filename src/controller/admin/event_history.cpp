@@ -114,7 +114,7 @@ void EventHistory::update_repairs() {
       event.outcome = is_repaired ? "no connection was lost" : "no connection is lost so far";
     }
     event.outcome += is_repaired
-                         ? fmt::format("; two copies were back after {:.2f} s",
+                         ? fmt::format("; two copies were back {:.2f} s after the failover",
                                        finish_event(event, state_.get_annotation().unix_time_ms))
                          : "; two copies are not back yet";
   }

@@ -37,7 +37,7 @@ TEST_F(EventHistoryTest, failure_outlasts_restarts_snapshots_and_routine_events)
   wait_until_balanced();
   const ClusterEvent event = list_events(Kind::kFailure).at(0);
   EXPECT_THAT(event.message, StartsWith("service card 2 is dead"));
-  EXPECT_THAT(event.outcome, StartsWith("no connection was lost; two copies were back after 0."));
+  EXPECT_THAT(event.outcome, StartsWith("no connection was lost; two copies were back 0."));
   EXPECT_GT(event.end_unix_time_ms, event.unix_time_ms);
 
   ASSERT_EQ(store_.snapshot_version, 0);

@@ -377,7 +377,7 @@ TEST_F(RouterTest, statistics_count_each_packet_once_by_verdict) {
   submit_packet(0);
   answer_batch(receive_batch(kCardA), {kAccept, kAccept, kDrop});
   CardStatistics statistics;
-  sessions.fill_statistics(statistics);
+  sessions.fill_statistics(statistics, {});
   EXPECT_EQ(statistics.packet_count, 2);
   EXPECT_THAT(statistics.verdict_counts, ElementsAre(Pair(kAccept, 1), Pair(kDrop, 1)));
 }

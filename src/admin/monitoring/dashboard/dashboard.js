@@ -81,12 +81,12 @@ function showSummary() {
 
 function showRebalance() {
   const { moving_partition_count: remainingCount, rebalance_partition_count: totalCount } = cluster;
-  const idleText = cluster.rebalancing ? "Rebalancing" : "Balanced";
+  const idleText = cluster.rebalancing ? "Rebalancing: no move has started" : "Balanced";
   getElement("rebalance").textContent = remainingCount
     ? `Rebalancing: ${formatInteger(remainingCount)} of ${formatInteger(totalCount)} partitions remain`
     : idleText;
   Object.assign(getElement("rebalance-progress"), {
-    value: remainingCount ? 1 - remainingCount / totalCount : 1,
+    value: remainingCount ? 1 - remainingCount / totalCount : Number(!cluster.rebalancing),
     className: remainingCount || cluster.rebalancing ? "warning" : "healthy",
   });
 }

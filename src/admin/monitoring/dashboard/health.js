@@ -15,7 +15,8 @@ export function showHealthState(text, colorClass) {
 
 function showAddresses(id, rates) {
   const items = rates.map((rate) =>
-    createHtml("span", {}, createHtml("code", {}, rate.address), ` ${formatCount(rate.packets_per_second)}/s`));
+    createHtml("span", {},
+      createHtml("code", {}, rate.address), createHtml("small", {}, ` (${formatCount(rate.packets_per_second)}/s)`)));
   getElement(id).replaceChildren(...(items.length > 0 ? items : ["None has more than a few percent."]));
 }
 
