@@ -127,7 +127,7 @@ void print_status(const json& status) {
 }  // namespace
 
 void register_status_command(CLI::App& app, GlobalOptions& options) {
-  CLI::App* command = app.add_subcommand("status", "Show the ring and every card");
+  CLI::App* command = app.add_subcommand("status", "Show the health, every card and events");
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
   command->callback([json_flag, &options] {
     const json status = ClusterDirectory(options.directory).connect().get("/v1/status");
