@@ -159,7 +159,6 @@ std::string ClusterState::serialize_snapshot() const {
   snapshot.set_version(version_);
   snapshot.set_history_hash(history_hash_);
   snapshot.set_leader(leader_);
-  *snapshot.mutable_annotation() = encode_annotation(annotation_);
   snapshot.mutable_start()->set_generation(start_generation_);
   snapshot.mutable_start()->set_partition_count(get_partition_count());
   snapshot.set_lost_partition_count(lost_partition_count_);
@@ -181,7 +180,12 @@ std::string ClusterState::serialize_snapshot() const {
           snapshot.add_rolled_back_partitions(id);
         }
       });
-  return snapshot.SerializeAsString();
+  // The annotation is optional, so as the last field it would hide a truncation.
+  proto::Snapshot prefix;
+  *prefix.mutable_annotation() = encode_annotation(annotation_);
+  std::string bytes = prefix.SerializeAsString();
+  snapshot.AppendToString(&bytes);
+  return bytes;
 }
 
 StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,

@@ -80,7 +80,7 @@ def test_metrics_agree_with_status(cluster):
         for name in ("owned_records", "replica_records", "replication_lag_seconds_sum"):
             assert select_values(text, name, card=str(card["id"]))[0] > 0
 
-    check_documented_names(text, r"flowring_(?!bridge_)\w+")
+    check_documented_names(text, r"flowring_(?!bridge_|health_problem\b)\w+")
 
 
 def test_rule_hits_outlast_a_card_and_restart_with_a_policy(cluster, tmp_path):

@@ -152,6 +152,8 @@ void add_member_metrics(const MemberStatus& card, MetricSet& metrics) {
                     !card.slowness_reason.empty(), labels);
   metrics.add_gauge("card_state", "1, labelled with the state of a card or controller.", 1,
                     extend_labels(labels, {{"state", card.state}}));
+  // An embedded card lags the log for as long as its application does not poll.
+  if (card.state == "silent") return;
   metrics.add_gauge("card_ring_version", "The last log entry that a card is known to have applied.",
                     card.ring_version, labels);
   // A heartbeat lacks most counters, and exporting them as 0 would look like a counter reset.
