@@ -189,12 +189,7 @@ void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
 [[gnu::noinline]] std::uint32_t ClientCore::open_batch(std::size_t ingress_index,
                                                        std::uint16_t device_path_index,
                                                        bool is_ipv6) {
-  const std::uint32_t batch_index = pool_.allocate_batch();
-  PacketBatch& batch = pool_.get_batch(batch_index);
-  batch.submission_time = ++polling_time_;
-  batch.ingress_index = static_cast<std::uint16_t>(ingress_index);
-  batch.device_path_index = device_path_index;
-  batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
+  const std::uint32_t batch_index = allocate_batch(ingress_index, device_path_index, is_ipv6);
   enqueue_batch(batch_index);
   return batch_index;
 }

@@ -148,6 +148,14 @@ class ClientCoreTest : public testing::Test {
   ClientCore core{{{{"seed", "127.0.0.1", 9}}, kMaxPendingCount}, sink};
 };
 
+TEST_F(ClientCoreTest, every_ingress_index_selects_a_card) {
+  submit_packet(ClientCore::kMaxIngressCount, 0);
+  submit_packet(SIZE_MAX, 1);
+  answer_packets(kCardA, receive_packets(kCardA), kAccept);
+  answer_packets(kCardB, receive_packets(kCardB), kDrop);
+  EXPECT_THAT(results, ElementsAre(Pair(0, kAccept), Pair(1, kDrop)));
+}
+
 TEST_F(ClientCoreTest, one_card_names_the_others_and_results_come_in_any_order) {
   EXPECT_TRUE(core.is_fully_connected());
   EXPECT_EQ(core.get_ingress_count(), 2);
