@@ -31,6 +31,9 @@ TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event)
 std::optional<SctpState> get_initial_sctp_state(PacketKind kind);
 /// Applies the packet that has created `value`.
 void apply_first_sctp_packet(RecordValue& value, const PacketEvent& event);
+/// Returns true if the packet opens an association in the reply direction, and neither restarts an
+/// established one nor collides with a handshake in the original direction.
+bool opens_opposite_sctp_association(const RecordValue& value, const PacketEvent& event);
 /// Returns true if `event.sequence` is the verification tag of the packet's direction.
 bool has_valid_sctp_tag(RecordValue value, PacketEvent event);
 

@@ -73,6 +73,9 @@ class SctpTransition {
       value_.state = make_record_state(
           next_state, is_sctp_assured(value_.state) || (next_state == kEstablished && is_replied));
       value_.shared_flags &= ~(chunk == kSctpCookieAck ? kInitPendingPair : 0);
+      if (next_state >= kEstablished || chunk == kSctpAbort || chunk == kSctpReflected) {
+        value_.local_flags &= ~sctp_flags::kOriginIsOpening;
+      }
     }
     return result;
   }
@@ -138,6 +141,7 @@ class SctpTransition {
 
   /// A duplicate announces nothing, so that its INIT ACK cannot replace the tag in use.
   TransitionResult apply_init() {
+    value_.local_flags |= is_reply_ ? 0 : sctp_flags::kOriginIsOpening;
     if (event_.sequence != peer_tag_) {
       value_.shared_flags &= ~(has_flags(kInitPendingPair) ? kInitPendingPair : 0);
       value_.shared_flags |= get_own_bit(kInitPendingPair);
@@ -211,6 +215,13 @@ void apply_first_sctp_packet(RecordValue& value, const PacketEvent& event) {
     value.max_ack[static_cast<std::size_t>(!event.is_reversed)] = event.sequence;
   }
   apply_sctp_packet(value, event);
+}
+
+bool opens_opposite_sctp_association(const RecordValue& value, const PacketEvent& event) {
+  return (event.kind == kSctpInit || event.kind == kSctpCookieEcho) &&
+         event.is_reversed != value.is_origin_reversed() &&
+         get_sctp_state(value.state) != kEstablished &&
+         (value.local_flags & sctp_flags::kOriginIsOpening) == 0;
 }
 
 bool has_valid_sctp_tag(RecordValue value, PacketEvent event) {

@@ -26,5 +26,9 @@ inline constexpr std::uint8_t kHeartbeatMismatchPair = 0x30;
 /// The record was loaded without tags. The first payload in each direction supplies its tag.
 inline constexpr std::uint8_t kLoaded = 0x40;
 
+/// A bit of `local_flags`, which is replicated like the others: an INIT in the original direction
+/// has started a handshake that is neither complete nor aborted.
+inline constexpr std::uint8_t kOriginIsOpening = 0x10;
+
 }  // namespace sctp_flags
 }  // namespace flowring

@@ -247,6 +247,10 @@ class PacketDecider {
     if (key_.protocol == ip_protocol::kTcp) {
       result = apply_tcp_packet(decision_.value, event_);
     } else if (key_.protocol == ip_protocol::kSctp) {
+      if (opens_opposite_sctp_association(decision_.value, event_) &&
+          !apply_policy(TrackingState::kNew, Reason::kNew)) {
+        return true;
+      }
       result = apply_sctp_packet(decision_.value, event_);
     } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
       decide_opposite_query();
@@ -403,6 +407,7 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
 }  // namespace
 
 bool has_state_change(const RecordValue& before, const RecordValue& after) {
+  static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset);
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
          ((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||

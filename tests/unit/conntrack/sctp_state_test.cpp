@@ -77,9 +77,41 @@ TEST_F(SctpStateTest, packets_without_a_verified_tag_do_not_prolong_a_closed_rec
   establish_association();
   send_from_client(kSctpAbort, kClientTag);
   advance_time(9);
+  EXPECT_EQ(send_from_client(kSctpInit, 33), "accept established");
   EXPECT_EQ(send_from_server(kSctpInit, 44), "accept established");
   EXPECT_EQ(send_from_server(kSctpHeartbeatRequest, 55), "accept established");
   EXPECT_EQ(measure_timeout_s(), 1);
+}
+
+TEST_F(SctpStateTest, peer_opens_no_denied_association_through_an_ended_one) {
+  const std::vector<Ipv4Descriptor> steps = {make_packet(true, kSctpShutdown, kClientTag),
+                                             make_packet(false, kSctpShutdownAck, kServerTag),
+                                             make_packet(true, kSctpShutdownComplete, kClientTag)};
+  establish_association();
+  send_from_client(kSctpInit, kServerTag);  // A late duplicate.
+  for (const Ipv4Descriptor& step : steps) {
+    send_packet(step);
+    EXPECT_EQ(send_from_server(kSctpInit, 44), "drop policy");
+    EXPECT_EQ(send_from_server(kSctpCookieEcho, kServerTag), "drop policy");
+  }
+  EXPECT_EQ(get_state(), SctpState::kClosed);
+
+  send_from_client(kSctpInit, 33);
+  EXPECT_EQ(send_from_server(kSctpAbort, 33), "accept established");
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_server(kSctpInit, 44), "drop policy");
+  tracker_.load_policy(make_chain_text("accept"));
+  EXPECT_EQ(send_from_server(kSctpInit, 44), "accept established");
+}
+
+TEST_F(SctpStateTest, colliding_or_restarting_peer_needs_no_permission) {
+  send_from_client(kSctpInit, kServerTag);
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_server(kSctpInit, kClientTag), "accept established");
+  EXPECT_EQ(send_from_server(kSctpCookieEcho, kServerTag), "accept established");
+  advance_time(10);
+  establish_association();
+  EXPECT_EQ(send_from_server(kSctpInit, 44), "accept established");
 }
 
 TEST_F(SctpStateTest, init_ack_of_a_duplicate_init_keeps_the_tags) {
