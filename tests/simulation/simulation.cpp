@@ -10,7 +10,7 @@ namespace flowring::simulation {
 namespace {
 
 /// A closed record ignores a SYN or SYN-ACK, and so can expire before that verdict arrives.
-bool may_be_ignored(const Flow& flow, const Operation& operation) {
+bool may_have_expired(const Flow& flow, const Operation& operation, const Timeouts& timeouts) {
   const PacketKind kind = operation.packet.kind;
   if (operation.verdict != kAcceptEstablished ||
       (kind != PacketKind::kTcpSyn && kind != PacketKind::kTcpSynAck)) {
@@ -22,8 +22,10 @@ bool may_be_ignored(const Flow& flow, const Operation& operation) {
       open_time = other.start_time;
     }
   }
+  const Duration min_timeout = timeouts.tcp_closed_ms * 990us;  // Allows for clock drift.
   return std::ranges::any_of(flow.operations, [&](const Operation& other) {
     return (other.packet.kind == PacketKind::kTcpFin || other.packet.kind == PacketKind::kTcpRst) &&
+           operation.end_time - other.start_time >= min_timeout &&
            (other.end_time >= open_time || !other.is_decided());
   });
 }
@@ -139,7 +141,7 @@ void Simulation::check_record_is_saved(const Flow& flow, const Operation& operat
       !is_concurrent(timeline.single_copy) && !is_concurrent(timeline.losses) &&
       !is_concurrent(monitor.get_policy_timeline(flow.port).denials) &&
       std::none_of(flow.operations.begin(), flow.operations.end(), is_concurrent_delete) &&
-      !may_be_ignored(flow, operation)) {
+      !may_have_expired(flow, operation, cluster.config.settings.timeouts)) {
     throw Violation("accepted without a record on two cards: {}",
                     format_operation(flow, operation));
   }

@@ -137,8 +137,11 @@ class Checker {
          partition.handoffs.has_overlap(idle_start, idle_start + timeout / 8 + kMaxSweepDelay))) {
       idle_start = std::max(idle_start, partition.repairs.find_last_end(step.end_time));
     }
-    return idle_start < step.start_time - timeout - get_timer_tolerance(timeout) -
-                            get_max_transit_time(idle_start, step.end_time);
+    // The timer of the present owner has run at least since the last handoff.
+    idle_start = std::min(
+        idle_start + get_max_transit_time(idle_start, step.end_time),
+        std::max(step.activity_end_time, partition.handoffs.find_last_end(step.end_time)));
+    return idle_start < step.start_time - timeout - get_timer_tolerance(timeout);
   }
 
   /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.

@@ -70,6 +70,15 @@ TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
   EXPECT_TRUE(is_accepted());
 }
 
+TEST_F(LinearizabilityTest, copy_prolongs_a_record_only_until_the_last_handoff) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kLookup, kAcceptEstablished, 470ms);
+  partition_.copying.set_condition(true, TimePoint(100ms));
+  EXPECT_FALSE(is_accepted());
+  partition_.handoffs.set_condition(true, TimePoint(400ms));
+  EXPECT_TRUE(is_accepted());
+}
+
 TEST_F(LinearizabilityTest, repair_does_not_prolong_a_record_that_the_sweep_has_found_idle) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kLookup, kAcceptEstablished, 3100ms);
