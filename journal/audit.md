@@ -1,5 +1,49 @@
 # Independent audit of the promises
 
+## Fifth audit
+
+The auditor had written none of the code. It reviewed the tests that changed since 1f1bd9e, read the new tracker, parser, client
+and flow-id code, and sent its own inputs to small clusters with default settings.
+
+### Defects fixed
+
+| Defect | Cause | Test |
+|---|---|---|
+| An `ingress_index` of 1,024 or more, which the API permits, corrupted memory; 5,000 crashed the application | One of two copies of the batch allocation did not reduce the index | `every_ingress_index_selects_a_card` |
+| An outside peer could open a denied SCTP association through a closed record | See [sctp-states.md](sctp-states.md) | `peer_opens_no_denied_association_through_an_ended_one` |
+
+### Changed tests and checks
+
+| Change | Judgment |
+|---|---|
+| A SYN or SYN-ACK needed no saved record after any FIN or RST | Too wide. It now applies only once the closed timeout can have passed |
+| A record could expire late by all the time that its partition was being copied | Looser than before where the owner did not change. The earlier bound, one timeout after the last handoff, applies again too |
+| The balance check's minimum rose from 1.65 to 3 partitions after 2 failures in 200,000 runs | Kept. It was fitted to the failures, but the release allowed 6 and had no lower bound. It says little about seeds with 16 partitions or fewer; the ring's unit tests check the 15% |
+| Single-fault seeds remove no draining card | Kept. The failing run had one card left, for which nothing is promised. Other profiles still remove them |
+| 0.1% of TCP verdicts may differ from Linux across an owner change | Kept. The test is new, and also requires the verdicts of an undisturbed run. The earlier tolerances are unchanged |
+| A re-sent deletion reports success without a record | Kept. `conntrack -D` deletes and counts only what its scan found. The model allows it only for a second attempt |
+| `link_suspicions_back_off_during_a_repair` waits one heartbeat interval between cuts | Its assertions are unchanged. Why it needs the wait was not established |
+| Earlier rules for RSTs, SCTP, fragments and the last reachable card's timers; the order of families in a message; a timeout counted on the replica's clock | The old tests asserted the defects, a format, or a clock without drift |
+
+### Runs
+
+| Input | Result |
+|---|---|
+| Wrong RSTs after an addition, a crash and a rolling restart | 0 of 20,000 connections lost in each |
+| Idle UDP with two failovers | Accepted at 117 s, dropped at 123 s; fullest card +1.0% |
+| 84,000 frames through the bridge: shuffled fragments with three identifiers, spoofed sources, corrupt SYNs | No wrong verdict |
+| 594,000 frames of both families on two device paths, standalone and embedded, most during a rolling restart | No wrong verdict |
+| 240,000 descriptors with random kinds, flags and protocols | One result each; no card exited |
+| `replay` of 3 M SYNs | All accepted, in 30 s |
+| Weight 0.1, a flood of 200,000 SYN/s, two crashes | Fullest card at most +9% in 38 samples |
+
+### Still open
+
+- With `overload_queue_length=1`, a card of weight 0.1 [reaches +17%](fair-admission.md). That was not measured again.
+- As in Linux, forged FINs, or a SYN after an RST that Linux does not check, end a connection, and a stray INIT replaces an SCTP tag.
+- Pickup, which is off by default, accepts an ACK with a bad checksum. Clients do not know when it is on, and would have to verify every segment.
+- Device path ids are freed only by `down`. The 128th path is refused with that reason.
+
 ## Fourth audit
 
 The auditor had written none of the code. It read the changes since ef72088, and recorded at d6be129.

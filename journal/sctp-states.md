@@ -42,6 +42,11 @@ first HEARTBEAT ACK to both directions. The running kernel gives it only to the 
 States select only timeouts, so equal verdicts say little about them. The test therefore also compares
 the two final listings, in which all 8 states occur.
 
-As in Linux, any INIT replaces its direction's tag until the next heartbeat exchange, and a closed record
-admits a new handshake from either side for its remaining 10 s. Both were kept, because the first is how an
-association restarts and Linux's verdicts are the specification.
+As in Linux, any INIT replaces its direction's tag until the next heartbeat exchange. That was kept, because
+it is how an association restarts.
+
+Linux also lets a closed record admit a handshake from either side. That was first kept as lasting 10 s, which
+was wrong: each packet with the old tag restarts the timer. The peer's INIT and COOKIE ECHO now need the
+policy's permission. Reopening the record, as TCP does, would have changed Linux's verdicts where the policy
+permits them too. The state `CLOSED` also precedes the INIT ACK, and the pending-INIT flags outlast an ABORT, so one
+more flag tells colliding INITs from a new association.
