@@ -4,7 +4,8 @@ A frame must wait for a verdict from another process: microseconds normally, 50 
 
 ## The packet interface
 
-Only the last option was built, so the other rows are reasoning, not measurements.
+This is the back end that needs no set-up; [bridge-speed.md](bridge-speed.md) is about DPDK. Only the last option
+was built, so the other rows are reasoning, not measurements.
 
 | Option | Why or why not |
 |---|---|
@@ -45,4 +46,4 @@ probably measures wake-ups, since the bridge sleeps between packets; busy pollin
 
 "The client reconnects by itself" holds only while some known interface card survives. After `down`
 and `up` all ports are new, and the bridge stayed closed forever. It now reads `client.toml` again
-after a second in which every verdict failed.
+during an [outage](bridge-operation.md).

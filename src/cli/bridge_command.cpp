@@ -85,7 +85,8 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->check(CLI::Range(std::size_t{1'000'000}, std::size_t{16'000'000'000}))
           ->default_str("64M, or 1G with --dpdk");
   add_dpdk_options(*command, *arguments);
-  // It makes each thread faster, but the system needs more cores (journal/bridge-speed.md).
+  // A thread gains about 20%, but every four then need an interface card on its own core. It suits
+  // a host with few cores or queues (journal/bridge-speed.md).
   const CLI::Option* standalone_steering =
       command->add_flag("--standalone-steering")
           ->description("Send packets through the cluster's interface cards, as without --dpdk")
