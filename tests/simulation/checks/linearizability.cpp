@@ -138,9 +138,9 @@ class Checker {
       idle_start = std::max(idle_start, partition.repairs.find_last_end(step.end_time));
     }
     // The timer of the present owner has run at least since the last handoff.
-    idle_start = std::min(
-        idle_start + get_max_transit_time(idle_start, step.end_time),
-        std::max(step.activity_end_time, partition.handoffs.find_last_end(step.end_time)));
+    idle_start =
+        std::min(idle_start + get_max_transit_time(idle_start, step.end_time),
+                 std::max(step.activity_end_time, partition.handoffs.find_last_end(step.end_time)));
     return idle_start < step.start_time - timeout - get_timer_tolerance(timeout);
   }
 
