@@ -22,7 +22,8 @@ driver copies nothing, so the rate should be higher there; none was available.
 
 The first version gave each frame to the per-packet calls that the packet socket used: 2.5, 3.0 and 3.3 M/s.
 With all the changes below it was 3.4, 4.5 and 4.6 M/s, and 5.4 and 5.6 M/s on a later host. Each change was
-counted by itself with callgrind, in instructions per frame, and not timed by itself.
+counted with callgrind, in instructions per frame, and not timed by itself. The parts are now inlined into two loops
+of 252 and 59 instructions, whose division below is estimated from the disassembly.
 
 | Part | Before | After | Change |
 |---|---|---|---|
