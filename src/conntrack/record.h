@@ -53,9 +53,9 @@ struct RecordValue {
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.
   static constexpr std::uint8_t kRestartedTimerFlag = 0x20;
   /// kCarriedFlags: those that travel with the record to other cards.
-  static constexpr std::uint8_t kCarriedFlags = 0x3F;
+  static constexpr std::uint8_t kCarriedFlags = 0x7F;
   /// kSteadyFlag: under `policy_generation`, a kData packet in either direction is accepted as
-  /// established and changes only `max_ack` and `last_seen_ms`.
+  /// established and changes only `max_ack` and `last_seen_ms`. Revalidation keeps that true.
   static constexpr std::uint8_t kSteadyFlag = 0x40;
   /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
   static constexpr std::uint8_t kDirtyFlag = 0x80;
@@ -79,7 +79,7 @@ struct RecordValue {
   RecordState state;               ///< Replicated.
   std::uint8_t shared_flags;       ///< Replicated.
   std::uint8_t local_flags;        ///< See kCarriedFlags.
-  std::uint8_t policy_generation;  ///< Not replicated. 0 means that no policy was evaluated.
+  std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.
 
   bool is_live() const { return state > RecordState::kTombstone; }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }

@@ -44,6 +44,8 @@ struct TrackerRules {
   bool is_pickup_enabled = false;
   /// See ClusterState::get_device_paths().
   const std::vector<DevicePath>* device_paths = nullptr;
+  /// The ring version that names `policy` on all cards, whose generations differ.
+  std::uint32_t policy_version = 0;
 };
 
 /// The device paths of a packet and of its existing record.

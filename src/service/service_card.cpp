@@ -9,8 +9,11 @@
 #include "service/maintenance/table_resizer.h"
 #include "service/partition/assignment_applier.h"
 #include "service/policy/policy_sweeper.h"
+#include "service/policy/replica_validator.h"
 #include "service/replication/loopback_sink.h"
+#include "service/replication/peer_monitor.h"
 #include "service/replication/stream_receiver.h"
+#include "service/scheduling/background_scheduler.h"
 
 namespace flowring {
 namespace {
@@ -29,6 +32,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
  public:
   Implementation(const ServiceCardConfig& config, MessageSink& sink)
       : agent_(config.member, sink, *this),
+        cpu_meter_(config.cpu_meter),
         loopback_(config.member.node_id, sink),
         store_(config.hash_key, config.member.record_limit, config.uses_background_threads),
         admission_(config.hash_key, state_.get_settings(), backlog_, RandomSourceReader(store_)),
@@ -71,6 +75,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     store_.set_partition_count(state_.get_partition_count());
     policy_.handle_state_change(now);
     policy_.poll_pickup(now);
+    replica_validator_.handle_state_change();
     assignment_applier_.apply_change(change, now);
     if (!change.partitions.empty()) {
       output_commit_.handle_assignment_change(state_);
@@ -94,7 +99,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     sampler_.advance_time(now);
     const RingVersion version = state_.get_version();
     const TimePoint deadline =
-        agent_.is_joined() && !agent_.is_removed() ? run_background_work(now) : TimePoint::max();
+        agent_.is_joined() && !agent_.is_removed() ? finish_cycle(now) : TimePoint::max();
     const TimePoint agent_deadline = agent_.process_timeouts(now);
     return version == state_.get_version() ? std::min(deadline, agent_deadline) : now;
   }
@@ -123,6 +128,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"flow_id_collision_count", executor_.get_collision_count()},
         {"stream_item_count", peers_.get_sent_item_count()},
         {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
+        {"background_time_us", scheduler_.get_used_time() / std::chrono::microseconds(1)},
         {"rejected_message_count", rejected_message_count_},
     });
     statistics.gauges.insert({
@@ -179,7 +185,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   bool handle_member_message(const InboundMessage& message, TimePoint now) {
     switch (get_message_type(message)) {
       case MessageType::kRequests:
-        return batch_processor_.add_batch(message);
+        return batch_processor_.add_batch(message, now);
       case MessageType::kRemainders:
         return executor_.handle_remainders(message.bytes, now);
       case MessageType::kSessionFences:
@@ -205,7 +211,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         return !reader.is_truncated();
       case MessageType::kLeaseGrant:
         if (const auto* grant = reader.read_value<LeaseGrant>()) {
-          if (now >= peer.lease_expiry || !peer.has_create_credit()) {
+          if (now >= peer.held_lease.get_expiry() || !peer.has_create_credit()) {
             executor_.schedule_retry();
           }
           backlog_.record_peer_refusal(grant->header.flags, now);
@@ -238,8 +244,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   void process_requests(TimePoint now) {
     if (agent_.is_joined()) {
-      cycle_request_count_ +=
-          batch_processor_.process_batches(assignment_applier_.get_latest_term(), now);
+      batch_processor_.process_batches(assignment_applier_.get_latest_term(), now);
     }
   }
 
@@ -250,33 +255,32 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     return std::min(executor_.retry_held_requests(now), fences_.get_next_expiry());
   }
 
-  TimePoint run_background_work(TimePoint now) {
+  TimePoint finish_cycle(TimePoint now) {
+    const TimePoint protocol_deadline = process_protocol_timeouts(now);
+    flush_output(now);  // Verdicts wait for these messages, so they precede the background work.
+    const TimePoint background_deadline = scheduler_.run_tasks(
+        now, releaser_, promotion_sweeper_, copy_sender_, copy_requester_, sweeper_, resizer_,
+        inspection_server_.get_scanner(), policy_sweeper_, replica_validator_);
+    const TimePoint output_deadline =
+        std::min(flush_output(now), inspection_server_.serve_readers(now));
+    return loopback_.has_messages()
+               ? now
+               : std::min({protocol_deadline, background_deadline, output_deadline});
+  }
+
+  TimePoint process_protocol_timeouts(TimePoint now) {
     for (const std::vector<std::byte>& bytes : loopback_.take_messages()) {
       dispatch_message({agent_.get_config().node_id, Channel::kData, bytes}, now);
     }
     replicator_.drop_acknowledged_tombstones();
-    // The elements of a braced list are evaluated in order.
-    return std::min({
-        retry_held_requests(now),
-        releaser_.release_partitions(now) ? now : TimePoint::max(),
-        copy_requester_.send_requests(backlog_.are_packets_delayed(now), now),
-        peers_.detect_overdue_peers(now),
-        flush_output(now),  // Verdicts wait for these messages, so they precede the bulk work.
-        copy_sender_.send_copies(backlog_.are_packets_delayed(now), now),
-        inspection_server_.serve_readers(cycle_request_count_ != 0, now),
-        sweeper_.sweep_tables(cycle_request_count_, now),
-        policy_.poll_compilation(now),
-        policy_.poll_pickup(now),
-        policy_sweeper_.sweep_partitions(
-            assignment_applier_.get_latest_term(),
-            {std::exchange(cycle_request_count_, 0),
-             batch_processor_.consume_ingress_backlog() || backlog_.are_packets_delayed(now)},
-            now),
-        flush_output(now),
-        resizer_.resize_tables(now),
-        reporter_.send_reports(now),
-        loopback_.has_messages() ? now : TimePoint::max(),
-    });
+    TimePoint deadline = retry_held_requests(now);
+    releaser_.poll_acknowledgements(now);
+    deadline =
+        std::min({deadline, copy_requester_.process_timeouts(now),
+                  copy_sender_.finish_backfills(now), peer_monitor_.detect_overdue_peers(now),
+                  policy_.poll_compilation(now), policy_.poll_pickup(now)});
+    policy_sweeper_.poll_changes(assignment_applier_.get_latest_term());
+    return std::min(deadline, reporter_.send_reports(now));
   }
 
   TimePoint flush_output(TimePoint now) {
@@ -294,6 +298,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   MemberAgent agent_;
   const ClusterState& state_ = agent_.get_state();
+  std::shared_ptr<CpuMeter> cpu_meter_;
   LoopbackSink loopback_;
   PartitionStore store_;
   BacklogMonitor backlog_{state_.get_settings()};
@@ -302,7 +307,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   ReplyWriter replies_;
   ActivePolicy policy_;
   PeerTable peers_{loopback_, agent_};
-  Replicator replicator_{store_, peers_};
+  PeerMonitor peer_monitor_{agent_, peers_};
+  Replicator replicator_{store_, peers_, policy_.get_rules()};
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
                             output_commit_, replies_, policy_, admission_};
@@ -313,19 +319,21 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       fenced_cards_};
   ExpirySweeper sweeper_{state_, store_, replicator_, executor_};
   PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_};
+  ReplicaValidator replica_validator_{store_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_{state_, store_, peers_};
-  CopySender copy_sender_{state_, store_, peers_, reporter_};
-  LeaseFences fences_{state_, store_, peers_};
-  PartitionReleaser releaser_{state_, store_, peers_, replicator_};
-  AssignmentApplier assignment_applier_{agent_,          store_,    peers_,   fences_,
-                                        copy_requester_, releaser_, reporter_};
-  StreamReceiver stream_receiver_{state_,          store_,       executor_,
-                                  copy_requester_, copy_sender_, reporter_};
+  CopySender copy_sender_{state_, store_, peers_, policy_.get_rules(), reporter_};
+  PromotionSweeper promotion_sweeper_{store_};
+  LeaseFences fences_{state_, store_, peers_, promotion_sweeper_};
+  PartitionReleaser releaser_{state_, store_, peers_, replicator_, policy_.get_rules()};
+  AssignmentApplier assignment_applier_{
+      agent_, store_, peers_, fences_, promotion_sweeper_, copy_requester_, releaser_, reporter_};
+  StreamReceiver stream_receiver_{
+      state_, store_, policy_.get_rules(), executor_, copy_requester_, copy_sender_, reporter_};
   InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};
+  BackgroundScheduler scheduler_{*cpu_meter_, backlog_.get_queue_delay()};
   std::vector<const ServicePeer*> stream_senders_;
-  std::size_t cycle_request_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "cluster/member_agent.h"
 #include "packet/flow_hasher.h"
+#include "service/scheduling/cpu_meter.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -15,6 +16,7 @@ struct ServiceCardConfig {
   HashKey hash_key{};
   /// Whether page faults and policy compilation run on other threads. False in simulations.
   bool uses_background_threads = false;
+  std::shared_ptr<CpuMeter> cpu_meter = std::make_shared<CpuMeter>();
 };
 
 /// Holds records as their owner or replica, and decides the packets of those that it owns.

@@ -54,21 +54,25 @@ class RecordTable {
   /// `reads_keys` prefetches the remainders.
   template <typename Visitor>
   void visit_entries(Visitor&& visit, bool reads_keys = false) const {
-    // Whether a slot is used is unpredictable, so a mask of each chunk is built without branches.
-    constexpr std::uint32_t kChunkSize = 64;
-    for (std::uint32_t start = 0; start < slot_count_; start += kChunkSize) {
-      Slot* chunk = view_.slots + start;
-      std::uint64_t mask = 0;
-      for (std::uint32_t index = 0; index < std::min(kChunkSize, slot_count_ - start); ++index) {
-        prefetch_line(view_.slots + std::min(start + index + kChunkSize, slot_count_));
-        mask |= std::uint64_t{!chunk[index].is_empty()} << index;
+    visit_slots(0, slot_count_, visit, reads_keys);
+  }
+
+  /// As visit_entries(), for those whose FlowId::get_position() is from `first` to `last`. Home
+  /// slots ascend with the position, so they lie between the home slot of `first` and the first
+  /// empty slot from that of `last`.
+  template <typename Visitor>
+  void visit_positions(std::uint32_t first, std::uint32_t last, Visitor&& visit,
+                       bool reads_keys) const {
+    const auto visit_if_in_range = [&](Slot& slot) {
+      if (slot.id.get_position() - first <= last - first) {
+        visit(slot);
       }
-      if (reads_keys) {
-        prefetch_remainders(start + kChunkSize, kChunkSize);
-      }
-      for (; mask != 0; mask &= mask - 1) {
-        visit(chunk[std::countr_zero(mask)]);
-      }
+    };
+    Slot* slot = view_.get_home_slot(last);
+    visit_slots(view_.get_home_slot(first) - view_.slots, slot - view_.slots, visit_if_in_range,
+                reads_keys);
+    for (; !slot->is_empty(); ++slot) {
+      visit_if_in_range(*slot);
     }
   }
 
@@ -110,6 +114,26 @@ class RecordTable {
  private:
   static constexpr std::uint8_t kMarkBit = 0x80;
   static_assert(kMaxDevicePathId < kMarkBit);
+
+  template <typename Visitor>
+  void visit_slots(std::uint32_t begin, std::uint32_t end, Visitor& visit, bool reads_keys) const {
+    // Whether a slot is used is unpredictable, so a mask of each chunk is built without branches.
+    constexpr std::uint32_t kChunkSize = 64;
+    for (std::uint32_t start = begin; start < end; start += kChunkSize) {
+      Slot* chunk = view_.slots + start;
+      std::uint64_t mask = 0;
+      for (std::uint32_t index = 0; index < std::min(kChunkSize, end - start); ++index) {
+        prefetch_line(view_.slots + std::min(start + index + kChunkSize, slot_count_));
+        mask |= std::uint64_t{!chunk[index].is_empty()} << index;
+      }
+      if (reads_keys) {
+        prefetch_remainders(start + kChunkSize, kChunkSize);
+      }
+      for (; mask != 0; mask &= mask - 1) {
+        visit(chunk[std::countr_zero(mask)]);
+      }
+    }
+  }
 
   std::uint8_t get_attributes(const Slot& slot) const {
     return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;

@@ -30,11 +30,10 @@ class Edit:
 
 MUTATIONS = {
     "lease": Edit(
-        "service/replication/peer_table.cpp",
-        "fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;",
-        "fresh_until_[peer.index] = TimePoint::max();"),
+        "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
     "rule_3_wait": Edit(
-        "service/replication/lease_fences.cpp", "peer->granted_until <= now", "now == now"),
+        "service/replication/lease_fences.cpp", "peer->granted_lease.get_expiry() <= now",
+        "now == now"),
     "output_commit": Edit(
         "service/datapath/request_executor.cpp", "if (output_commit_.defer_verdict(",
         "return decision.verdict; if (output_commit_.defer_verdict("),
@@ -56,8 +55,8 @@ MUTATIONS = {
     "complete_backfill": Edit(
         "service/migration/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
     "dirty_after_repair": Edit(
-        "service/partition/assignment_applier.cpp", "partition.set_repairing(role",
-        "partition.set_repairing(false && role"),
+        "service/partition/assignment_applier.cpp", "lacks_replica = role",
+        "lacks_replica = false && role"),
     "dirty_after_promotion": Edit(
         "service/partition/assignment_applier.cpp",
         "return state_.is_confirmed_dead(retired.copy.holder);",
@@ -69,8 +68,18 @@ MUTATIONS = {
         "service/replication/stream_receiver.cpp",
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
-        "service/partition/assignment_applier.cpp",
-        "partition.promoted_at = now;", "(void)now;"),
+        "service/partition/partition.h", "promoted_at = now;", "(void)now;"),
+    "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor = {};", ""),
+    "inherited_steady_flag": Edit(
+        "service/partition/partition.h", "is_unsent(table, slot) ?",
+        "is_unsent(table, slot) && false ?"),
+    "inherited_acknowledgements": Edit(
+        "service/partition/partition.h", "RecordValue::kVolatileFlags |", ""),
+    "inherited_policy_version": Edit(
+        "service/replication/stream_receiver.cpp", "== rules_.policy_version", "!= 0"),
+    "unkeyed_inherited_record": Edit(
+        "service/replication/stream_receiver.cpp", "executor_.may_have_unkeyed_requests(item.id)",
+        "false"),
     "exact_age_write": Edit(
         "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
     "idle_age_write": Edit(
@@ -86,7 +95,7 @@ MUTATIONS = {
     "carried_acknowledgements": Edit(
         "service/replication/replicator.h", "value.max_ack,", "{},"),
     "carried_flags": Edit(
-        "conntrack/record.h", "kCarriedFlags = 0x3F", "kCarriedFlags = kRestartedTimerFlag"),
+        "conntrack/record.h", "kCarriedFlags = 0x7F", "kCarriedFlags = kRestartedTimerFlag"),
     "stale_acknowledgements": Edit(
         "conntrack/record.h", "~(kVolatileFlags | kSteadyFlag)", "~kSteadyFlag"),
     "sequence_range_write": Edit(

@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "service/maintenance/sweep_pacer.h"
+#include "service/maintenance/expiry_sweeper.h"
 
 namespace flowring {
 namespace {
@@ -103,7 +103,7 @@ void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
     inherited_count_ = quota_;
     const Timeouts& timeouts = settings_.timeouts;
     inheritance_end_time_ =
-        now + SweepPacer::kMaxPassDuration +
+        now + ExpirySweeper::kMaxPassDuration +
         std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
   }
   const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;

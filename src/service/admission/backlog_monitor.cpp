@@ -15,9 +15,9 @@ constexpr std::uint64_t kHysteresisDivisor = 8;
 /// The limit of a replica's unacknowledged creations, relative to that of the queue.
 constexpr std::uint64_t kReplicaBacklogFactor = 16;
 
-/// Every new connection is refused behind a standing delay of `max_hold` over this divisor, if the
-/// queue is this factor above its limit.
-constexpr int kMaxHoldDivisor = 10;
+/// Every new connection is refused behind this standing queueing delay, if the queue is this factor
+/// above its limit.
+constexpr Duration kRefuseAllDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
@@ -45,11 +45,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const Window window = std::exchange(window_, {});
   window_end_time_ = now + kWindowDuration;
   finished_cycle_count_ += window.cycle_count;
-  // The next request with less delay lowers it again, so only a silent sender is forgotten.
-  for (auto& [sender, transit_delay] : transit_delays_) {
-    transit_delay += kWindowDuration / 2000;
-  }
-  erase_if(transit_delays_, [&](const auto& item) { return item.second > settings_.max_hold; });
+  queue_delay_.raise_baselines(kWindowDuration);
 
   const std::uint64_t limit = settings_.overload_queue_length;
   const bool is_backlogged =
@@ -62,14 +58,14 @@ void BacklogMonitor::finish_window(TimePoint now) {
   refusal_state_ = (std::max(refusal_end_time_, now) - now) / kRefusalTick |
                    (now < own_flood_end_time_ ? kFloodFlag : 0);
 
-  const Duration delay = settings_.max_hold - window.max_remaining_hold;
-  const bool is_starved = window.cycle_count != 0 && delay > settings_.lease_duration;
+  const Duration delay = window.cycle_count != 0 ? window.min_delay : Duration{};
+  const bool is_starved = delay > settings_.lease_duration;
   starved_window_count_ = is_starved ? starved_window_count_ + 1 : 0;
   min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
                             ? settings_.max_stall / kExtendedLeaseDivisor
                             : Duration{};
-  const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
-                          delay > settings_.max_hold / kMaxHoldDivisor;
+  const bool is_delayed =
+      window.has_long_queue(kRefuseAllFactor * limit) && delay > kRefuseAllDelay;
   delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;
   if (delayed_window_count_ == 1) {
     first_delay_ = delay;

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
-
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/clock.h"
 #include "cluster/reports.h"
 #include "cluster/settings.h"
+#include "service/scheduling/queue_delay_monitor.h"
 
 namespace flowring {
 
@@ -30,9 +28,8 @@ class BacklogMonitor {
   void record_cycle(std::uint32_t request_count, NodeId sender, TimePoint deadline, TimePoint now) {
     ++window_.cycle_count;
     window_.request_count += request_count;
-    window_.max_remaining_hold =
-        std::max(window_.max_remaining_hold, std::max(deadline, now) - now);
-    record_delay(sender, settings_.max_hold - (std::max(deadline, now) - now), now);
+    window_.min_delay =
+        std::min(window_.min_delay, queue_delay_.record_batch(sender, deadline, now));
   }
 
   /// Records how many creations a replica that is still answering has yet to acknowledge.
@@ -63,9 +60,7 @@ class BacklogMonitor {
     }
   }
 
-  /// Returns true while packets queue for this card. Unlike get_level(), it reacts within a few
-  /// cycles.
-  bool are_packets_delayed(TimePoint now) const { return now < delay_end_time_; }
+  QueueDelayMonitor& get_queue_delay() { return queue_delay_; }
   /// Returns a lower bound for the duration of this card's leases, which is 0 unless all its
   /// packets keep waiting for a lease period. The leases of a card that is starved of CPU time
   /// would otherwise expire between its time slices, and it would have to hold every request.
@@ -85,24 +80,13 @@ class BacklogMonitor {
     std::uint64_t request_count = 0;
     std::uint32_t max_replica_backlog = 0;
     bool has_refusal = false;
-    /// `max_hold` minus the lowest queueing delay.
-    Duration max_remaining_hold{};
+    Duration min_delay = Duration::max();
   };
 
-  void record_delay(NodeId sender, Duration delay, TimePoint now) {
-    constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(1);
-    constexpr int kMinDelayedCycleCount = 4;
-    Duration& transit_delay = transit_delays_.try_emplace(sender, settings_.max_hold).first->second;
-    transit_delay = std::clamp(delay, Duration::zero(), transit_delay);
-    delayed_cycle_mask_ =
-        2 * delayed_cycle_mask_ + (delay > 3 * transit_delay + kMaxQueueingDelay ? 1 : 0);
-    if (std::popcount(delayed_cycle_mask_) >= kMinDelayedCycleCount) {
-      delay_end_time_ = now + kMaxQueueingDelay;
-    }
-  }
   void finish_window(TimePoint now);
 
   const Settings& settings_;
+  QueueDelayMonitor queue_delay_{settings_};
   Window window_;
   TimePoint window_end_time_ = TimePoint::min();
   OverloadLevel level_ = OverloadLevel::kNone;
@@ -120,12 +104,6 @@ class BacklogMonitor {
   /// Consecutive windows whose lowest delay exceeds `lease_duration`.
   std::uint32_t starved_window_count_ = 0;
   Duration min_lease_duration_{};
-
-  /// By sender: the lowest recent delay of a request, which is the network's part of it.
-  boost::unordered_flat_map<NodeId, Duration> transit_delays_;
-  /// One bit for each of the last 16 cycles.
-  std::uint16_t delayed_cycle_mask_ = 0;
-  TimePoint delay_end_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

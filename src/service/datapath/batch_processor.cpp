@@ -55,7 +55,7 @@ bool awaits_revalidation(const Lookup& lookup) {
 
 }  // namespace
 
-bool BatchProcessor::add_batch(const InboundMessage& message) {
+bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
   ByteReader reader(message.bytes);
   const auto* header = reader.read_value<RequestsHeader>();
   if (header == nullptr) {
@@ -73,14 +73,14 @@ bool BatchProcessor::add_batch(const InboundMessage& message) {
     return false;
   }
   if ((header->header.flags & RequestsHeader::kBacklogFlag) != 0) [[unlikely]] {
-    has_ingress_backlog_ = true;
+    backlog_.get_queue_delay().record_standing_queue(now);
   }
   batches_.push_back(batch);
   request_count_ += batch.get_request_count();
   return true;
 }
 
-std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
+void BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
   if (request_count_ != 0) {
     const TimePoint deadline(std::chrono::nanoseconds(batches_.front().header->deadline_ns));
     backlog_.record_cycle(request_count_, batches_.front().interface_card, deadline, now);
@@ -114,7 +114,7 @@ std::size_t BatchProcessor::process_batches(RingVersion latest_term, TimePoint n
     replies_.send_replies(batch.interface_card, batch.header->batch_id, get_verdicts(batch), now);
   }
   batches_.clear();
-  return std::exchange(request_count_, 0);
+  request_count_ = 0;
 }
 
 /// A lookup's tag is its index in `verdicts_`.

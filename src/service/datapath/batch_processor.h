@@ -32,14 +32,10 @@ class BatchProcessor {
 
   /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
   /// is malformed.
-  bool add_batch(const InboundMessage& message);
+  bool add_batch(const InboundMessage& message, TimePoint now);
 
   /// Answers the added batches. `latest_term` is at least the term of every owned partition.
-  /// Returns the number of requests.
-  std::size_t process_batches(RingVersion latest_term, TimePoint now);
-
-  /// Returns true if a batch since the last call had RequestsHeader::kBacklogFlag.
-  bool consume_ingress_backlog() { return std::exchange(has_ingress_backlog_, false); }
+  void process_batches(RingVersion latest_term, TimePoint now);
 
  private:
   struct Batch {
@@ -95,7 +91,6 @@ class BatchProcessor {
 
   std::vector<Batch> batches_;
   std::uint32_t request_count_ = 0;
-  bool has_ingress_backlog_ = false;
   LookupBatch lookups_;
   KeyedLookups<Ipv4Address> ipv4_lookups_;
   KeyedLookups<Ipv6Address> ipv6_lookups_;

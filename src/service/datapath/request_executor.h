@@ -41,6 +41,8 @@ class RequestExecutor {
   /// Handles kRemainders. Returns false if `message` is malformed.
   bool handle_remainders(ByteSpan message, TimePoint now);
 
+  bool may_have_unkeyed_requests(const FlowId& id) const { return unkeyed_.may_have_requests(id); }
+
   /// Returns true if this card may answer for `partition` now. Requests the leases that it lacks.
   bool acquire_authority(const Partition& partition, TimePoint now);
   /// As acquire_authority(), for background writes, which also wait for congested streams.

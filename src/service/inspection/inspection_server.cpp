@@ -33,9 +33,8 @@ void InspectionServer::handle_peer_event(const PeerEvent& event) {
   }
 }
 
-TimePoint InspectionServer::serve_known_readers(bool has_traffic, TimePoint now) {
-  TimePoint deadline =
-      std::min({scanner_.answer_next_request(has_traffic, now), publisher_.flush_events(now)});
+TimePoint InspectionServer::serve_known_readers(TimePoint now) {
+  TimePoint deadline = publisher_.flush_events(now);
   for (auto next = expiry_times_.begin(); next != expiry_times_.end();) {
     const auto [reader, expiry_time] = *next++;
     if (now >= expiry_time) {

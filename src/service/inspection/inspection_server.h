@@ -23,14 +23,16 @@ class InspectionServer {
   bool handle_message(const InboundMessage& message, TimePoint now);
   void handle_peer_event(const PeerEvent& event);
 
-  /// Runs a bounded step. `has_traffic` says that this duty cycle decided packets.
+  RecordScanner& get_scanner() { return scanner_; }
+
+  /// Sends events, and removes silent readers.
   /// Returns the latest time for the next call.
-  TimePoint serve_readers(bool has_traffic, TimePoint now) {
-    return expiry_times_.empty() ? TimePoint::max() : serve_known_readers(has_traffic, now);
+  TimePoint serve_readers(TimePoint now) {
+    return expiry_times_.empty() ? TimePoint::max() : serve_known_readers(now);
   }
 
  private:
-  TimePoint serve_known_readers(bool has_traffic, TimePoint now);
+  TimePoint serve_known_readers(TimePoint now);
   void remove_reader(NodeId reader);
 
   const ClusterState& state_;

@@ -1,6 +1,5 @@
 #include "service/inspection/record_scanner.h"
 
-#include "base/prefetch.h"
 #include "service/inspection/packet_tracer.h"
 #include "service/inspection/remaining_time.h"
 
@@ -11,11 +10,9 @@ namespace {
 constexpr std::int64_t kStepEntryCount = 240;
 /// The cache misses of starting on a partition, in entries.
 constexpr std::int64_t kPartitionCost = 12;
-constexpr Duration kStepIntervalUnderTraffic = std::chrono::microseconds(100);
 constexpr std::size_t kMaxQueuedRequestCount = 256;
 /// How long a request waits for a lease, a release or a recovery before it gets an empty reply.
 constexpr Duration kAccessTimeout = std::chrono::milliseconds(20);
-constexpr Duration kAccessRetryInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -29,27 +26,19 @@ bool RecordScanner::add_request(NodeId reader, const ScanRequest& request, TimeP
   return true;
 }
 
-TimePoint RecordScanner::answer_next_request(bool has_traffic, TimePoint now) {
-  has_traffic_since_step_ |= has_traffic;
-  if (queue_.empty()) {
-    return TimePoint::max();
-  }
-  if (has_traffic_since_step_ && now < next_step_time_) {
-    return next_step_time_;
-  }
-  has_traffic_since_step_ = false;
-  next_step_time_ = now + kStepIntervalUnderTraffic;
+StepWork RecordScanner::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   const auto ready = std::find_if(queue_.begin(), queue_.end(), [&](const QueuedRequest& queued) {
     const Partition* partition = find_owned_partition(queued.request.range.begin);
     return partition == nullptr || acquire_read_access(*partition, now) ||
            now - queued.arrival_time >= kAccessTimeout;
   });
   if (ready == queue_.end()) {
-    return now + kAccessRetryInterval;
+    blocked_time_ = now;
+    return {};
   }
   answer_request(*ready, now);
   queue_.erase(ready);
-  return now;
+  return {static_cast<std::uint32_t>(records_.size())};
 }
 
 void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
@@ -113,13 +102,9 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
   return position;
 }
 
-/// Home slots ascend with the position, so the entries of `range` lie between the home slot of its
-/// first position and the first empty slot from the home slot of its last.
 void RecordScanner::scan_table(const Partition& partition, const RecordTable& table,
                                PositionRange range, const ScanRequest& request, TimePoint now) {
-  constexpr std::size_t kPrefetchDistance = 16 * kSlotsPerBucket;
   const TrackerRules& rules = policy_.get_rules();
-  const std::uint32_t partition_count = store_.get_partition_count();
   const auto add_record = [&](const auto& entry) {
     const RecordSummary summary = summarize_record(entry);
     const std::uint32_t remaining_ms = request.filter.matches_record(summary)
@@ -134,21 +119,12 @@ void RecordScanner::scan_table(const Partition& partition, const RecordTable& ta
     }
     records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
   };
-  const TableView& view = table.get_view();
-  const Slot* last_home_slot = view.get_home_slot(static_cast<std::uint32_t>(range.end << 16U) - 1);
-  for (const Slot* slot = view.get_home_slot(static_cast<std::uint32_t>(range.begin << 16U));
-       slot < last_home_slot || !slot->is_empty(); ++slot) {
-    const Slot* later_slot =
-        slot + std::min<std::ptrdiff_t>(kPrefetchDistance, last_home_slot - slot);
-    prefetch_line(later_slot);
-    if (table.is_ipv6()) {
-      view.prefetch_remainder(*later_slot);
+  const auto read_slot = [&](const Slot& slot) {
+    if (is_connection(slot.value.state)) {
+      table.read_entry(slot, add_record);
     }
-    const RingPosition position = get_ring_position(slot->id.get_hash(), partition_count);
-    if (is_connection(slot->value.state) && position >= range.begin && position < range.end) {
-      table.read_entry(*slot, add_record);
-    }
-  }
+  };
+  table.visit_positions(range.begin << 16U, (range.end << 16U) - 1, read_slot, /*reads_keys=*/true);
 }
 
 void RecordScanner::trace_packet(const Partition& partition, const TraceRequest& trace,

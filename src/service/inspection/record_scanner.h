@@ -5,12 +5,13 @@
 
 #include "cluster/inspection_messages.h"
 #include "service/datapath/request_executor.h"
+#include "service/scheduling/background_task.h"
 
 namespace flowring {
 
 /// Answers each kScanRequest with one short step over the owned tables. It keeps no cursor, and
 /// changes no record.
-class RecordScanner {
+class RecordScanner final : public BackgroundTask {
  public:
   RecordScanner(const ClusterState& state, const PartitionStore& store, RequestExecutor& executor,
                 const ActivePolicy& policy, MessageSink& sink)
@@ -19,11 +20,18 @@ class RecordScanner {
   /// Returns false if the range is invalid or the queue is full.
   bool add_request(NodeId reader, const ScanRequest& request, TimePoint now);
 
-  /// Answers at most one request, and leaves most of the time to packets if `has_traffic`.
-  /// Returns the latest time for the next call.
-  TimePoint answer_next_request(bool has_traffic, TimePoint now);
+  TaskDemand get_demand(TimePoint /*now*/) const override {
+    if (queue_.empty()) [[likely]] {
+      return {};
+    }
+    return {blocked_time_ + Duration(1), &cpu_shares::kScan, blocked_time_ + kAccessRetryInterval};
+  }
+  /// Answers at most one request. The size of a reply limits the step.
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
  private:
+  static constexpr Duration kAccessRetryInterval = std::chrono::milliseconds(1);
+
   struct QueuedRequest {
     NodeId reader;
     ScanRequest request;
@@ -46,8 +54,8 @@ class RecordScanner {
   MessageSink& sink_;
 
   std::list<QueuedRequest> queue_;
-  TimePoint next_step_time_ = TimePoint::min();
-  bool has_traffic_since_step_ = false;
+  /// When a step last found that every request must wait.
+  TimePoint blocked_time_ = TimePoint::min();
   // The result of the current step.
   std::vector<RecordSummary> records_;
   std::optional<RecordDetails> details_;

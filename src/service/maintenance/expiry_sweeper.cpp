@@ -9,7 +9,11 @@ namespace flowring {
 namespace {
 
 /// The deletions of a step share one message and one acknowledgement.
-constexpr std::int64_t kMinStepSlotCount = 512;
+constexpr std::int64_t kStepSlotCount = 512;
+constexpr double kPreferredSlotsPerSecond = 500'000;
+/// Steps are early while one entry in this many has expired, over about kMaxExpiryExcess entries.
+constexpr std::int64_t kEntriesPerExpiredRecord = 8;
+constexpr std::int64_t kMaxExpiryExcess = 4096;
 constexpr std::size_t kGroupSlotCount = 64;
 /// An idle card wakes this late, and then runs many steps.
 constexpr Duration kWakeUpSlack = std::chrono::milliseconds(100);
@@ -72,23 +76,15 @@ std::uint32_t read_timeout_ms(const RecordTable& table, const Slot& slot,
 
 }  // namespace
 
-TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) {
-  if (store_.get_table_context().get_slot_count() == 0) {
-    return TimePoint::max();
-  }
-  // A step that awaits a lease must resume before that lease expires.
-  if (now < next_step_time_ && !blocked_since_) {
-    return next_step_time_ + kWakeUpSlack;
-  }
-  const std::int64_t initial_budget =
-      std::max(kMinStepSlotCount, static_cast<std::int64_t>(request_count));
-  std::int64_t slot_budget = initial_budget;
-  while (slot_budget > 0) {
+StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
+  const std::uint32_t write_limit = 1 + entry_limit / 2;
+  Budget budget{kStepSlotCount, write_limit};
+  while (!budget.is_exhausted()) {
     Partition* partition = store_.find_partition(table_index_ / 2);
     if (partition != nullptr && partition->role == PartitionRole::kOwner &&
         !partition->remote_copies.empty()) {
       const bool is_finished =
-          sweep_table(*partition, partition->copy.tables[table_index_ % 2], slot_budget, now);
+          sweep_table(*partition, partition->copy.tables[table_index_ % 2], budget, now);
       // A replica that stays silent must not stop the expiry of the other partitions.
       if (!is_finished &&
           now - blocked_since_.value_or(now) < state_.get_settings().suspicion_timeout) {
@@ -98,32 +94,44 @@ TimePoint ExpirySweeper::sweep_tables(std::size_t request_count, TimePoint now) 
     table_index_ = (table_index_ + 1) & (2 * store_.get_partition_count() - 1);
     slot_index_ = 0;
     blocked_since_.reset();
-    --slot_budget;
+    --budget.slot_count;
   }
-
-  next_step_time_ = std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
-                    pacer_.finish_step(static_cast<double>(initial_budget - slot_budget),
-                                       estimate_pass_slot_count());
-  if (blocked_since_) {
-    return now + kBlockedRetryInterval;
-  }
-  return next_step_time_ <= now ? now : next_step_time_ + kWakeUpSlack;
+  schedule_step(kStepSlotCount - budget.slot_count, now);
+  return {static_cast<std::uint32_t>(write_limit - budget.write_count)};
 }
 
-double ExpirySweeper::estimate_pass_slot_count() const {
+void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now) {
   // About half of the tables are owned.
-  return static_cast<double>(store_.get_table_context().get_slot_count()) / 2 +
-         2.0 * store_.get_partition_count() + 4.0 * kMinStepSlotCount;
+  const double pass_slot_count =
+      static_cast<double>(store_.get_table_context().get_slot_count()) / 2 +
+      2.0 * store_.get_partition_count() + 4.0 * kStepSlotCount;
+  const auto compute_interval = [&](double slots_per_second) {
+    return std::chrono::ceil<Duration>(std::chrono::seconds(scanned_slot_count) / slots_per_second);
+  };
+  next_step_time_ =
+      std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
+      compute_interval(std::clamp(kPreferredSlotsPerSecond,
+                                  pass_slot_count / to_seconds(kMaxPassDuration), pass_slot_count));
+  early_step_time_ = expiry_excess_ > 0
+                         ? std::min(next_step_time_, now + compute_interval(pass_slot_count))
+                         : next_step_time_;
+  wake_up_time_ =
+      early_step_time_ < next_step_time_ ? early_step_time_ : next_step_time_ + kWakeUpSlack;
+  if (blocked_since_) {
+    // A step that awaits a lease must resume before that lease expires.
+    early_step_time_ = now + Duration(1);
+    wake_up_time_ = now + kBlockedRetryInterval;
+  }
 }
 
 /// Returns true if the cursor has reached the end of the table.
-bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table,
-                                std::int64_t& slot_budget, TimePoint now) {
+bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, Budget& budget,
+                                TimePoint now) {
   const std::span slots = table.get_slots();
   const MinIdleTimes min_idle_times =
       compute_min_idle_times(state_.get_settings().timeouts, partition.get_promotion_age_ms(now));
   bool can_write = false;
-  while (slot_index_ < slots.size() && slot_budget > 0) {
+  while (slot_index_ < slots.size() && !budget.is_exhausted()) {
     const std::span group =
         slots.subspan(slot_index_, std::min(kGroupSlotCount, slots.size() - slot_index_));
     table.prefetch_remainders(slot_index_ + kGroupSlotCount, kGroupSlotCount);
@@ -138,20 +146,24 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table,
         }
         if (!value->is_live()) {
           ++deleted_record_count_;
-          pacer_.record_deletion();
+          expiry_excess_ += kEntriesPerExpiredRecord;
         }
+        --budget.write_count;
         replicator_.write_value(partition, table, slot, *value, now);
       }
     }
     slot_index_ += group.size();
-    slot_budget -= std::ssize(group);
+    budget.slot_count -= std::ssize(group);
   }
   blocked_since_.reset();
   if (slot_index_ < slots.size()) {
     return false;
   }
-  pacer_.finish_table(table.get_entry_count());
-  store_.update_table(partition, table.is_ipv6(), [](auto& swept) { swept.shrink_if_sparse(); });
+  expiry_excess_ = std::clamp(expiry_excess_ - std::max(table.get_entry_count(), 1U),
+                              -kMaxExpiryExcess, kMaxExpiryExcess);
+  if (partition.copy.is_complete()) {  // A merge needs the slots that it has reserved.
+    store_.update_table(partition, table.is_ipv6(), [](auto& swept) { swept.shrink_if_sparse(); });
+  }
   return true;
 }
 

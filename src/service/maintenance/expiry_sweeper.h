@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "service/datapath/request_executor.h"
-#include "service/maintenance/sweep_pacer.h"
+#include "service/scheduling/background_task.h"
 
 namespace flowring {
 
@@ -12,22 +12,42 @@ namespace flowring {
 /// memory: a packet that finds such a record treats it as absent.
 /// It also replicates idle records, so that a failover neither prolongs them nor loses their
 /// acknowledgement numbers.
-class ExpirySweeper {
+///
+/// A pass takes 1 s on a small card, and up to kMaxPassDuration on a large one, where memory
+/// bandwidth counts. Expired records count towards a card's share, so while the sweep finds many,
+/// it takes steps early. See journal/idle-timers.md.
+class ExpirySweeper final : public BackgroundTask {
  public:
+  /// A record is deleted up to this long after it has expired.
+  static constexpr std::chrono::seconds kMaxPassDuration{10};
+
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,
                 RequestExecutor& executor)
       : state_(state), store_(store), replicator_(replicator), executor_(executor) {}
 
-  /// Scans a number of slots that is small, or proportional to `request_count`, the requests of
-  /// this duty cycle. Returns the latest time for the next call.
-  TimePoint sweep_tables(std::size_t request_count, TimePoint now);
+  TaskDemand get_demand(TimePoint now) const override {
+    if (store_.get_table_context().get_slot_count() == 0) {
+      return {};
+    }
+    return {early_step_time_,
+            now < next_step_time_ ? &cpu_shares::kEarlyExpiry : &cpu_shares::kExpiry,
+            wake_up_time_};
+  }
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
   std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
 
  private:
-  double estimate_pass_slot_count() const;
-  bool sweep_table(Partition& partition, const RecordTable& table, std::int64_t& slot_budget,
-                   TimePoint now);
+  /// What remains of a step.
+  struct Budget {
+    std::int64_t slot_count;
+    std::int64_t write_count;
+
+    bool is_exhausted() const { return slot_count <= 0 || write_count <= 0; }
+  };
+
+  void schedule_step(std::int64_t scanned_slot_count, TimePoint now);
+  bool sweep_table(Partition& partition, const RecordTable& table, Budget& budget, TimePoint now);
   std::optional<RecordValue> examine_slot(Partition& partition, const RecordTable& table,
                                           Slot& slot, TimePoint now);
 
@@ -39,9 +59,12 @@ class ExpirySweeper {
   /// Twice the partition, plus 1 for its IPv6 table.
   std::uint32_t table_index_ = 0;
   std::uint32_t slot_index_ = 0;
-  SweepPacer pacer_;
-  /// When the scan rate permits the next step.
+  /// Positive while the tables that were swept last held many expired records.
+  std::int64_t expiry_excess_ = 0;
+  /// When the pass requires the next step, and when it permits it.
   TimePoint next_step_time_ = TimePoint::min();
+  TimePoint early_step_time_ = TimePoint::min();
+  TimePoint wake_up_time_ = TimePoint::min();
   /// Since when the cursor has been waiting for a lease or for room in a stream.
   std::optional<TimePoint> blocked_since_;
   std::uint64_t deleted_record_count_ = 0;

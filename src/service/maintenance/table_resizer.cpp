@@ -8,8 +8,6 @@ namespace {
 
 constexpr std::uint32_t kPartitionsPerStep = 2048;
 constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
-/// Resizing then takes about 5% of the card's time.
-constexpr Duration kIntervalPerByte = std::chrono::nanoseconds(3);
 constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
 
 /// Returns the fraction by which a card's tables grow when another card fails or leaves. That is 0
@@ -42,8 +40,13 @@ void TableResizer::handle_member_change(std::span<const Member> members) {
                                                     std::max(total_weight / 2, weight_));
 }
 
-/// Returns the time until the next step.
-Duration TableResizer::run_step() {
+StepWork TableResizer::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
+  next_step_time_ = now + (resize_tables() ? Duration(1) : kIdleInterval);
+  return {};
+}
+
+/// Returns false if it resized none.
+bool TableResizer::resize_tables() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
   // The copies that this card has yet to give back to a returning one occupy the reserve.
@@ -59,7 +62,7 @@ Duration TableResizer::run_step() {
   const bool has_grown = context.get_entry_count() > base_entry_count_ + base_entry_count_ / 8;
   if (!context.has_plan() || !has_grown ||
       store_.get_resident_headroom() < kMinHeadroomForResizing) {
-    return kIdleInterval;
+    return false;
   }
   std::size_t byte_count = 0;
   for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());
@@ -70,7 +73,7 @@ Duration TableResizer::run_step() {
     }
     next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
   }
-  return byte_count == 0 ? kIdleInterval : static_cast<int>(byte_count) * kIntervalPerByte;
+  return byte_count != 0;
 }
 
 /// Returns the new size of the table in bytes, or 0 if it is unchanged.

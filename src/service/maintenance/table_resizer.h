@@ -5,27 +5,27 @@
 
 #include "cluster/member.h"
 #include "service/partition/partition_store.h"
+#include "service/scheduling/background_task.h"
 
 namespace flowring {
 
 /// Keeps the plan of the TableContext current, and brings the tables to their planned size from a
 /// cursor, before inserts force them to grow. It uses only memory that is already resident.
-class TableResizer {
+class TableResizer final : public BackgroundTask {
  public:
   TableResizer(PartitionStore& store, double weight) : store_(store), weight_(weight) {}
 
   void handle_member_change(std::span<const Member> members);
 
-  /// Resizes one large table or a few small ones. Returns the latest time for the next call.
-  TimePoint resize_tables(TimePoint now) {
-    if (now >= next_step_time_) {
-      next_step_time_ = now + run_step();
-    }
-    return store_.get_table_context().has_plan() ? next_step_time_ : TimePoint::max();
+  TaskDemand get_demand(TimePoint /*now*/) const override {
+    return {next_step_time_, &cpu_shares::kResizing,
+            store_.get_table_context().has_plan() ? next_step_time_ : TimePoint::max()};
   }
+  /// Resizes one large table or a few small ones.
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
  private:
-  Duration run_step();
+  bool resize_tables();
   std::size_t resize_table(Partition& partition, PartitionId id, bool is_ipv6);
 
   PartitionStore& store_;

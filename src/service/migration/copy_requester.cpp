@@ -10,6 +10,10 @@ void CopyRequester::add_partition(const Partition& partition) {
   // A partition with one complete copy goes ahead of planned moves.
   const bool is_degraded = state_.get_assignment(partition.id).replicas.size() < 2;
   RequestQueue& queue = get_queue(partition);
+  if (queue.unrequested.empty()) {
+    queue.window = kMinWindow;
+  }
+  ++unrequested_count_;
   queue.unrequested.insert(is_degraded ? queue.unrequested.begin() : queue.unrequested.end(),
                            {partition.id,
                             partition.term,
@@ -22,26 +26,18 @@ void CopyRequester::handle_complete_copy(const Partition& partition) {
   RequestQueue& queue = get_queue(partition);
   queue.has_progress = true;
   queue.entry_count = partition.copy.get_entry_count();
-  const std::size_t min_window = queue.entry_budget == kMaxEntryBudget ? kMinWindow : 1;
-  queue.window = std::clamp(queue.entry_budget / (queue.entry_count + 1), min_window, kMaxWindow);
+  queue.window = std::clamp(kWindowEntryCount / (queue.entry_count + 1), kMinWindow, kMaxWindow);
 }
 
-TimePoint CopyRequester::send_requests(bool are_packets_delayed, TimePoint now) {
-  return std::min(
-      {send_requests(merges_, false, now), send_requests(backfills_, are_packets_delayed, now)});
+TimePoint CopyRequester::advance_windows(TimePoint now) {
+  advance_window(merges_, now);
+  advance_window(backfills_, now);
+  return now + std::chrono::milliseconds(1);
 }
 
-TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_delayed,
-                                       TimePoint now) {
-  if (queue.unrequested.empty()) {
-    queue.window = kMinWindow;
-    return TimePoint::max();
-  }
-  if (std::exchange(queue.has_progress, false) && !queue.requested.empty()) {
+void CopyRequester::advance_window(RequestQueue& queue, TimePoint now) {
+  if (std::exchange(queue.has_progress, false)) {
     queue.progress_time = now;
-    const bool is_slow = now - queue.requested.front().request_time > kSlowCopyDuration;
-    queue.entry_budget =
-        std::clamp(queue.entry_budget * (is_slow ? 7 : 9) / 8, kMinEntryBudget, kMaxEntryBudget);
   }
   for (; !queue.requested.empty(); queue.requested.pop_front()) {
     if (find_incomplete_partition(queue.requested.front()) != nullptr) {
@@ -53,28 +49,38 @@ TimePoint CopyRequester::send_requests(RequestQueue& queue, bool are_packets_del
       queue.window = std::min(queue.window + 2, kMaxWindow);
     }
   }
-  // The long cycles of a busy card would keep writes waiting behind a full window.
-  const std::size_t window =
-      are_packets_delayed ? (queue.window + kMinWindow - 1) / kMinWindow : queue.window;
-  queue.pacer.advance_time(are_packets_delayed, now);
   queue.network_pacer.advance_time(now);
-  for (;
-       !queue.unrequested.empty() && queue.requested.size() < window && queue.pacer.may_copy() &&
-       queue.network_pacer.may_copy() && store_.get_resident_headroom() >= kMinHeadroomForBackfill;
-       queue.unrequested.pop_front()) {
-    if (const Partition* partition = find_incomplete_partition(queue.unrequested.front())) {
-      request_entries(*partition);
-      queue.pacer.record_copy(queue.entry_count);
-      if (partition->role != PartitionRole::kOwner) {  // Packets wait for a merge.
-        const Assignment& assignment = state_.get_assignment(partition->id);
-        queue.network_pacer.record_copy(queue.entry_count,
-                                        peers_.find_queueing_delay(assignment.owner.holder),
-                                        /*is_repair=*/assignment.replicas.size() < 2);
-      }
-      queue.requested.emplace_back(queue.unrequested.front()).request_time = now;
-    }
+}
+
+bool CopyRequester::can_request(const RequestQueue& queue) const {
+  return !queue.unrequested.empty() && queue.requested.size() < queue.window &&
+         queue.network_pacer.may_copy() &&
+         store_.get_resident_headroom() >= kMinHeadroomForBackfill;
+}
+
+StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
+  RequestQueue& queue =
+      backfills_.unrequested.empty() || can_request(merges_) ? merges_ : backfills_;
+  const PendingCopy pending = queue.unrequested.front();
+  queue.unrequested.pop_front();
+  --unrequested_count_;
+  const Partition* partition = find_incomplete_partition(pending);
+  if (partition == nullptr) {
+    return {};
   }
-  return now + std::chrono::milliseconds(1);
+  request_entries(*partition);
+  // Without the mean, all requests before the first answer would be free of charge.
+  const auto entry_count =
+      std::max<std::uint32_t>(queue.entry_count, store_.get_table_context().get_entry_count() /
+                                                     store_.get_live_copy_count());
+  if (partition->role != PartitionRole::kOwner) {  // Packets wait for a merge.
+    const Assignment& assignment = state_.get_assignment(partition->id);
+    queue.network_pacer.record_copy(entry_count,
+                                    peers_.find_queueing_delay(assignment.owner.holder),
+                                    /*is_repair=*/assignment.replicas.size() < 2);
+  }
+  queue.requested.emplace_back(pending).request_time = now;
+  return {.requested_entry_count = entry_count};
 }
 
 const Partition* CopyRequester::find_incomplete_partition(const PendingCopy& pending) const {

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "service/migration/copy_pacer.h"
 #include "service/migration/network_copy_pacer.h"
 #include "service/partition/partition_store.h"
+#include "service/scheduling/background_task.h"
 
 namespace flowring {
 
@@ -12,20 +12,32 @@ namespace flowring {
 /// backfill (rule 7), and an owner asks all its sources for their retired copies (rule 10).
 ///
 /// The receiver sets the pace, because a joining card is filled by many owners at once.
-class CopyRequester {
+class CopyRequester final : public BackgroundTask {
  public:
   CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers)
-      : state_(state), store_(store), peers_(peers) {
-    backfills_.pacer = CopyPacer(/*has_slow_start=*/true);
-  }
+      : state_(state), store_(store), peers_(peers) {}
 
   /// Call when an incomplete copy is created, enters a new term or gets new sources.
   void add_partition(const Partition& partition);
   /// Call when an incomplete copy becomes complete.
   void handle_complete_copy(const Partition& partition);
 
-  /// Returns the latest time for the next call.
-  TimePoint send_requests(bool are_packets_delayed, TimePoint now);
+  /// Advances the windows. Returns the latest time for the next call.
+  TimePoint process_timeouts(TimePoint now) {
+    return unrequested_count_ == 0 ? TimePoint::max() : advance_windows(now);
+  }
+
+  TaskDemand get_demand(TimePoint now) const override {
+    if (unrequested_count_ == 0) [[likely]] {
+      return {};
+    }
+    if (can_request(merges_)) {
+      return {now, &cpu_shares::kMerge};
+    }
+    return {can_request(backfills_) ? now : TimePoint::max(), &cpu_shares::kCopy};
+  }
+  /// Requests one partition.
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
  private:
   struct PendingCopy {
@@ -39,31 +51,28 @@ class CopyRequester {
 
   static constexpr std::size_t kMinWindow = 4;
   static constexpr std::size_t kMaxWindow = 1024;
-  /// Writes queue behind the entries in flight. The maximum takes about a millisecond to insert,
-  /// but much longer to cross a congested network.
-  static constexpr std::size_t kMinEntryBudget = 2048;
-  static constexpr std::size_t kMaxEntryBudget = 8192;
-  static constexpr Duration kSlowCopyDuration = std::chrono::milliseconds(30);
+  /// Writes queue behind the entries in flight, which take under a millisecond to insert.
+  static constexpr std::size_t kWindowEntryCount = 8192;
 
   struct RequestQueue {
     std::deque<PendingCopy> unrequested;
     std::deque<PendingCopy> requested;
     /// The limit on `requested`, from the size of the last partition received.
     std::size_t window = kMinWindow;
-    std::size_t entry_budget = kMaxEntryBudget;
-    /// A copy has completed since the last send_requests().
+    /// A copy has completed since the last advance_window().
     bool has_progress = false;
     TimePoint progress_time{};
     /// Of the last partition received.
     std::uint32_t entry_count = 0;
-    CopyPacer pacer;
     NetworkCopyPacer network_pacer;
   };
 
   RequestQueue& get_queue(const Partition& partition) {
     return partition.role == PartitionRole::kOwner ? merges_ : backfills_;
   }
-  TimePoint send_requests(RequestQueue& queue, bool are_packets_delayed, TimePoint now);
+  TimePoint advance_windows(TimePoint now);
+  void advance_window(RequestQueue& queue, TimePoint now);
+  bool can_request(const RequestQueue& queue) const;
   /// Returns nullptr if the copy no longer needs the request.
   const Partition* find_incomplete_partition(const PendingCopy& pending) const;
   void request_entries(const Partition& partition);
@@ -71,6 +80,8 @@ class CopyRequester {
   const ClusterState& state_;
   const PartitionStore& store_;
   PeerTable& peers_;
+  /// Of both queues.
+  std::size_t unrequested_count_ = 0;
   /// A backfill waits for its owner's merge, so in one window the cards would block each other.
   RequestQueue merges_;
   RequestQueue backfills_;

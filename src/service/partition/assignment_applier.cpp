@@ -128,21 +128,18 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
     latest_term_ = std::max(latest_term_, assignment.term);
   } else if (assignment.transfer_source == node_id_) {
     role = PartitionRole::kReleasing;
-    releaser_.add_partition(partition.id);
+    releaser_.add_partition(partition.id, assignment.term);
   }
 
   if (role == PartitionRole::kOwner && partition.role != PartitionRole::kOwner) {
-    partition.promoted_at = now;
+    promotion_sweeper_.add_partition(partition, now);
   }
   if (role != PartitionRole::kReleasing) {
     partition.remote_copies.clear();
   }
-  partition.may_lack_writes = may_lack_writes(partition, assignment);
-  partition.term = assignment.term;
-  partition.term_start_time = now;
-  partition.set_repairing(role == PartitionRole::kOwner &&
-                          (assignment.replicas.empty() || !assignment.replicas[0].is_complete));
-  partition.is_backfill_sent = false;
+  const bool lacks_replica = role == PartitionRole::kOwner &&
+                             (assignment.replicas.empty() || !assignment.replicas[0].is_complete);
+  partition.begin_term(assignment.term, lacks_replica, may_lack_writes(partition, assignment), now);
   store_.set_role(partition, role);
 
   if (!partition.copy.is_complete()) {

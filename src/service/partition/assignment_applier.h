@@ -12,13 +12,15 @@ namespace flowring {
 class AssignmentApplier {
  public:
   AssignmentApplier(const MemberAgent& agent, PartitionStore& store, PeerTable& peers,
-                    LeaseFences& fences, CopyRequester& requester, PartitionReleaser& releaser,
+                    LeaseFences& fences, PromotionSweeper& promotion_sweeper,
+                    CopyRequester& requester, PartitionReleaser& releaser,
                     ProgressReporter& reporter)
       : state_(agent.get_state()),
         node_id_(agent.get_config().node_id),
         store_(store),
         peers_(peers),
         fences_(fences),
+        promotion_sweeper_(promotion_sweeper),
         requester_(requester),
         releaser_(releaser),
         reporter_(reporter) {}
@@ -41,6 +43,7 @@ class AssignmentApplier {
   PartitionStore& store_;
   PeerTable& peers_;
   LeaseFences& fences_;
+  PromotionSweeper& promotion_sweeper_;
   CopyRequester& requester_;
   PartitionReleaser& releaser_;
   ProgressReporter& reporter_;

@@ -24,6 +24,17 @@ struct RecordCounts {
   }
 };
 
+/// A position in the hash order of a partition. It stays valid when entries move or tables resize.
+struct EntryCursor {
+  static constexpr std::uint64_t kEndPosition = std::uint64_t{1} << 32U;
+
+  bool is_at_start() const { return position == 0; }
+  bool is_at_end() const { return position == kEndPosition; }
+
+  /// See FlowId::get_position().
+  std::uint64_t position = 0;
+};
+
 /// This card's entries of one partition.
 struct PartitionCopy {
   PartitionCopy(TableContext& context, RingVersion created_version)
@@ -43,6 +54,29 @@ struct PartitionCopy {
     for (const RecordTable& table : tables) {
       table.visit_entries([&](Slot& slot) { visit(table, slot); }, reads_keys);
     }
+  }
+
+  /// As visit_entries(), for about `entry_limit` entries from `cursor`, which it advances. Returns
+  /// their number. A pass visits each entry that exists throughout it exactly once.
+  template <typename Visitor>
+  std::uint32_t visit_next_entries(EntryCursor& cursor, std::uint32_t entry_limit, Visitor&& visit,
+                                   bool reads_keys = false) const {
+    if (cursor.is_at_end()) {
+      return 0;
+    }
+    const auto first = static_cast<std::uint32_t>(cursor.position);
+    const std::uint64_t width =
+        EntryCursor::kEndPosition * entry_limit / std::max(get_entry_count(), 1U);
+    cursor.position = std::min(first + width, EntryCursor::kEndPosition);
+    std::uint32_t entry_count = 0;
+    for (const RecordTable& table : tables) {
+      const auto visit_slot = [&](Slot& slot) {
+        ++entry_count;
+        visit(table, slot);
+      };
+      table.visit_positions(first, cursor.position - 1, visit_slot, reads_keys);
+    }
+    return entry_count;
   }
 
   /// IPv4, then IPv6.
@@ -82,7 +116,7 @@ struct RemoteCopy {
   TimePoint synchronized_at = TimePoint::min();
 };
 
-/// A partition of which this card holds a live copy.
+/// A partition of which this card holds a live copy. Only its methods change the state of rule 9.
 struct alignas(kCacheLineSize) Partition {
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
       : copy(context, created_version), id(id) {}
@@ -95,11 +129,31 @@ struct alignas(kCacheLineSize) Partition {
            (may_lack_writes ||
             (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
-  void set_repairing(bool value) {
-    if (std::exchange(is_repairing, value)) {
+
+  /// The arguments after `new_term` become `is_repairing` and `may_lack_writes`.
+  void begin_term(RingVersion new_term, bool lacks_replica, bool has_unknown_writes,
+                  TimePoint now) {
+    finish_repair();
+    term = new_term;
+    term_start_time = now;
+    is_repairing = lacks_replica;
+    may_lack_writes = has_unknown_writes;
+    is_backfill_sent = false;
+  }
+  void finish_repair() {
+    if (std::exchange(is_repairing, false)) {
       for (RecordTable& table : copy.tables) {
         table.clear_marks();
       }
+    }
+  }
+
+  /// Records that the backfill of `peer` began at `start_time` and ends with item `end_number`.
+  void record_sent_backfill(PeerIndex peer, TimePoint start_time, WriteNumber end_number) {
+    find_remote_copy(peer)->synchronized_at = start_time;
+    if (is_repairing) {
+      is_backfill_sent = true;
+      last_write_number = end_number;
     }
   }
 
@@ -125,12 +179,30 @@ struct alignas(kCacheLineSize) Partition {
     return to_tick_ms(now) - value.last_seen_ms >= get_promotion_age_ms(now) &&
            !value.has_exact_age();
   }
-  /// Rule 9. A promotion visits no record, so each reader applies it to the stored value.
+  /// Rule 9. Each reader applies the last promotion to the stored value.
   RecordValue get_current_value(RecordValue value, TimePoint now) const {
     if (may_lack_packets(value, now)) {
       value.assume_lost_packets(to_tick_ms(promoted_at));
     }
     return value;
+  }
+
+  void record_promotion(TimePoint now) {
+    promoted_at = now;
+    promotion_cursor = {};
+  }
+  /// Returns true if the steady path may answer each clean record that has kSteadyFlag.
+  bool is_promotion_applied() const { return promotion_cursor.is_at_end(); }
+  /// Makes that true for about `entry_limit` more entries, and returns their number.
+  std::uint32_t apply_promotion(std::uint32_t entry_limit, TimePoint now) {
+    return copy.visit_next_entries(
+        promotion_cursor, entry_limit, [&](const RecordTable& table, Slot& slot) {
+          if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
+              may_lack_packets(slot.value, now)) {
+            slot.value.local_flags &= ~(RecordValue::kVolatileFlags |
+                                        (is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0));
+          }
+        });
   }
 
   PartitionCopy copy;
@@ -155,6 +227,7 @@ struct alignas(kCacheLineSize) Partition {
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources;
   TimePoint term_start_time;
+  EntryCursor promotion_cursor{EntryCursor::kEndPosition};
 };
 
 }  // namespace flowring

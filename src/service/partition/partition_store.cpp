@@ -73,7 +73,7 @@ void PartitionStore::refresh_views(Partition& partition) {
   std::array<PeerIndex, 2> leases{kNoPeer, kNoPeer};
   if (partition.role == PartitionRole::kOwner && partition.hold_state == HoldState::kNone &&
       partition.copy.is_complete() && !is_fenced(partition.id) &&
-      !partition.remote_copies.empty()) {
+      !partition.remote_copies.empty() && partition.is_promotion_applied()) {
     leases = {partition.remote_copies.front().peer, partition.remote_copies.back().peer};
   }
   views_[get_table_index(partition.id, false)].tags = leases;

@@ -43,11 +43,11 @@ bool is_running(const std::future<PolicyChange>& compilation) {
 }  // namespace
 
 void ActivePolicy::handle_state_change(TimePoint now) {
-  if (state_.get_active_policy().version != active_version_) {
+  if (state_.get_active_policy().version != rules_.policy_version) {
     activate_policy(state_.get_active_policy());
   }
   const VersionedPolicy& staged = state_.get_staged_policy();
-  if (staged.version > (staged_ ? staged_->source.version : active_version_)) {
+  if (staged.version > (staged_ ? staged_->source.version : rules_.policy_version)) {
     replace_staged_policy(staged, now + compute_compilation_delay(card_id_, state_));
   } else if (staged.version == 0 && staged_) {
     discard_staged_policy();
@@ -87,7 +87,7 @@ void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
     rules_.policy_generation = allocate_generation();
   }
   staged_.reset();
-  active_version_ = policy.version;
+  rules_.policy_version = policy.version;
   established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
   rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
 }

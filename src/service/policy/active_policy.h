@@ -42,9 +42,10 @@ class ActivePolicy {
   }
   /// Returns the version of the newest policy whose activation would delay no packet.
   RingVersion get_ready_version() const {
-    return staged_ && staged_->is_ready ? staged_->source.version : active_version_;
+    return staged_ && staged_->is_ready ? staged_->source.version : rules_.policy_version;
   }
 
+  /// The reference stays valid, and follows each activation.
   const TrackerRules& get_rules() const { return rules_; }
   /// Returns the rules of a staged policy that is too slow for each record's next packet to
   /// evaluate, or nullptr. It is ready once the caller has revalidated the records under them.
@@ -93,7 +94,6 @@ class ActivePolicy {
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;
   std::vector<std::uint64_t> rule_hit_counts_;
-  RingVersion active_version_ = 0;
   std::optional<StagedPolicy> staged_;
   /// The destructor of a future waits for its thread, which a busy core can starve for seconds.
   std::vector<std::future<PolicyChange>> abandoned_compilations_;

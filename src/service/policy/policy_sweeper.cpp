@@ -5,41 +5,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Estimates of CPU time, because a state machine reads no clock.
-constexpr Duration kPartitionCost = 200ns;
-constexpr Duration kEntryCost = 10ns;
-constexpr Duration kFastRevalidationCost = 30ns;
-constexpr Duration kSlowRevalidationCost = 200ns;
-constexpr Duration kDeletionCost = 100ns;
-constexpr Duration kMinStepCost = 40us;
-/// Packets evict a large classifier from the cache between two steps.
-constexpr Duration kMinPrevalidationStepCost = 500us;
+/// Packets evict a large classifier from the cache between two steps, so those are longer.
+constexpr std::int64_t kPrevalidationStepFactor = 8;
+constexpr std::size_t kMaxStepPartitionCount = 200;
+/// After a step that only found partitions which wait for another card.
+constexpr Duration kBlockedRetryInterval = 500us;
 
-// A sweep takes the reciprocal of one of these factors of a core.
-constexpr int kIdleSlowdownFactor = 3;
-/// While the card has kBusyRequestCount requests between two steps.
-constexpr int kBusySlowdownFactor = 20;
-constexpr std::size_t kBusyRequestCount = 256;
-/// While packets queue, or no policy load waits for the sweep.
-constexpr int kBackgroundSlowdownFactor = 64;
-constexpr Duration kBacklogTimeout = 2ms;
+bool revalidate_record(const RecordTable& table, Slot& slot, const TrackerRules& rules) {
+  return rules.is_validated(slot.value) || revalidate_slot(table, slot, rules);
+}
 
 }  // namespace
 
-TimePoint PolicySweeper::sweep_partitions(RingVersion latest_term, CycleLoad load, TimePoint now) {
-  handle_policy_change();
-  if (pass_version_ == swept_term_ && latest_term <= swept_term_) [[likely]] {
-    return TimePoint::max();
-  }
-  request_count_ += load.request_count;
-  backlog_time_ = load.has_backlog ? now : backlog_time_;
-  if (now >= compute_step_time()) {
-    run_step(now);
-  }
-  return compute_step_time();
-}
-
-void PolicySweeper::handle_policy_change() {
+void PolicySweeper::poll_changes(RingVersion latest_term) {
+  latest_term_ = latest_term;
   const RingVersion active_version = state_.get_active_policy().version;
   const bool was_prevalidating =
       std::exchange(is_prevalidating_, policy_.find_prevalidation_rules() != nullptr);
@@ -66,33 +45,21 @@ void PolicySweeper::start_pass() {
   unvisited_count_ = pending_partitions_.size();
 }
 
-TimePoint PolicySweeper::compute_step_time() const {
-  const Duration cost = std::max(step_cost_, kMinStepCost);
-  const TimePoint latest_time = step_time_ + cost * kBackgroundSlowdownFactor;
-  if (state_.get_staged_policy().version == 0) {
-    return latest_time;
-  }
-  const int factor =
-      request_count_ >= kBusyRequestCount ? kBusySlowdownFactor : kIdleSlowdownFactor;
-  return std::clamp(backlog_time_ + kBacklogTimeout, step_time_ + cost * factor, latest_time);
-}
-
-void PolicySweeper::run_step(TimePoint now) {
+StepWork PolicySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   if (pass_version_ == swept_term_) {
     start_pass();
   }
-  step_time_ = now;
-  request_count_ = 0;
   has_prefetched_classifier_ = false;
-  step_cost_ = {};
-  const Duration min_cost = is_prevalidating_ ? kMinPrevalidationStepCost : kMinStepCost;
-  for (std::size_t count = pending_partitions_.size(); count != 0 && step_cost_ < min_cost;
-       --count) {
-    step_cost_ += kPartitionCost;
-    const Progress progress = advance_partition(pending_partitions_.front(), now);
-    if (progress == Progress::kAwaitingAuthority) {
-      step_cost_ = {};  // The retry must come before the requested lease expires.
-      return;
+  const std::int64_t initial_budget =
+      entry_limit * (is_prevalidating_ ? kPrevalidationStepFactor : 1);
+  std::int64_t entry_budget = initial_budget;
+  const std::size_t pending_count = pending_partitions_.size();
+  Progress progress = Progress::kFinished;
+  for (std::size_t count = std::min(pending_count, kMaxStepPartitionCount);
+       count != 0 && entry_budget > 0; --count) {
+    progress = advance_partition(pending_partitions_.front(), entry_budget, now);
+    if (progress == Progress::kAwaitingAuthority || progress == Progress::kPartlyRead) {
+      break;
     }
     if (progress == Progress::kDeferred) {
       pending_partitions_.push_back(pending_partitions_.front());
@@ -100,6 +67,16 @@ void PolicySweeper::run_step(TimePoint now) {
     pending_partitions_.pop_front();
     unvisited_count_ -= unvisited_count_ != 0 ? 1 : 0;
   }
+  if (progress == Progress::kAwaitingAuthority ||
+      (progress == Progress::kDeferred && unvisited_count_ == 0 &&
+       pending_partitions_.size() == pending_count)) {
+    next_step_time_ = now + kBlockedRetryInterval;
+  }
+  finish_step();
+  return {static_cast<std::uint32_t>(initial_budget - entry_budget)};
+}
+
+void PolicySweeper::finish_step() {
   // The second pass takes the records that were created during the first. Packets evaluate the
   // rest.
   if (is_prevalidating_ && unvisited_count_ == 0 &&
@@ -117,7 +94,9 @@ void PolicySweeper::run_step(TimePoint now) {
   }
 }
 
-PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pending, TimePoint now) {
+PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pending,
+                                                         std::int64_t& entry_budget,
+                                                         TimePoint now) {
   Partition* partition = store_.find_partition(pending.id);
   // A later term belongs to a later pass. The last reachable card changes no record.
   if (partition == nullptr || !is_assigned_owner(partition->role) ||
@@ -129,8 +108,11 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
     return Progress::kDeferred;
   }
   if (!pending.write_number) {
-    if (!sweep_records(*partition, now)) {
+    if (!sweep_records(*partition, pending.cursor, entry_budget, now)) {
       return Progress::kAwaitingAuthority;
+    }
+    if (!pending.cursor.is_at_end()) {
+      return Progress::kPartlyRead;
     }
     pending.write_number = partition->last_write_number;
   }
@@ -141,15 +123,15 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
              : Progress::kFinished;
 }
 
-/// Returns false if a denied record cannot be deleted yet.
-bool PolicySweeper::sweep_records(Partition& partition, TimePoint now) {
+/// Returns false, and leaves `cursor` unchanged, if a denied record cannot be deleted yet.
+bool PolicySweeper::sweep_records(Partition& partition, EntryCursor& cursor,
+                                  std::int64_t& entry_budget, TimePoint now) {
   const TrackerRules* const staged_rules = policy_.find_prevalidation_rules();
   if (staged_rules != nullptr && partition.copy.get_entry_count() != 0 &&
       !std::exchange(has_prefetched_classifier_, true)) {
     staged_rules->policy->prefetch_classifier();
   }
   std::optional<bool> can_write;
-  step_cost_ += partition.copy.get_entry_count() * kEntryCost;
   const auto sweep_slot = [&](const RecordTable& table, Slot& slot) {
     if (!slot.value.is_live() || can_write == false) {
       return;
@@ -163,22 +145,18 @@ bool PolicySweeper::sweep_records(Partition& partition, TimePoint now) {
     can_write = can_write.has_value() || executor_.can_write_records(partition, now);
     if (*can_write) {
       ++deleted_record_count_;
-      step_cost_ += kDeletionCost;
       replicator_.write_value(partition, table, slot, PartitionStore::make_tombstone(), now);
     }
   };
-  partition.copy.visit_entries(sweep_slot, /*reads_keys=*/true);
-  return can_write.value_or(true);
-}
-
-bool PolicySweeper::revalidate_record(const RecordTable& table, Slot& slot,
-                                      const TrackerRules& rules) {
-  if (rules.is_validated(slot.value)) {
-    return true;
+  EntryCursor next_cursor = cursor;
+  const std::uint32_t entry_count =
+      partition.copy.visit_next_entries(next_cursor, entry_budget, sweep_slot, /*reads_keys=*/true);
+  if (can_write == false) {
+    return false;
   }
-  step_cost_ += is_revalidation_fast(rules, slot.value.policy_generation) ? kFastRevalidationCost
-                                                                          : kSlowRevalidationCost;
-  return revalidate_slot(table, slot, rules);
+  cursor = next_cursor;
+  entry_budget -= entry_count;
+  return true;
 }
 
 void PolicySweeper::fill_statistics(CardStatistics& statistics) const {

@@ -6,6 +6,7 @@
 
 #include "cluster/member_agent.h"
 #include "service/datapath/request_executor.h"
+#include "service/scheduling/background_task.h"
 
 namespace flowring {
 
@@ -14,9 +15,8 @@ namespace flowring {
 /// connection. Also evaluates the records under a slow staged policy, ahead of its activation.
 /// Not thread-safe. See journal/policy-reload.md.
 ///
-/// A pass covers the partitions whose term began since the last pass under the same policy. It
-/// reads each partition in one step, because a cursor would miss entries that move in the table.
-class PolicySweeper {
+/// A pass covers the partitions whose term began since the last pass under the same policy.
+class PolicySweeper final : public BackgroundTask {
  public:
   PolicySweeper(MemberAgent& agent, PartitionStore& store, Replicator& replicator,
                 RequestExecutor& executor, ActivePolicy& policy)
@@ -26,15 +26,18 @@ class PolicySweeper {
         executor_(executor),
         policy_(policy) {}
 
-  struct CycleLoad {
-    std::size_t request_count;
-    /// Packets queue for this card or for an interface card.
-    bool has_backlog;
-  };
-
   /// Call in each duty cycle. `latest_term` is the highest term in which this card has owned a
-  /// partition. Returns the latest time for the next call.
-  TimePoint sweep_partitions(RingVersion latest_term, CycleLoad load, TimePoint now);
+  /// partition.
+  void poll_changes(RingVersion latest_term);
+
+  TaskDemand get_demand(TimePoint /*now*/) const override {
+    if (pass_version_ == swept_term_ && latest_term_ <= swept_term_) [[likely]] {
+      return {};
+    }
+    return {next_step_time_, state_.get_staged_policy().version != 0 ? &cpu_shares::kPolicyLoad
+                                                                     : &cpu_shares::kRevalidation};
+  }
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
   void fill_statistics(CardStatistics& statistics) const;
   std::uint64_t get_deleted_record_count() const { return deleted_record_count_; }
@@ -44,16 +47,15 @@ class PolicySweeper {
     PartitionId id;
     /// Present once the records have been read: the last write that the copies must acknowledge.
     std::optional<WriteNumber> write_number;
+    EntryCursor cursor{};
   };
-  enum class Progress : std::uint8_t { kFinished, kDeferred, kAwaitingAuthority };
+  enum class Progress : std::uint8_t { kFinished, kPartlyRead, kDeferred, kAwaitingAuthority };
 
-  void handle_policy_change();
   void start_pass();
-  TimePoint compute_step_time() const;
-  void run_step(TimePoint now);
-  Progress advance_partition(PendingPartition& pending, TimePoint now);
-  bool sweep_records(Partition& partition, TimePoint now);
-  bool revalidate_record(const RecordTable& table, Slot& slot, const TrackerRules& rules);
+  void finish_step();
+  Progress advance_partition(PendingPartition& pending, std::int64_t& entry_budget, TimePoint now);
+  bool sweep_records(Partition& partition, EntryCursor& cursor, std::int64_t& entry_budget,
+                     TimePoint now);
 
   MemberAgent& agent_;
   const ClusterState& state_ = agent_.get_state();
@@ -75,13 +77,9 @@ class PolicySweeper {
   bool is_prevalidating_ = false;
   bool is_second_prevalidation_ = false;
 
-  TimePoint backlog_time_;
-  TimePoint step_time_;
-  /// Since `step_time_`.
-  std::size_t request_count_ = 0;
+  RingVersion latest_term_ = 0;
+  TimePoint next_step_time_ = TimePoint::min();
   bool has_prefetched_classifier_ = false;
-  /// An estimate of the last step's CPU time.
-  Duration step_cost_{};
   std::uint64_t deleted_record_count_ = 0;
 };
 

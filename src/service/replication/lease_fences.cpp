@@ -6,14 +6,14 @@ namespace flowring {
 
 void LeaseFences::add_fence(NodeId old_owner, PartitionRange range, TimePoint now) {
   const ServicePeer* peer = peers_.find_peer(old_owner);
-  if (peer == nullptr || peer->granted_until <= now) {
+  if (peer == nullptr || peer->granted_lease.get_expiry() <= now) {
     return;
   }
   auto fence = std::ranges::find_if(fences_, [&](const Fence& existing) {
-    return existing.old_owner == old_owner && existing.expiry == peer->granted_until;
+    return existing.old_owner == old_owner && existing.expiry == peer->granted_lease.get_expiry();
   });
   if (fence == fences_.end()) {
-    fence = fences_.insert(fence, {old_owner, peer->granted_until, {}});
+    fence = fences_.insert(fence, {old_owner, peer->granted_lease.get_expiry(), {}});
   }
   fence->ranges.push_back(range);
   add_fence_count(range, 1);
@@ -53,7 +53,7 @@ void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
     // A transfer brings idle ages from an owner whose own fence has ended.
     if (partition != nullptr && partition->role == PartitionRole::kOwner &&
         partition->term == state_.get_assignment(id).repair_version) {
-      partition->promoted_at = now;
+      promotion_sweeper_.add_partition(*partition, now);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "service/partition/partition_store.h"
+#include "service/partition/promotion_sweeper.h"
 
 namespace flowring {
 
@@ -10,8 +10,9 @@ namespace flowring {
 /// that owner have expired or the owner is known to be dead.
 class LeaseFences {
  public:
-  LeaseFences(const ClusterState& state, PartitionStore& store, const PeerTable& peers)
-      : state_(state), store_(store), peers_(peers) {}
+  LeaseFences(const ClusterState& state, PartitionStore& store, const PeerTable& peers,
+              PromotionSweeper& promotion_sweeper)
+      : state_(state), store_(store), peers_(peers), promotion_sweeper_(promotion_sweeper) {}
 
   /// Call on applying the entry that retires the copies of `old_owner` in `range`.
   void add_fence(NodeId old_owner, PartitionRange range, TimePoint now);
@@ -35,6 +36,7 @@ class LeaseFences {
   const ClusterState& state_;
   PartitionStore& store_;
   const PeerTable& peers_;
+  PromotionSweeper& promotion_sweeper_;
   std::vector<Fence> fences_;
 };
 

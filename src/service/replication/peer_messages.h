@@ -48,7 +48,8 @@ struct StreamHeader {
 };
 
 enum class ItemType : std::uint8_t {
-  // An EntryItem, and a KeyRemainder if `argument` is 1.
+  // An EntryItem, and a KeyRemainder if `remainder_count` is 1. `argument` is the version of a
+  // policy that permits the record, or 0.
   kWrite,       ///< Rules 4 and 7.
   kCreate,      ///< A kWrite that uses one CreateCredit.
   kMergeEntry,  ///< Rule 10.
@@ -65,7 +66,8 @@ enum class ItemType : std::uint8_t {
 
 struct ItemHeader {
   ItemType type{};
-  std::uint8_t is_ipv6 = 0;
+  std::uint8_t is_ipv6 : 1 = 0;
+  std::uint8_t remainder_count : 7 = 0;
   std::uint16_t partition = 0;
   RingVersion term = 0;
   /// The `created_version` of the copy that receives, or requests, the data.
@@ -75,7 +77,7 @@ struct ItemHeader {
 
 constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, RingVersion term,
                                       RingVersion copy_version, std::uint32_t argument = 0) {
-  return {type, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
+  return {type, 0, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
 }
 
 /// The replicated part of an Entry.

@@ -19,14 +19,10 @@ void update_credit(ServicePeer& peer, const CreateCredit& credit) {
   }
 }
 
-bool is_reply_awaited(const ServicePeer& peer) {
-  return peer.lease_request_time.has_value() || !peer.stream.is_drained();
-}
-
 }  // namespace
 
 PeerTable::PeerTable(MessageSink& sink, MemberAgent& agent)
-    : sink_(sink), agent_(agent), peers_(kNoPeer + 1), fresh_until_{TimePoint::min()} {}
+    : sink_(sink), agent_(agent), peers_(kNoPeer + 1), renewal_deadlines_{TimePoint::min()} {}
 
 ServicePeer* PeerTable::find_peer(NodeId node_id) const {
   const auto found = peers_by_node_.find(node_id);
@@ -40,7 +36,7 @@ ServicePeer& PeerTable::find_or_add_peer(NodeId node_id) {
         std::find(peers_.begin() + kNoPeer + 1, peers_.end(), nullptr) - peers_.begin());
     FLOWRING_CHECK(index <= std::numeric_limits<PeerIndex>::max());
     peers_.resize(std::max(peers_.size(), index + 1));
-    fresh_until_.resize(peers_.size(), TimePoint::min());
+    renewal_deadlines_.resize(peers_.size(), TimePoint::min());
     peers_[index] = std::make_unique<ServicePeer>();
     peer = peers_[index].get();
     peer->node_id = node_id;
@@ -62,7 +58,7 @@ void PeerTable::remove_former_members() {
     if (peer != nullptr && agent_.get_state().find_member(peer->node_id) == nullptr) {
       std::erase(output_queue_, peer.get());
       peers_by_node_.erase(peer->node_id);
-      fresh_until_[peer->index] = TimePoint::min();
+      renewal_deadlines_[peer->index] = TimePoint::min();
       peer.reset();
     }
   }
@@ -78,7 +74,7 @@ void PeerTable::renew_due_leases(std::size_t request_count, TimePoint now) {
   next_renewal_time_ = now + agent_.get_state().get_settings().lease_duration / 32;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     ServicePeer* peer = peers_[index].get();
-    if (fresh_until_[index] < next_renewal_time_ && peer != nullptr &&
+    if (renewal_deadlines_[index] < next_renewal_time_ && peer != nullptr &&
         peer->lease_use_time > now - kUseTimeout) {
       request_lease(*peer, now);
     }
@@ -88,34 +84,26 @@ void PeerTable::renew_due_leases(std::size_t request_count, TimePoint now) {
 bool PeerTable::renew_used_lease(ServicePeer& peer, TimePoint now) {
   peer.lease_use_time = now;
   request_lease(peer, now);
-  return now < peer.lease_expiry;
+  return now < peer.held_lease.get_expiry();
 }
 
 void PeerTable::request_lease(ServicePeer& peer, TimePoint now) {
-  if (!peer.lease_request_time) {
-    peer.lease_request_time = now;
-    ++peer.lease_request_id;
-    peer.lease_request_duration =
-        std::max(agent_.get_state().get_settings().lease_duration, min_lease_duration_);
-    peer.needs_lease_request = true;
-    fresh_until_[peer.index] = peer.lease_expiry;
+  if (!peer.held_lease.is_requested()) {
+    peer.held_lease.start_request(
+        std::max(agent_.get_state().get_settings().lease_duration, min_lease_duration_), now);
+    renewal_deadlines_[peer.index] = peer.held_lease.get_renewal_deadline();
     queue_output(peer);
   }
 }
 
 void PeerTable::handle_lease_request(ServicePeer& peer, const LeaseRequest& request) {
-  peer.pending_grant_duration = std::chrono::nanoseconds(request.duration_ns);
-  peer.pending_grant_id = request.request_id;
+  peer.granted_lease.accept_request(request);
   queue_output(peer);
 }
 
 void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
-  if (grant.request_id != peer.lease_request_id) {
-    return;
-  }
-  if (const auto request_time = std::exchange(peer.lease_request_time, std::nullopt)) {
-    peer.lease_expiry = *request_time + peer.lease_request_duration;
-    fresh_until_[peer.index] = *request_time + peer.lease_request_duration / 4;
+  if (peer.held_lease.accept_grant(grant)) {
+    renewal_deadlines_[peer.index] = peer.held_lease.get_renewal_deadline();
     peer.liveness.record_progress();
     update_credit(peer, grant.credit);
   }
@@ -156,7 +144,7 @@ void PeerTable::handle_link_reset(NodeId node_id) {
   if (ServicePeer* peer = find_peer(node_id)) {
     peer->stream.rewind_items();
     peer->needs_acknowledgement = true;
-    peer->needs_lease_request = peer->lease_request_time.has_value();
+    peer->held_lease.repeat_request();
     queue_output(*peer);
   }
 }
@@ -177,26 +165,18 @@ bool PeerTable::flush_output(std::uint64_t free_record_count, TimePoint now) {
 
 /// Returns true if nothing remains to be sent.
 bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePoint now) {
-  const auto make_header = [&](MessageType type) {
-    return MessageHeader{.type = type, .ring_version = agent_.get_state().get_version()};
-  };
+  const RingVersion ring_version = agent_.get_state().get_version();
   const CreateCredit credit{peer.received_create_count, credit_count};
-
-  if (peer.needs_lease_request) {
-    const LeaseRequest request{make_header(MessageType::kLeaseRequest), peer.lease_request_id,
-                               peer.lease_request_duration / std::chrono::nanoseconds(1)};
-    peer.needs_lease_request =
-        !sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(request)});
-  }
-  if (const std::optional<Duration> duration = peer.pending_grant_duration) {
-    LeaseGrant grant{make_header(MessageType::kLeaseGrant), peer.pending_grant_id, credit};
+  const auto send_lease_message = [&](auto message) {
+    message.header.ring_version = ring_version;
+    return sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(message)});
+  };
+  const bool is_request_flushed = peer.held_lease.flush_request(send_lease_message);
+  const bool is_grant_flushed = peer.granted_lease.flush_grant(now, [&](LeaseGrant grant) {
     grant.header.flags = refusal_state_;
-    if (sink_.send_message(peer.node_id, Channel::kControl, {to_bytes(grant)})) {
-      // The holder's clock may be up to 1% slower than this one.
-      peer.granted_until = std::max(peer.granted_until, now + *duration + *duration / 64);
-      peer.pending_grant_duration.reset();
-    }
-  }
+    grant.credit = credit;
+    return send_lease_message(grant);
+  });
 
   // A peer that has yet to answer would not read another small message any sooner, and each one
   // makes a backlogged card slower still.
@@ -205,8 +185,11 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
   }
   const auto send_stream_message = [&](ByteSpan items, std::uint64_t byte_offset,
                                        WriteNumber last_write_number) {
-    const StreamHeader header{make_header(MessageType::kStreamData), byte_offset, last_write_number,
-                              peer.received_write_number, credit};
+    const StreamHeader header{{.type = MessageType::kStreamData, .ring_version = ring_version},
+                              byte_offset,
+                              last_write_number,
+                              peer.received_write_number,
+                              credit};
     const bool is_sent =
         session_fences_.forward_fences(sink_, peer.node_id, header.header.ring_version, now) &&
         sink_.send_message(peer.node_id, Channel::kData, {to_bytes(header), items});
@@ -224,39 +207,9 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
     send_stream_message({}, 0, 0);
   }
 
-  is_any_reply_awaited_ |= is_reply_awaited(peer);
-  return !peer.needs_lease_request && !peer.pending_grant_duration && !peer.needs_acknowledgement &&
+  is_any_reply_awaited_ |= peer.is_reply_awaited();
+  return is_request_flushed && is_grant_flushed && !peer.needs_acknowledgement &&
          !peer.stream.has_unsent_items();
-}
-
-TimePoint PeerTable::detect_overdue_peers(TimePoint now) {
-  const Settings& settings = agent_.get_state().get_settings();
-  if (is_any_reply_awaited_ && silence_timer_.consume_tick(now, settings.suspicion_timeout)) {
-    is_any_reply_awaited_ = false;
-    for (const std::unique_ptr<ServicePeer>& peer : peers_) {
-      if (peer != nullptr && is_reply_awaited(*peer) && !is_dead(*peer)) {
-        is_any_reply_awaited_ = true;
-        record_silent_tick(*peer, now);
-      }
-    }
-  }
-  return is_any_reply_awaited_ ? silence_timer_.get_next_tick_time() : TimePoint::max();
-}
-
-void PeerTable::record_silent_tick(ServicePeer& peer, TimePoint now) {
-  const Settings& settings = agent_.get_state().get_settings();
-  peer.liveness.record_silent_tick();
-  if (!peer.stream.is_drained()) {
-    peer.stream_liveness.record_silent_tick();
-  }
-  const Duration stream_silence = peer.stream_liveness.get_silent_tick_count() *
-                                  settings.suspicion_timeout / SilenceTimer::kTicksPerTimeout;
-  if (peer.liveness.is_overdue() ||
-      stream_silence > settings.suspicion_timeout + settings.max_stall) {
-    agent_.report_overdue(peer.node_id, now);
-  } else if (peer.liveness.is_overdue(4)) {
-    request_lease(peer, now);  // A grant shows that the peer is only busy.
-  }
 }
 
 bool PeerTable::is_dead(const ServicePeer& peer) const {

@@ -14,12 +14,13 @@ namespace flowring {
 /// term and copy of `header`. `may_be_absent` says that the copy may have to insert it.
 inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
                               const RecordTable& table, const Slot& slot, const RecordValue& value,
-                              bool may_be_absent, TimePoint now) {
-  const auto make_item = [&](std::uint32_t remainder_count) {
+                              const TrackerRules& rules, bool may_be_absent, TimePoint now) {
+  const auto make_item = [&](bool has_remainder) {
     const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
     // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-    return EntryItem{{header.type, static_cast<std::uint8_t>(table.is_ipv6()), header.partition,
-                      header.term, header.copy_version, remainder_count},
+    return EntryItem{{header.type, static_cast<std::uint8_t>(table.is_ipv6()),
+                      static_cast<std::uint8_t>(has_remainder), header.partition, header.term,
+                      header.copy_version, rules.is_validated(value) ? rules.policy_version : 0},
                      slot.id,
                      value.max_ack,
                      idle_ms - std::min(idle_ms, 1U),
@@ -39,7 +40,8 @@ inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHea
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
 class Replicator {
  public:
-  Replicator(PartitionStore& store, PeerTable& peers) : store_(store), peers_(peers) {}
+  Replicator(PartitionStore& store, PeerTable& peers, const TrackerRules& rules)
+      : store_(store), peers_(peers), rules_(rules) {}
 
   /// As PartitionStore::store_entry(), and also marks the entry as dirty and replicates it. A live
   /// `value` derives from Partition::get_current_value().
@@ -67,7 +69,7 @@ class Replicator {
       partition.last_write_number =
           send_entry(peers_, peer,
                      make_item_header(type, partition.id, partition.term, remote.created_version),
-                     table, stored, value, is_creation || !remote.is_complete, now);
+                     table, stored, value, rules_, is_creation || !remote.is_complete, now);
     }
     last_write_numbers_[stored.id.get_hash() % last_write_numbers_.size()] =
         partition.last_write_number;
@@ -135,6 +137,7 @@ class Replicator {
 
   PartitionStore& store_;
   PeerTable& peers_;
+  const TrackerRules& rules_;
   WriteObserver* observer_ = nullptr;
   bool has_written_ = false;
   Fifo<Tombstone> tombstones_;

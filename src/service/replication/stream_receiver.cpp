@@ -30,7 +30,7 @@ bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
     return true;
   }
   const auto* item = reader.read_value<EntryItem>();
-  reader.read_array<KeyRemainder>(header->argument);
+  reader.read_array<KeyRemainder>(header->remainder_count);
   const bool is_valid = !reader.is_truncated() && item->state != RecordState::kEmpty &&
                         store_.to_partition(item->id) == header->partition;
   if (is_valid) {
@@ -54,8 +54,9 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
 // A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
 void StreamReceiver::prefetch_slots() {
   for (const EntryItem* item : pending_items_) {
-    store_.prefetch_slot(item->id, item->header.is_ipv6 != 0,
-                         item->header.argument != 0 || item->state == RecordState::kTombstone);
+    store_.prefetch_slot(
+        item->id, item->header.is_ipv6 != 0,
+        item->header.remainder_count != 0 || item->state == RecordState::kTombstone);
   }
   pending_items_.clear();
 }
@@ -91,6 +92,21 @@ bool StreamReceiver::is_current_write(const Partition& partition, const ItemHead
   return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
 }
 
+inline RecordValue StreamReceiver::make_value(const EntryItem& item, TimePoint now) const {
+  if (item.state == RecordState::kTombstone) {
+    return PartitionStore::make_tombstone();
+  }
+  std::uint8_t local_flags = item.local_flags;
+  // Rule 16: on the steady path, later packets would overtake one that waits for its key.
+  if (executor_.may_have_unkeyed_requests(item.id)) [[unlikely]] {
+    local_flags &= ~RecordValue::kSteadyFlag;
+  }
+  const std::uint8_t generation =
+      item.header.argument == rules_.policy_version ? rules_.policy_generation : 0;
+  return {item.max_ack, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, local_flags,
+          generation};
+}
+
 void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now) {
   const ItemHeader& header = item.header;
   peer.received_create_count += header.type == ItemType::kCreate ? 1 : 0;
@@ -110,13 +126,9 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePo
       store_.erase_entry(*partition, is_ipv6, slot);
     }
   } else if (!is_merge || !has_entry) {
-    RecordValue value = item.state == RecordState::kTombstone
-                            ? PartitionStore::make_tombstone()
-                            : RecordValue{item.max_ack,     to_tick_ms(now) - item.idle_ms,
-                                          item.state,       item.shared_flags,
-                                          item.local_flags, 0};
+    RecordValue value = make_value(item, now);
     value.local_flags |= is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    FLOWRING_CHECK(has_entry || !is_ipv6 || header.argument != 0);
+    FLOWRING_CHECK(has_entry || !is_ipv6 || header.remainder_count != 0);
     const Slot& stored =
         store_.store_entry(*partition, is_ipv6, slot, item.id,
                            reinterpret_cast<const KeyRemainder*>(&item + 1), value);

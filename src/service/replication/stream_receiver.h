@@ -11,10 +11,12 @@ namespace flowring {
 /// Applies the items of other cards' streams: writes, backfills, merges and releases.
 class StreamReceiver {
  public:
-  StreamReceiver(const ClusterState& state, PartitionStore& store, RequestExecutor& executor,
-                 CopyRequester& requester, CopySender& sender, ProgressReporter& reporter)
+  StreamReceiver(const ClusterState& state, PartitionStore& store, const TrackerRules& rules,
+                 RequestExecutor& executor, CopyRequester& requester, CopySender& sender,
+                 ProgressReporter& reporter)
       : state_(state),
         store_(store),
+        rules_(rules),
         executor_(executor),
         requester_(requester),
         sender_(sender),
@@ -35,12 +37,14 @@ class StreamReceiver {
   bool read_item(ByteReader& reader, Visitor&& visit) const;
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
+  RecordValue make_value(const EntryItem& item, TimePoint now) const;
   void apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now);
   void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
   void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from);
 
   const ClusterState& state_;
   PartitionStore& store_;
+  const TrackerRules& rules_;
   RequestExecutor& executor_;
   CopyRequester& requester_;
   CopySender& sender_;

@@ -40,6 +40,8 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
   config.settings.max_open_transfers = random.draw_element(std::array{2, 32});
   config.settings.max_open_backfills = random.draw_element(std::array{2, 256});
   config.network = draw_network_config(random, profile);
+  // A step then visits about one entry, so packets and faults come between those of a partition.
+  config.cpu_costs.table_entry = random.draw_element(std::array{0us, 25us});
   if (random.draw_boolean(0.15)) {
     config.record_limits = {random.draw_integer(1, 6), random.draw_integer(1, 12), 1000};
   }

@@ -9,20 +9,14 @@ namespace {
 
 MessageType get_type(ByteSpan bytes) { return ByteReader(bytes).read_value<MessageHeader>()->type; }
 
-/// Returns the part of the cost that the sender and the receiver both have.
-Duration compute_transfer_cost(const CpuCosts& costs, ByteSpan bytes) {
-  constexpr std::ptrdiff_t kNominalItemSize = 40;
-  if (get_type(bytes) != MessageType::kStreamData) {
-    return costs.message;
-  }
-  return costs.message +
-         costs.stream_item * std::ssize(bytes.subspan(sizeof(StreamHeader))) / kNominalItemSize;
-}
-
 }  // namespace
 
 Duration CpuCosts::compute_input_cost(ByteSpan bytes) const {
-  Duration cost = compute_transfer_cost(*this, bytes);
+  constexpr std::ptrdiff_t kNominalItemSize = 40;
+  Duration cost = message;
+  if (get_type(bytes) == MessageType::kStreamData) {
+    cost += stream_item * std::ssize(bytes.subspan(sizeof(StreamHeader))) / kNominalItemSize;
+  }
   if (get_type(bytes) == MessageType::kClientPackets) {
     visit_client_batches(bytes, [&](const ClientHeader& header, auto /*descriptors*/) {
       cost += steering * header.count;
@@ -32,7 +26,7 @@ Duration CpuCosts::compute_input_cost(ByteSpan bytes) const {
 }
 
 Duration CpuCosts::compute_output_cost(ByteSpan bytes) const {
-  Duration cost = compute_transfer_cost(*this, bytes);
+  Duration cost = message;
   if (get_type(bytes) == MessageType::kReplies ||
       get_type(bytes) == MessageType::kDeferredReplies) {
     const auto* header = ByteReader(bytes).read_value<RepliesHeader>();

@@ -16,12 +16,16 @@ struct CpuCosts {
   Duration steering{};
   /// A service card's lookup for one request.
   Duration lookup{};
-  /// Its further work for a request that is held or waits for a replica.
+  /// Its further work for a request that is held or waits for a replica, with its write.
   Duration deferral{};
-  /// Sending or applying one write or copied record.
+  /// Applying one write or copied record.
   Duration stream_item{};
+  /// A background task's work for one entry, which includes sending it.
+  Duration table_entry{};
   /// A cycle reads no further data message once it has this many bytes.
   std::size_t cycle_byte_budget = SIZE_MAX;
+  /// A record costs as much as this many real ones, and counts as that many in heartbeats.
+  std::uint32_t record_scale = 1;
 };
 
 }  // namespace flowring::simulation

@@ -16,6 +16,8 @@ class MemberProcess : public Process {
     config_.node_id = node_id;
     config_.fill_process_statistics = [this](CardStatistics& statistics) {
       statistics.busy_seconds = to_seconds(get_busy_time());
+      statistics.owned_record_count *= cpu_costs.record_scale;
+      statistics.replica_record_count *= cpu_costs.record_scale;
     };
   }
 
@@ -28,17 +30,44 @@ class MemberProcess : public Process {
   MemberConfig config_;
 };
 
+/// Charges the steps of background tasks to the cycles of a Process.
+class SimulatedCpuMeter final : public CpuMeter {
+ public:
+  explicit SimulatedCpuMeter(Process& process) : process_(process) {}
+
+  Duration measure_cycle_time(TimePoint /*now*/) const override {
+    return process_.get_cycle_time();
+  }
+  Duration get_entry_cost() const override {
+    return std::max(process_.cpu_costs.table_entry, CpuMeter::get_entry_cost());
+  }
+  void record_visited_entries(std::uint32_t entry_count) override {
+    process_.charge_cpu_time(entry_count * process_.cpu_costs.table_entry);
+  }
+
+ private:
+  Process& process_;
+};
+
 template <typename Card, typename CardConfig>
 class CardProcess final : public MemberProcess {
  public:
   CardProcess(Network& network, const MemberConfig& config, const HashKey& hash_key)
-      : MemberProcess(network, config), card_(CardConfig{get_config(), hash_key}, *this) {}
+      : MemberProcess(network, config), card_(make_card_config(hash_key), *this) {}
 
   const Card& get_card() const { return card_; }
   const ClusterState& get_state() const override { return card_.get_agent().get_state(); }
   std::string get_removal_reason() const override { return card_.get_agent().get_removal_reason(); }
 
  private:
+  CardConfig make_card_config(const HashKey& hash_key) {
+    CardConfig config{get_config(), hash_key};
+    if constexpr (std::is_same_v<Card, ServiceCard>) {
+      config.cpu_meter = std::make_shared<SimulatedCpuMeter>(*this);
+    }
+    return config;
+  }
+
   StateMachine& get_state_machine() override { return card_; }
 
   void finish_cycle() override {

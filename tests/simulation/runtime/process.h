@@ -30,6 +30,7 @@ class Process : public MessageSink {
   }
   /// Lengthens the current cycle, for work that CpuCosts does not derive from the messages.
   void charge_cpu_time(Duration duration) { cycle_cost_ += duration; }
+  Duration get_cycle_time() const { return (cycle_cost_ + cpu_costs.cycle) * slowdown_factor; }
   Duration get_busy_time() const { return busy_time_; }
 
   /// Returns the simulated time in which the local clock advances by `local_duration`.

@@ -11,8 +11,9 @@ namespace flowring::simulation {
 class LoadedScenario : public testing::Test {
  protected:
   /// Offers `load_fraction` of the peak rate, which it measures first.
-  Cluster& start_load(const ClusterConfig& config, double load_fraction = 0.7) {
-    peak_rate_ = loaded_.emplace(environment_, config).measure_peak_rate();
+  Cluster& start_load(const ClusterConfig& config, double load_fraction = 0.7,
+                      std::uint32_t connection_count = 4000) {
+    peak_rate_ = loaded_.emplace(environment_, config, connection_count).measure_peak_rate();
     // For a second after an overload, no card counts as slow.
     loaded_->set_packet_rate(peak_rate_ / 100);
     environment_.run_for(700ms);

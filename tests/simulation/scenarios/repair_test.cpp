@@ -12,16 +12,6 @@ class RepairTest : public Scenario {
     open_connection();
     EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   }
-
-  void crash_and_repair(ServiceProcess& card, const Process& new_replica) {
-    card.crash_process(false);
-    commit_entry([&](EntryBuilder& builder) {
-      Member member = *builder.get_members().find_member(card.node_id);
-      member.state = MemberState::kDead;
-      builder.update_member(member);
-      builder.add_step({StepKind::kRepair, get_range(), card.node_id, new_replica.node_id});
-    });
-  }
 };
 
 TEST_F(RepairTest, surviving_owner_answers_a_steady_record_but_no_change_of_it) {

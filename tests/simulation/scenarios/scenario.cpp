@@ -73,6 +73,16 @@ bool Scenario::can_commit_step(StepKind kind, const Process& card) const {
                         cluster_.get_state().get_member_table());
 }
 
+void Scenario::crash_and_repair(ServiceProcess& card, const Process& new_replica) {
+  card.crash_process(false);
+  commit_entry([&](EntryBuilder& builder) {
+    Member member = *builder.get_members().find_member(card.node_id);
+    member.state = MemberState::kDead;
+    builder.update_member(member);
+    builder.add_step({StepKind::kRepair, get_range(), card.node_id, new_replica.node_id});
+  });
+}
+
 void Scenario::commit_entry(const std::function<void(EntryBuilder&)>& add_changes) {
   cluster_.injector.commit_entry(add_changes);
   for (const MemberProcess* member : cluster_.list_live_members()) {

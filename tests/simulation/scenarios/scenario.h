@@ -54,6 +54,8 @@ class Scenario : public testing::Test {
   void commit_repair(const Process& failed_card, const Process& new_replica) {
     commit_repair(failed_card, &new_replica);
   }
+  /// Also declares `card` dead.
+  void crash_and_repair(ServiceProcess& card, const Process& new_replica);
   void commit_entry(const std::function<void(EntryBuilder&)>& add_changes);
   void add_complete_replica(const ServiceProcess& card);
   void withhold_log(const MemberProcess& card) { lagging_cards_.insert(card.node_id); }

@@ -42,12 +42,12 @@ TEST_F(BacklogMonitorTest, network_delay_without_a_queue_is_not_overload) {
 
 TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
   run_cycles(10s, 20, 3ms);
-  EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
+  EXPECT_FALSE(monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms));
   run_cycles(5ms, 20, 20ms);
-  EXPECT_TRUE(monitor_.are_packets_delayed(now_ - 1ms));
-  EXPECT_FALSE(monitor_.are_packets_delayed(now_ + 10ms));
+  EXPECT_TRUE(monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms));
+  EXPECT_FALSE(monitor_.get_queue_delay().are_packets_delayed(now_ + 10ms));
   run_cycles(20ms, 20, 5ms);
-  EXPECT_FALSE(monitor_.are_packets_delayed(now_ - 1ms));
+  EXPECT_FALSE(monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms));
 }
 
 TEST_F(BacklogMonitorTest, each_link_has_its_own_network_delay) {
@@ -57,7 +57,7 @@ TEST_F(BacklogMonitorTest, each_link_has_its_own_network_delay) {
     for (int cycle = 0; cycle < 200; ++cycle) {
       sender_ = 1 + cycle % 2;
       run_cycles(1ms, 20, sender_ == 1 ? local_delay : remote_delay);
-      count += monitor_.are_packets_delayed(now_ - 1ms) ? 1 : 0;
+      count += monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms) ? 1 : 0;
     }
     return count;
   };

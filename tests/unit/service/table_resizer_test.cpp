@@ -41,7 +41,12 @@ class TableResizerTest : public testing::Test {
     }
   }
 
-  void advance_time(Duration duration) { resizer_.resize_tables(now_ += duration); }
+  void advance_time(Duration duration) {
+    now_ += duration;
+    if (resizer_.get_demand(now_).due_time <= now_) {
+      resizer_.run_step(256, now_);
+    }
+  }
 
   void finish_resizing() {
     for (int step = 0; step < 2000; ++step) {
@@ -69,7 +74,7 @@ TEST_F(TableResizerTest, nearly_empty_card_stays_small) {
   add_records<Ipv6Address>(kRecordLimit / 25);
   finish_resizing();
   EXPECT_LE(context_.get_slot_count(), 3 * context_.get_entry_count());
-  EXPECT_EQ(resizer_.resize_tables(now_), TimePoint::max());
+  EXPECT_EQ(resizer_.get_demand(now_).wake_up_time, TimePoint::max());
 }
 
 TEST_F(TableResizerTest, loaded_card_does_not_rehash) {

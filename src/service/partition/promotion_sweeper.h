@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "service/partition/partition_store.h"
+#include "service/scheduling/background_task.h"
+
+namespace flowring {
+
+/// Applies rule 9 to the steady records that a repair has given to this card. The steady path does
+/// not check that rule, so until then the partition's packets go to the RequestExecutor.
+/// See journal/ready-replicas.md.
+class PromotionSweeper final : public BackgroundTask {
+ public:
+  explicit PromotionSweeper(PartitionStore& store) : store_(store) {}
+
+  /// Call when a failed owner may have applied packets to `partition` until `now`.
+  void add_partition(Partition& partition, TimePoint now) {
+    partition.record_promotion(now);
+    store_.refresh_views(partition);
+    promoted_partitions_.push_back(partition.id);
+  }
+
+  TaskDemand get_demand(TimePoint now) const override {
+    return {promoted_partitions_.empty() ? TimePoint::max() : now, &cpu_shares::kPromotion};
+  }
+
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override {
+    StepWork work;
+    Partition* partition = store_.find_partition(promoted_partitions_.back());
+    if (partition != nullptr) {
+      work.visited_entry_count =
+          partition->apply_promotion(entry_limit * kValueReadsPerEntry, now) / kValueReadsPerEntry;
+      store_.refresh_views(*partition);
+    }
+    if (partition == nullptr || partition->is_promotion_applied()) {
+      promoted_partitions_.pop_back();
+    }
+    return work;
+  }
+
+ private:
+  PartitionStore& store_;
+  std::vector<PartitionId> promoted_partitions_;
+};
+
+}  // namespace flowring
