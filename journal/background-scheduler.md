@@ -1,0 +1,65 @@
+# One scheduler for background work
+
+## Problem
+
+A service card ran its background work from a list of 14 calls. Five had a pacer of their own, with assumed costs per
+entry or byte, and nothing bounded their sum. A backfill, a merge, a release and a policy sweep each took a whole
+partition in one step. Two of the pacers ignored queueing packets, and only one saw a queue at an interface card.
+
+## Design
+
+| Option | Outcome |
+|---|---|
+| A budget of 20 us per cycle, and nothing else | Rejected by arithmetic. With cycles 1 ms apart that is 2% of a core, and draining a card of the chassis would take 10 s |
+| A guaranteed share of elapsed time | Rejected. Three cards on a core, each sending and receiving, would triple it. `failover-under-load.md` found 12% of such a core too much |
+| A guaranteed share of the card's own time for messages | Alone, it gives a starved card nothing. **Kept, with a floor** of a quarter of the time between two cycles, from which the budget also grows |
+| Tasks that notify the scheduler | Not built: a missed notification stops a repair. Each task has an inline test instead |
+| The thread's CPU clock | Not built: it is a system call. The meter reads elapsed time, and a step is charged at most 1 ms |
+
+A cursor is a position in hash order, because a slot index misses the entries that a deletion or a resize moves.
+The receiver of a backfill stores entries while it handles messages, so its request is charged in advance.
+
+## Measurements
+
+**All figures are from the loaded simulator, one seed each; none is from a real cluster.** It has 12 + 6 cards with a core each,
+at 70% of their peak, and the chassis's records and partitions per card. One simulated record stands for 100.
+
+| Event | Duration | Worst delay | Longest pause of a transfer |
+|---|---|---|---|
+| Addition | 2.2 s | 1 ms | 1.1 ms |
+| Removal | 1.7 s | 4 ms | 4.7 ms |
+| Crash | 0.95 s | 6 ms | |
+| Crash at twice the peak rate | 2.65 s, at 92% of the survivors' peak | | |
+
+The old pacers counted entries, so at this scale they limited nothing. They gave 95, 60 and 128 ms and 80%, which
+shows what copies cost without pacing, and is no measurement of the old version.
+
+## Ablations
+
+The network rows have six hosts at 70% of what their links of 1.6 Gbit/s carry, with the network pacer's rates scaled too.
+
+| Loop | With | Without | Decision |
+|---|---|---|---|
+| The window of requested entries | Crash 6 ms; removal's pause 4.7 ms | 32 ms; 8.0 ms | Kept |
+| The mean partition size as the charge before the first answer | Crash 6 ms | 45 ms | Added |
+| Shrinking the window while copies are slow | Network: 361 ms, repair 3.9 s | 361 ms, 3.95 s | Removed |
+| The sender's pause for a queueing link | Network: 361 ms | 383 ms | Kept, on weak evidence |
+| `NetworkCopyPacer` | Network: 361 ms, 3.9 s | 390 ms, 3.4 s | Kept. The simulator barely resolves it; `scale-out.md` measured it alone |
+| The slow start of 3 s, the stop of 250 ms, and a quartered window while packets queue | Not run | The table above meets T6 and T7 | Removed. None had a figure of its own |
+| Long prevalidation steps with a prefetch; the interface cards' backlog flag | Not run | | Kept. The simulator has no cache, and does not reach the flag; `policy-reload.md` measured both. The flag now slows every task |
+
+With those links and the scaled pacer, a removal did not end within 60 s in any variant. The cause was not determined.
+
+## Wrong guesses
+
+- "The 45 ms after a crash are writes of dirty records." A longer warm-up left the slowest card as slow. It spent 38% of its time storing
+  entries: its first requests timed out behind busy senders, each timeout widened the window, and no request
+  was charged before an answer had told the size of a partition. The old pacer had the same gap.
+- Charging a read of a value like a sent entry made the promotion sweep take 21% of each card for 100 ms.
+- With a scaled window, `overload_of_the_network_makes_no_card_slow` failed in 6 of 8 seeds, always on the leader's host.
+  Rebalancing then lasts longer, and log entries, whose bytes are not scaled, probably fill that host's link. So only the
+  tests of copies scale the window. A leader on a saturated link may be worth a test on real hosts.
+
+## Still whole partitions
+
+Resizing one table, erasing a partition's tombstones after a backfill or before a release, and clearing a reused policy generation.
