@@ -38,7 +38,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         admission_(config.hash_key, state_.get_settings(), backlog_, RandomSourceReader(store_)),
         replies_(sink, state_),
         policy_(state_, agent_.get_chunk_cache(), store_, config.member.card_id,
-                config.uses_background_threads) {}
+                config.uses_background_threads),
+        copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     while (!messages.empty()) {
@@ -322,7 +323,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   ReplicaValidator replica_validator_{store_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
-  CopyRequester copy_requester_{state_, store_, peers_};
+  CopyRequester copy_requester_;
   CopySender copy_sender_{state_, store_, peers_, policy_.get_rules(), reporter_};
   PromotionSweeper promotion_sweeper_{store_};
   LeaseFences fences_{state_, store_, peers_, promotion_sweeper_};

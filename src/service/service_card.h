@@ -16,6 +16,8 @@ struct ServiceCardConfig {
   HashKey hash_key{};
   /// Whether page faults and policy compilation run on other threads. False in simulations.
   bool uses_background_threads = false;
+  /// The requested entries in flight. Writes queue behind them, for under a millisecond.
+  std::size_t copy_window_entry_count = 8192;
   std::shared_ptr<CpuMeter> cpu_meter = std::make_shared<CpuMeter>();
 };
 

@@ -18,8 +18,7 @@ ClusterConfig LoadedCluster::make_config(std::uint32_t host_count) {
                       .deferral = 390ns * kScale,
                       .stream_item = 75ns * kScale,
                       .table_entry = 90ns * kScale,
-                      .cycle_byte_budget = 96 * 1024 / kScale,
-                      .record_scale = kScale};
+                      .cycle_byte_budget = 96 * 1024 / kScale};
   config.network.data_window_bytes = 512 * 1024 / kScale;
   if (host_count == 1) {
     config.settings.suspicion_timeout = 10ms;

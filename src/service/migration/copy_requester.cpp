@@ -26,7 +26,7 @@ void CopyRequester::handle_complete_copy(const Partition& partition) {
   RequestQueue& queue = get_queue(partition);
   queue.has_progress = true;
   queue.entry_count = partition.copy.get_entry_count();
-  queue.window = std::clamp(kWindowEntryCount / (queue.entry_count + 1), kMinWindow, kMaxWindow);
+  queue.window = std::clamp(window_entry_count_ / (queue.entry_count + 1), kMinWindow, kMaxWindow);
 }
 
 TimePoint CopyRequester::advance_windows(TimePoint now) {

@@ -14,8 +14,9 @@ namespace flowring {
 /// The receiver sets the pace, because a joining card is filled by many owners at once.
 class CopyRequester final : public BackgroundTask {
  public:
-  CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers)
-      : state_(state), store_(store), peers_(peers) {}
+  CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers,
+                std::size_t window_entry_count)
+      : state_(state), store_(store), peers_(peers), window_entry_count_(window_entry_count) {}
 
   /// Call when an incomplete copy is created, enters a new term or gets new sources.
   void add_partition(const Partition& partition);
@@ -51,8 +52,6 @@ class CopyRequester final : public BackgroundTask {
 
   static constexpr std::size_t kMinWindow = 4;
   static constexpr std::size_t kMaxWindow = 1024;
-  /// Writes queue behind the entries in flight, which take under a millisecond to insert.
-  static constexpr std::size_t kWindowEntryCount = 8192;
 
   struct RequestQueue {
     std::deque<PendingCopy> unrequested;
@@ -80,6 +79,7 @@ class CopyRequester final : public BackgroundTask {
   const ClusterState& state_;
   const PartitionStore& store_;
   PeerTable& peers_;
+  std::size_t window_entry_count_;
   /// Of both queues.
   std::size_t unrequested_count_ = 0;
   /// A backfill waits for its owner's merge, so in one window the cards would block each other.

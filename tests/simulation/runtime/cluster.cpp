@@ -79,7 +79,8 @@ MemberConfig Cluster::make_member_config(CardId card_id) const {
 
 std::unique_ptr<MemberProcess> Cluster::make_process(const MemberConfig& member) {
   if (member.role == MemberRole::kServiceCard) {
-    auto process = std::make_unique<ServiceProcess>(network, member, hash_key);
+    auto process =
+        std::make_unique<ServiceProcess>(network, member, hash_key, config.cpu_costs.record_scale);
     service_processes_.push_back(process.get());
     return process;
   }

@@ -52,17 +52,20 @@ class SimulatedCpuMeter final : public CpuMeter {
 template <typename Card, typename CardConfig>
 class CardProcess final : public MemberProcess {
  public:
-  CardProcess(Network& network, const MemberConfig& config, const HashKey& hash_key)
-      : MemberProcess(network, config), card_(make_card_config(hash_key), *this) {}
+  CardProcess(Network& network, const MemberConfig& config, const HashKey& hash_key,
+              std::uint32_t record_scale = 1)
+      : MemberProcess(network, config), card_(make_card_config(hash_key, record_scale), *this) {}
 
   const Card& get_card() const { return card_; }
   const ClusterState& get_state() const override { return card_.get_agent().get_state(); }
   std::string get_removal_reason() const override { return card_.get_agent().get_removal_reason(); }
 
  private:
-  CardConfig make_card_config(const HashKey& hash_key) {
+  CardConfig make_card_config(const HashKey& hash_key,
+                              [[maybe_unused]] std::uint32_t record_scale) {
     CardConfig config{get_config(), hash_key};
     if constexpr (std::is_same_v<Card, ServiceCard>) {
+      config.copy_window_entry_count /= record_scale;
       config.cpu_meter = std::make_shared<SimulatedCpuMeter>(*this);
     }
     return config;

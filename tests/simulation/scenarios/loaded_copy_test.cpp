@@ -12,6 +12,7 @@ class LoadedCopyTest : public LoadedScenario {
     constexpr std::uint32_t kConnectionsPerCard = 150'000'000 / 48 / LoadedCluster::kScale;
     ClusterConfig config = LoadedCluster::make_config(1);
     config.partition_count = 65536 * config.service_card_count / 48;
+    config.cpu_costs.record_scale = LoadedCluster::kScale;
     config.record_limits = {100'000'000};  // The controller compares it with the scaled counts.
     start_load(config, load_fraction, kConnectionsPerCard * config.service_card_count);
   }
