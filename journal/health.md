@@ -55,5 +55,6 @@ moved count and the total, so the page, `status` and a new leader agree.
   It had its own predicate, which ignored the members. It now calls the controller's.
 - "Two copies were back after 0.11 s" would have described a card that had been dead for the 3 s of an outage,
   because an event is dated by its entry. The text now says "after the failover".
+- The four events of an automatic restart scrolled the failure out of view. Failures now have their own list.
 - The leader changed at the end of that outage, which left the page on a follower. A follower now links to
   the leader. It does not redirect, because behind an SSH tunnel the leader's address is unreachable.

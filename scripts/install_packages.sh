@@ -51,6 +51,7 @@ test_packages=(
   libgtest-dev
   librapidcheck-dev
   nftables
+  openssl
   prometheus
   python3-prometheus-client
   python3-protobuf

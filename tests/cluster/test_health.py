@@ -110,10 +110,12 @@ def test_two_hosts_over_https_report_a_loss(namespace_prefix, create_cluster, tm
     second_host.run(*first_host.get_join_arguments(), "--host=second", "--address=192.0.2.2",
                     *CARD_COUNTS)
     script_path = tmp_path / "chromium.sh"
-    script_path.write_text(f'#!/bin/sh\nexec {shlex.join(map(str, namespace_prefix))} chromium "$@"')
+    command = shlex.join([*map(str, namespace_prefix), "chromium"])
+    script_path.write_text(f'#!/bin/sh\nexec {command} "$@"')
     script_path.chmod(0o700)
     public_key = subprocess.check_output(
-        ["openssl", "pkey", "-pubout", "-outform=der", "-in", first_host.directory / "tls/host.key"])
+        ["openssl", "pkey", "-pubout", "-outform=der", "-in=tls/host.key"], cwd=first_host.directory
+    )
     key_hash = base64.b64encode(hashlib.sha256(public_key).digest()).decode()
     # The browser is root in the namespace, and the driver cannot reach its ports.
     flags = "no-sandbox", "remote-debugging-pipe", f"ignore-certificate-errors-spki-list={key_hash}"

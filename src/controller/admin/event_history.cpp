@@ -57,9 +57,13 @@ void EventHistory::add_cluster_start() {
   add_change("the cluster started with an empty table");
 }
 
-void EventHistory::add_failure(std::string message, MemberRole role) {
+void EventHistory::add_failure(std::string message, const Member& old_member) {
+  if (old_member.state == MemberState::kDraining && !has_degraded_partition()) {
+    add_change(std::move(message));  // A planned restart.
+    return;
+  }
   ClusterEvent& event = add_event(Kind::kFailure, std::move(message));
-  if (role == MemberRole::kServiceCard) {
+  if (old_member.role == MemberRole::kServiceCard) {
     event.end_unix_time_ms.reset();
   } else {
     event.outcome = "no connection was lost: it held no records";

@@ -24,7 +24,7 @@ class EventHistory {
   // These describe the last entry of the state. Call finish_entry() last.
   void add_change(std::string message);
   void add_cluster_start();
-  void add_failure(std::string message, MemberRole role);
+  void add_failure(std::string message, const Member& old_member);
   void add_loss(std::uint64_t partition_count);
   void finish_entry();
 

@@ -115,7 +115,7 @@ void EventReporter::report_change(const std::string& text) {
 void EventReporter::report_failure(const Member& old_member, const std::string& text) {
   log_event(Severity::kWarning, text);
   if (old_member.is_reachable()) {
-    history_.add_failure(text, old_member.role);
+    history_.add_failure(text, old_member);
   } else {
     history_.add_change(text);  // The event of its suspicion has the outcome.
   }

@@ -55,6 +55,15 @@ TEST_F(EventHistoryTest, failure_outlasts_restarts_snapshots_and_routine_events)
   EXPECT_EQ(list_events(Kind::kChange).size(), EventHistory::kMaxEventCount);
 }
 
+TEST_F(EventHistoryTest, exit_of_a_drained_card_is_no_failure) {
+  start_cluster(5);
+  run_command(RemoveCardsCommand{{2}, "", RemoveCardsCommand::Mode::kRestart});
+  get_card(2).crash_process(true);
+  network_.run_for(1s);
+  EXPECT_THAT(list_events(Kind::kChange).back().message, StartsWith("service card 2 is dead"));
+  EXPECT_TRUE(list_events(Kind::kFailure).empty());
+}
+
 TEST_F(EventHistoryTest, double_failure_reports_its_loss) {
   start_cluster(4);
   get_card(1).crash_process(false);

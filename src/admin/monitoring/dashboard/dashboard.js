@@ -179,7 +179,6 @@ async function pollController() {
   setTimeout(pollController, getPollIntervalMs());
 }
 
-getElement("event-filter").addEventListener("change", () => showEvents(cluster.events));
 getElement("load-metric").addEventListener("change", showCharts);
 addEventListener("resize", showCharts);
 setInterval(showFreshness, AGE_UPDATE_INTERVAL_MS);

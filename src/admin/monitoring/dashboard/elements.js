@@ -24,7 +24,7 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 export const formatInteger = makeFormatter(new Intl.NumberFormat("en").format);
 export const formatCount = makeFormatter(compactFormat.format);
 export const formatPercent = makeFormatter(
-  new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 2 }).format,
+  new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 }).format,
 );
 export const formatSeconds = makeFormatter((seconds) => {
   const [scale, unit] = seconds >= 1 ? [1, "s"] : seconds >= 1e-3 ? [1e3, "ms"] : [1e6, "µs"];

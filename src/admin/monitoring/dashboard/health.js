@@ -29,12 +29,16 @@ export function showProblems({ state, problems, refused_sources, refused_destina
   showAddresses("refused-destinations", refused_destinations);
 }
 
+function createEventRow({ kind, unix_time_ms, message, outcome }) {
+  return createHtml("tr", {},
+    createHtml("td", { class: `state ${EVENT_CLASSES[kind] ?? ""}` }, timeFormat.format(unix_time_ms)),
+    createHtml("td", {}, capitalizeText(message), createHtml("p", { class: "muted" }, capitalizeText(outcome))));
+}
+
+/** Failures have their own list, because the changes of a restart would scroll them out of view. */
 export function showEvents(events) {
-  const showsAll = getElement("event-filter").value === "all";
-  const selectedEvents = events.filter(({ kind }) => showsAll || kind in EVENT_CLASSES).reverse();
-  getElement("events").replaceChildren(...selectedEvents.map((event) =>
-    createHtml("tr", {},
-      createHtml("td", { class: `state ${EVENT_CLASSES[event.kind] ?? ""}` }, timeFormat.format(event.unix_time_ms)),
-      createHtml("td", {}, capitalizeText(event.message)),
-      createHtml("td", {}, capitalizeText(event.outcome)))));
+  for (const [id, hasFailures] of [["failures", true], ["changes", false]]) {
+    const selectedEvents = events.filter(({ kind }) => kind in EVENT_CLASSES === hasFailures);
+    getElement(id).replaceChildren(...selectedEvents.reverse().map(createEventRow));
+  }
 }
