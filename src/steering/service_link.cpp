@@ -15,7 +15,6 @@ static_assert(sizeof(RequestsHeader) +
 
 constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
-constexpr int kMinTicksPerMaxHold = 32;
 
 using PacketSpan = std::span<const PendingPacket>;
 
@@ -64,7 +63,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       return false;
     }
   }
-  backlog_start_time_ = TimePoint::max();
+  backlog_.end_backlog();
   congestion_ = Congestion::kNone;
   is_ordered_ = true;
   max_sent_count_ = UINT32_MAX;
@@ -118,9 +117,10 @@ void ServiceLink::take_packets(const PacketFilter& filter) {
       ++cancelled_count_;
     }
   }
-  packets_.pop_back(std::ranges::remove_if(get_unsent_packets(), [&](PendingPacket packet) {
-                      return filter(packet, false);
-                    }).size());
+  const std::span unsent_packets = get_unsent_packets();
+  const auto take_unsent = [&](PendingPacket packet) { return filter(packet, false); };
+  packets_.pop_back(unsent_packets.end() -
+                    std::remove_if(unsent_packets.begin(), unsent_packets.end(), take_unsent));
 }
 
 void ServiceLink::discard_batches() {
@@ -150,56 +150,16 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
 void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // The queue of a silent card waits for the failover, which must refuse nothing.
   if (!has_unsent_packets() || liveness_.is_overdue(2)) {
-    backlog_start_time_ = TimePoint::max();
+    backlog_.end_backlog();
     congestion_ = Congestion::kNone;
-    return;
+  } else if (liveness_.get_silent_tick_count() == 0) {
+    congestion_ = backlog_.record_draining_tick(
+        {.oldest_arrival_time = get_front_arrival_time(get_unsent_packets(), context.pool),
+         .unsent_count = get_unsent_count(),
+         .pending_count = get_pending_count(),
+         .next_batch_id = next_batch_id_},
+        context.max_hold, now);
   }
-  if (liveness_.get_silent_tick_count() != 0) {
-    return;
-  }
-  if (backlog_start_time_ == TimePoint::max()) {
-    backlog_start_time_ = draining_tick_time_ = now;
-    backlog_start_batch_id_ = next_batch_id_;
-    draining_duration_ = {};
-  }
-  const Duration max_hold = context.max_hold;
-  const Duration max_opening_delay = max_hold * 3 / 40;
-  // A stall of either card makes a short queue old, so it counts only as one long tick.
-  draining_duration_ +=
-      std::min(now - std::exchange(draining_tick_time_, now), max_hold / kMinTicksPerMaxHold);
-  if (draining_duration_ <= max_opening_delay / 2) {
-    early_pending_count_ = get_pending_count();
-  }
-  if (draining_duration_ <= max_opening_delay) {
-    return;
-  }
-  const TimePoint oldest_arrival_time = get_front_arrival_time(get_unsent_packets(), context.pool);
-  // Packets that came from a failed card are old, but have not waited for this one.
-  const Duration queueing_delay = now - std::max(oldest_arrival_time, backlog_start_time_);
-  // In a growing queue, a packet that arrives now will wait much longer than the oldest one has.
-  // But the failover of a slow card ends its queue before any packet expires.
-  if (queueing_delay > max_hold * 3 / 4 ||
-      (draining_duration_ > max_hold * 3 / 4 && queueing_delay > max_hold / 4 &&
-       predict_queueing_delay(max_hold, now) > max_hold / 2)) {
-    congestion_ = Congestion::kRefuseAll;
-  } else {
-    // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
-    // reaches kRefuseAll before it has grown.
-    const bool has_grown = 2 * get_pending_count() > 3 * early_pending_count_;
-    const Duration max_delay = has_grown ? max_opening_delay : max_hold / 4;
-    congestion_ = queueing_delay > max_delay ? Congestion::kRefuseOpening : Congestion::kNone;
-  }
-}
-
-/// Uses the drain rate of the present backlog, over at most the last two `max_hold`.
-Duration ServiceLink::predict_queueing_delay(Duration max_hold, TimePoint now) {
-  const Duration elapsed = now - backlog_start_time_;
-  const std::uint32_t drained_count = std::max(next_batch_id_ - backlog_start_batch_id_, 1U);
-  if (elapsed > 2 * max_hold) {
-    backlog_start_time_ += elapsed / 2;
-    backlog_start_batch_id_ += drained_count / 2;
-  }
-  return elapsed / drained_count * static_cast<std::int64_t>(get_unsent_count());
 }
 
 }  // namespace flowring

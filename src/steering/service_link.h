@@ -6,6 +6,7 @@
 
 #include "base/fifo.h"
 #include "steering/deferred_packets.h"
+#include "steering/link_backlog.h"
 #include "steering/remainder_sender.h"
 #include "steering/request_pool.h"
 #include "steering/round_trip_estimator.h"
@@ -19,8 +20,7 @@ namespace flowring {
 /// The packets that are queued for one service card or await its reply (rule 11). Not thread-safe.
 class alignas(64) ServiceLink {
  public:
-  /// Which arriving packets a standing queue makes the interface card refuse.
-  enum class Congestion : std::uint8_t { kNone, kRefuseOpening, kRefuseAll };
+  using Congestion = LinkBacklog::Congestion;
 
   /// What all links of a card share.
   struct Context {
@@ -154,7 +154,6 @@ class alignas(64) ServiceLink {
   }
   bool send_batch(Context& context, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
-  Duration predict_queueing_delay(Duration max_hold, TimePoint now);
 
   /// The first `sent_count_` await a kReplies, and are in the order of their requests.
   Fifo<PendingPacket> packets_;
@@ -180,14 +179,7 @@ class alignas(64) ServiceLink {
   PeerClock clock_;
   /// Of the youngest packet that got kLateReply during the present suspension.
   TimePoint late_arrival_time_ = TimePoint::min();
-  /// Since when the service card has been replying without the queue becoming empty.
-  TimePoint backlog_start_time_ = TimePoint::max();
-  std::uint32_t backlog_start_batch_id_ = 0;
-  /// The last tick that found the backlog draining, and the backlog's duration without stalls.
-  TimePoint draining_tick_time_;
-  Duration draining_duration_{};
-  /// get_pending_count() shortly after the start of the backlog.
-  std::size_t early_pending_count_ = 0;
+  LinkBacklog backlog_;
   DeferredPackets deferred_packets_;
   RemainderSender remainders_;
 };

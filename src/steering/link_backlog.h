@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace flowring {
+
+/// Judges the packets that a ServiceLink cannot send although its service card replies.
+class LinkBacklog {
+ public:
+  /// Which arriving packets a standing queue makes the interface card refuse.
+  enum class Congestion : std::uint8_t { kNone, kRefuseOpening, kRefuseAll };
+
+  struct QueueState {
+    /// Of the unsent packets.
+    TimePoint oldest_arrival_time;
+    std::size_t unsent_count;
+    std::size_t pending_count;
+    std::uint32_t next_batch_id;
+  };
+
+  /// Call for each tick in which the service card has replied and packets are unsent.
+  Congestion record_draining_tick(const QueueState& queue, Duration max_hold, TimePoint now);
+  void end_backlog() { start_time_ = TimePoint::max(); }
+
+ private:
+  Duration predict_queueing_delay(const QueueState& queue, Duration max_hold, TimePoint now);
+
+  /// Since when the service card has been replying without the queue becoming empty.
+  TimePoint start_time_ = TimePoint::max();
+  std::uint32_t start_batch_id_ = 0;
+  /// The last tick that found the backlog draining, and the backlog's duration without stalls.
+  TimePoint tick_time_;
+  Duration draining_duration_{};
+  /// The pending packets shortly after the start of the backlog.
+  std::size_t early_pending_count_ = 0;
+};
+
+}  // namespace flowring
