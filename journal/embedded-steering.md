@@ -54,3 +54,9 @@ of `max_hold` new packets use a standalone card, and after a second such gap the
   scripted schedule found it; 20,000 random seeds did not.
 - In 3 of those seeds the client never connected to the standalone cards again after they had all been replaced unobserved. Its
   sessions were idle, so nothing became overdue. It now takes the card list from its own log.
+- The loaded simulation never caught up after a slow card's failover (1.2 s of delay) with one embedded client in place of six
+  interface cards. Limiting the client's bursts changed nothing. One fast standalone card also stayed behind (0.7 to 0.8 s), and messages
+  of at most 32 requests cured it (0.3 s). So the cause is the model: a packet costs as much as 100, and a full message therefore
+  takes milliseconds. The scenario now has six embedded clients, and the same limits.
+- In one of four loaded seeds, an overloaded service card answered probes but left links unanswered for over 15 ms. All six clients
+  were suspected, and used the standalone cards for 0.5 s. Those cards limit the rate in such an event.

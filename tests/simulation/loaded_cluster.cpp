@@ -39,9 +39,13 @@ LoadedCluster::LoadedCluster(Environment& environment, const ClusterConfig& conf
   cluster.store.add_observer([this](const StateChange&) { record_suspicions(); });
   wait_until_recovered();
   const std::size_t window = ClientCoreConfig{}.max_pending_packet_count / kScale;
-  for (std::uint32_t index = 0; index < config.host_count; ++index) {
-    clients_.emplace_back(cluster, kFirstClientPort + index, window)
-        .open_connections(connection_count);
+  // Each embedded client replaces one interface card. Fewer links would fill their messages, whose
+  // size is not divided by kScale.
+  const std::uint32_t clients_per_host =
+      config.embedded_client_mask == 0 ? 1 : config.interface_card_count / config.host_count;
+  for (std::uint32_t index = 0; index < config.host_count * clients_per_host; ++index) {
+    clients_.emplace_back(cluster, kFirstClientPort + index, window / clients_per_host)
+        .open_connections(connection_count / clients_per_host);
   }
 }
 

@@ -14,26 +14,19 @@ class ClientProcess final : public Process {
  public:
   using ResultHandler = std::function<void(const PacketResult&)>;
 
-  ClientProcess(Cluster& cluster, std::uint32_t port, const ClientCoreConfig& config,
-                ResultHandler handle_result)
+  ClientProcess(Cluster& cluster, std::uint32_t port,
+                const std::vector<NodeAddress>& seed_addresses, ResultHandler handle_result)
       : Process(cluster.network, fmt::format("client {}", port), cluster.make_address(port)),
-        is_embedded((cluster.config.embedded_client_mask >> (port - kFirstClientPort) & 1U) != 0),
-        core(complete_config(config, cluster.hash_key), *this),
+        is_embedded(cluster.make_embedded_config(*this).has_value()),
+        core({.seed_addresses = seed_addresses,
+              .embedded_card = cluster.make_embedded_config(*this)},
+             *this),
         handle_result_(std::move(handle_result)) {}
 
   const bool is_embedded;
   ClientCore core;
 
  private:
-  ClientCoreConfig complete_config(ClientCoreConfig config, const HashKey& hash_key) const {
-    if (is_embedded) {
-      config.embedded_card = EmbeddedCardConfig{{}, hash_key};
-      config.embedded_card->member.node_id = node_id;
-      config.embedded_card->member.address = address;
-    }
-    return config;
-  }
-
   StateMachine& get_state_machine() override { return core; }
 
   void finish_cycle() override {
@@ -52,13 +45,13 @@ Clients::Clients(Cluster& cluster)
       partition_count_(cluster.config.partition_count) {
   // The seeds include the addresses of interface cards that may be added later.
   constexpr std::uint32_t kSeedCount = 8;
-  ClientCoreConfig config;
+  std::vector<NodeAddress> seed_addresses;
   for (std::uint32_t index = 0; index < kSeedCount; ++index) {
-    config.seed_addresses.push_back(cluster.make_address(kFirstInterfaceCardId + index));
+    seed_addresses.push_back(cluster.make_address(kFirstInterfaceCardId + index));
   }
   for (std::uint32_t index = 0; index < cluster.config.client_count; ++index) {
     processes_.push_back(std::make_unique<ClientProcess>(
-        cluster, kFirstClientPort + index, config,
+        cluster, kFirstClientPort + index, seed_addresses,
         [this](const PacketResult& result) { record_result(result.packet_id, result.verdict); }));
   }
   cluster.network.observe_message = [this](ByteSpan message) { find_resent_packets(message); };

@@ -62,6 +62,16 @@ NodeAddress Cluster::make_address(std::uint32_t port) const {
           static_cast<std::uint16_t>(port)};
 }
 
+std::optional<EmbeddedCardConfig> Cluster::make_embedded_config(const Process& client) const {
+  if ((config.embedded_client_mask >> (client.address.port - kFirstClientPort) % 32 & 1U) == 0) {
+    return std::nullopt;
+  }
+  MemberConfig member;
+  member.node_id = client.node_id;
+  member.address = client.address;
+  return EmbeddedCardConfig{member, hash_key};
+}
+
 MemberConfig Cluster::make_member_config(CardId card_id) const {
   MemberConfig member;
   member.card_id = member.pid = card_id;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/embedded_card.h"
 #include "simulation/runtime/log_injector.h"
 
 namespace flowring::simulation {
@@ -44,6 +45,8 @@ class Cluster {
   Cluster(Environment& environment, const ClusterConfig& config);
 
   NodeAddress make_address(std::uint32_t port) const;
+  /// Returns nullopt unless `embedded_client_mask` selects `client`.
+  std::optional<EmbeddedCardConfig> make_embedded_config(const Process& client) const;
   /// Starts a new incarnation. The previous one must have crashed.
   MemberProcess& start_member(CardId card_id);
   /// Drains `card`, stops it, and starts it again after `downtime`. A refusal is ignored.

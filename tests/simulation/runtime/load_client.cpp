@@ -10,11 +10,19 @@ namespace {
 constexpr Duration kSubmissionInterval = 250us;
 constexpr std::uint64_t kPacketsPerNewConnection = 150;
 
-ClientCoreConfig make_core_config(const Cluster& cluster, const std::string& host,
+ClientCoreConfig make_core_config(const Cluster& cluster, const Process& client,
                                   std::size_t window) {
   return {.seed_addresses = {cluster.make_address(kFirstInterfaceCardId)},
           .max_pending_packet_count = window,
-          .preferred_host = host};
+          .preferred_host = client.address.host,
+          .embedded_card = cluster.make_embedded_config(client)};
+}
+
+/// An embedded client steers as fast as a standalone interface card.
+std::uint64_t compute_max_burst_size(const Cluster& cluster, const Process& client) {
+  return cluster.make_embedded_config(client)
+             ? kSubmissionInterval / cluster.config.cpu_costs.steering
+             : UINT64_MAX;
 }
 
 }  // namespace
@@ -29,7 +37,8 @@ LoadReport& LoadReport::operator+=(const LoadReport& other) {
 
 LoadClient::LoadClient(Cluster& cluster, std::uint16_t port, std::size_t window)
     : Process(cluster.network, fmt::format("client {}", port), cluster.make_address(port)),
-      core_(make_core_config(cluster, address.host, window), *this) {
+      core_(make_core_config(cluster, *this, window), *this),
+      max_burst_size_(compute_max_burst_size(cluster, *this)) {
   schedule_submission();
 }
 
@@ -75,7 +84,10 @@ void LoadClient::schedule_submission() {
 
 void LoadClient::submit_due_packets() {
   Random& random = environment_.random;
-  for (; next_due_time_ <= environment_.get_time(); next_due_time_ += packet_interval_) {
+  const std::uint64_t initial_count = submitted_count_;
+  for (; next_due_time_ <= environment_.get_time() &&
+         submitted_count_ - initial_count < max_burst_size_;
+       next_due_time_ += packet_interval_) {
     const bool is_opening = submitted_count_ % kPacketsPerNewConnection == 0;
     if (!(is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
                      : submit_packet(random.draw_integer(0, saved_count_ - 1),

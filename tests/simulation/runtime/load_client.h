@@ -43,6 +43,7 @@ class LoadClient final : public Process {
   void record_result(const PacketResult& result);
 
   ClientCore core_;
+  const std::uint64_t max_burst_size_;
   std::uint32_t saved_count_ = 0;
   std::uint32_t opened_count_ = 0;
   std::uint64_t submitted_count_ = 0;

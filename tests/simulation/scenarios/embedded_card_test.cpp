@@ -1,5 +1,6 @@
 // Clients that steer their own packets.
 
+#include "simulation/scenarios/loaded_scenario.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -132,6 +133,49 @@ TEST_F(EmbeddedCardTest, packet_survives_a_pause_of_its_client_without_a_second_
   client_.resume_process();
   EXPECT_EQ(wait_for_verdict(operation), kAcceptNew);
   EXPECT_FALSE(flow_.operations[operation].is_resent);
+}
+
+/// No standalone interface card has packets, so only the clients can report a service card.
+class LoadedEmbeddedCardTest : public LoadedScenario {
+ protected:
+  Process& start_embedded_load() {
+    ClusterConfig config = LoadedCluster::make_config(1);
+    config.embedded_client_mask = UINT32_MAX;
+    Cluster& cluster = start_load(config);
+    initial_packet_count_ = count_standalone_packets();
+    return cluster.get_member(kFirstServiceCardId);
+  }
+
+  void TearDown() override {
+    EXPECT_THAT(get_suspected_ids(), testing::ElementsAre(kFirstServiceCardId));
+    EXPECT_EQ(count_standalone_packets(), initial_packet_count_);
+  }
+
+ private:
+  std::uint64_t count_standalone_packets() {
+    const AdminResult result = loaded_->cluster.run_command(GetStatusCommand{});
+    std::uint64_t packet_count = 0;
+    for (const MemberStatus& card : result.status.interface_cards) {
+      packet_count += card.statistics.packet_count;
+    }
+    return packet_count;
+  }
+
+  std::uint64_t initial_packet_count_ = 0;
+};
+
+TEST_F(LoadedEmbeddedCardTest, paused_service_card_delays_saved_packets_by_at_most_50_ms) {
+  start_embedded_load().pause_process();
+  environment_.run_for(300ms);
+  EXPECT_EQ(check_saved_packets(50ms).failed_connection_count, 0);
+}
+
+TEST_F(LoadedEmbeddedCardTest, slow_service_card_loses_its_load) {
+  start_embedded_load().slowdown_factor = 4;
+  environment_.run_for(2s);
+  check_saved_packets(750ms);
+  environment_.run_for(100ms);
+  check_saved_packets(25ms);
 }
 
 }  // namespace
