@@ -59,4 +59,5 @@ of `max_hold` new packets use a standalone card, and after a second such gap the
   of at most 32 requests cured it (0.3 s). So the cause is the model: a packet costs as much as 100, and a full message therefore
   takes milliseconds. The scenario now has six embedded clients, and the same limits.
 - In one of four loaded seeds, an overloaded service card answered probes but left links unanswered for over 15 ms. All six clients
-  were suspected, and used the standalone cards for 0.5 s. Those cards limit the rate in such an event.
+  were suspected, and used the standalone cards for 0.5 s. The reports of an embedded card must therefore continue for `max_stall` more.
+  That delays only its own packets after a real cut.

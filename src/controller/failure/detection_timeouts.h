@@ -51,9 +51,12 @@ class DetectionTimeouts {
   /// Call while no partition is degraded. The next failure is then a single one, whose failover
   /// must end before packets time out.
   void limit_backoff(bool is_settled) {
-    backoff_ = std::min(
-        backoff_,
-        is_settled ? Duration{} : std::min(get_settings().max_stall, get_settings().max_hold / 4));
+    backoff_ = std::min(backoff_, is_settled ? Duration{} : get_max_extension());
+  }
+
+  /// The detection of a single failure can take this much longer without a packet timing out.
+  Duration get_max_extension() const {
+    return std::min(get_settings().max_stall, get_settings().max_hold / 4);
   }
 
  private:

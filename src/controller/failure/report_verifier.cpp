@@ -217,10 +217,15 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
       // A card that is short of CPU time explains its overdue links, but only for a while.
       const bool is_explained = now - link.first_report_time < state_.get_settings().max_stall &&
                                 (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
-      failed_links.push_back(
-          {nodes.first, nodes.second,
-           !is_explained && link.answer_time &&
-               link.last_report_time >= *link.answer_time + timeouts_.get_link_timeout()});
+      // An overloaded service card must not move all embedded cards' packets to a few standalone
+      // ones. See journal/embedded-steering.md.
+      const Duration timeout =
+          timeouts_.get_link_timeout() + (members.find_member(nodes.first)->is_embedded()
+                                              ? timeouts_.get_max_extension()
+                                              : Duration{});
+      failed_links.push_back({nodes.first, nodes.second,
+                              !is_explained && link.answer_time &&
+                                  link.last_report_time >= *link.answer_time + timeout});
     }
   }
   for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {

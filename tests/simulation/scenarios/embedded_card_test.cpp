@@ -58,6 +58,16 @@ TEST_F(EmbeddedCardTest, failed_link_suspects_no_service_card_and_its_attempt_ha
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(EmbeddedCardTest, briefly_starved_link_moves_no_packet_to_a_standalone_card) {
+  resume_controller();
+  const auto cut = cut_data(client_, a_);
+  const std::uint32_t operation = submit_packet(kSyn);
+  environment_.run_for(3 * settings_.suspicion_timeout);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptNew);
+  EXPECT_FALSE(flow_.operations[operation].is_resent);
+}
+
 TEST_F(EmbeddedCardTest, embedded_card_passes_on_the_fence_of_a_standalone_card) {
   resume_controller();
   const auto embedded_cut = cut_data(client_, a_);
@@ -172,7 +182,8 @@ TEST_F(LoadedEmbeddedCardTest, paused_service_card_delays_saved_packets_by_at_mo
 
 TEST_F(LoadedEmbeddedCardTest, slow_service_card_loses_its_load) {
   start_embedded_load().slowdown_factor = 4;
-  environment_.run_for(2s);
+  // At 70% of the peak of 12 cards, 11 need 2.4 s for a backlog of 750 ms.
+  environment_.run_for(3s);
   check_saved_packets(750ms);
   environment_.run_for(100ms);
   check_saved_packets(25ms);
