@@ -62,5 +62,20 @@ Each classifier selects one of eight instances of its search, so it pays for nei
 them. A small policy also omits the source port and the zone if no rule tests them, which pays for the default
 policy's device match. These two changes were not measured apart.
 
-Compilation became dearer. Generating, compiling and querying 10,000 IPv6 rules takes about 30% more instructions: a rule has
-twelve fields instead of eight, and is copied once more.
+## Times
+
+`bench/policy_lookup`, three alternating runs. Each run draws new rules, which matters most with ten of them.
+
+| | 1f1bd9e | With chains and devices |
+|---|---|---|
+| 10 realistic, IPv4, ns | 21, 17, 17 | 21, 26, 21 |
+| 10 overlapping, IPv4, ns | 19, 21, 21 | 18, 16, 20 |
+| 10,000 realistic, IPv4, ns | 86, 85, 87 | 87, 87, 103 |
+| 10,000 realistic, IPv6, ns | 114, 113, 115 | 116, 115, 129 |
+| 10,000 overlapping, IPv4, ns | 130, 129, 128 | 126, 126, 138 |
+| 10,000 overlapping, IPv6, ns | 160, 166, 166 | 164, 185, 196 |
+| Compiling 10,000 realistic, ms | 25, 26, 31 | 34, 35, 39 |
+
+The fewer instructions gain no time. Two rows have a median that is 11 and 20% higher, which these runs cannot
+tell from the effect of their rules. Compilation is about a third slower: a rule has twelve fields instead of eight, and is
+copied once more.

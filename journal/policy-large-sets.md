@@ -49,16 +49,12 @@ simulator, whose policies now carry chunks, found the others in 7 of 100,000 see
 
 ## Measurements
 
-These are single runs of functional checks on a loaded machine, so they are only indications. `bench/run.py block-list`
-and `bench/policy_lookup` measure them properly.
+[The figures](../docs/policy.md#cost) for IPv4 on SQLite: a load takes 3 s and one element 0.09 s, and nine crashes during loads
+delayed packets by at most 5.7 ms. Each crash came at a random time between 40% and 80% of the load, so some fell
+into its parsing. No run had a crash without a load to compare with.
 
-| A million prefixes, 4 service cards | IPv4, SQLite | IPv6, one per line, etcd |
-|---|---|---|
-| `policy load` | 2.0 s | 13 s, with the leader killed after 5.5 s |
-| `policy add` of one address | 0.06 s | 0.09 s |
-| `policy show` | | 0.9 s |
-| `policy check`; the leader does the same work in a load | | 2.0 s of CPU, 420 MB |
-| Worst delay at 20,000 packets/s: load; crash of a card during a load | 4 ms; 11 ms | |
+In one functional check on a loaded machine, with a million IPv6 prefixes on etcd, a load took 13 s although
+its leader was killed after 5.5 s. Adding one address took 0.09 s, and `policy show` 0.9 s.
 
 ## Left undone
 
