@@ -26,17 +26,20 @@ Three things broke a restart, all found by reading:
 - A controller rewrote its certificates at each start. It now keeps those that match the key.
 - After a package upgrade, the executable's path names a release that the running processes may refuse. Processes now start from `/proc/self/exe`.
 
-## A hung controller
+## A hung controller or relay
 
 | Probe | Verdict |
 |---|---|
 | `GET /v1/leader` | HTTP load could then get a healthy controller killed |
 | Progress of the log | A slow disk would too |
-| The UDP discovery query | Chosen. The polling thread answers it, and waits for neither |
+| The UDP discovery query | Used at first: the polling thread answers it, and waits for neither. But every packet capture on the host saw it, which failed a comparison with Linux in 7 of 37 runs |
+| A message on a shared memory link | It needs the controller's random node id, and the UDP transport has no such link |
+| A connection to an abstract Unix socket, which the polling thread closes | Chosen: 20 of 20 runs pass. The name follows from the key and the address. A relay already listens on such a name |
 
 Silence counts while the thread is stopped or asleep, and as far as it uses CPU time. The CPU limit doubles each time
 that it is reached, because a start that needs 3 s of computation would otherwise be killed forever. Hung cards are not
-killed: they are failed over, and their retired copies can still save a partition.
+killed: they are failed over, and their retired copies can still save a partition. Nor are etcd members: they cannot answer
+this probe, and their health check also fails with a slow disk or without a quorum.
 
 ## Back-off
 

@@ -45,6 +45,7 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .mtu = config.mtu,
                   .relay_port = config.relay_port,
                   .sends_urgent_messages = config.role == MemberRole::kController,
+                  .answers_probes = config.role == MemberRole::kController,
                   .has_long_cycles = config.role == MemberRole::kInterfaceCard,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
   if (!config.background_cpus.empty()) {

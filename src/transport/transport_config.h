@@ -28,6 +28,8 @@ struct TransportConfig {
   std::uint16_t relay_port = 0;
   /// If true, the relay sends this node's messages at once, without combining them with later ones.
   bool sends_urgent_messages = false;
+  /// If true, the node answers probe_local_peer() for the id of its address, with any transport.
+  bool answers_probes = false;
   /// If true, a backlogged cycle reads twice as much from shared memory, even from one link. An
   /// interface card then sends larger messages and gains 10%. Other nodes need short cycles for
   /// their timers. See journal/interface-and-client-speed.md.

@@ -57,7 +57,31 @@ def test_relay_and_etcd_restart_and_a_stalled_store_costs_no_controller(create_c
     time.sleep(4)
     assert cluster.get_pids() == pids
     fail_and_await_restart(cluster, "relay", "interface-card-5", *etcd_names)
+    fail_and_await_restart(cluster, "relay", signal_number=signal.SIGSTOP)
     assert all(map(is_process_running, cluster.get_pids().values()))
+
+
+def test_idle_cluster_sends_nothing_on_loopback(namespace_prefix, create_cluster):
+    cluster = create_cluster(namespace_prefix)
+    cluster.run_up(is_supervised=True)
+    pids = cluster.get_pids()
+    counter_path = Path(f"/proc/{pids['supervisor']}/net/dev")
+
+    def are_counters_constant():
+        counters = counter_path.read_text()
+        time.sleep(3)
+        return counter_path.read_text() == counters
+
+    wait_until(are_counters_constant, timeout_s=10)
+    assert cluster.get_pids() == pids
+
+
+def test_controller_answers_probes_with_the_udp_transport(create_cluster):
+    cluster = create_cluster()
+    cluster.run_up("--transport", "udp", is_supervised=True)
+    pid = cluster.get_leader()["pid"]
+    time.sleep(4)
+    assert is_process_running(pid)
 
 
 def test_supervisor_and_guard_restart_each_other(supervised_cluster):

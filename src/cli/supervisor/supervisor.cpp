@@ -9,7 +9,7 @@
 
 #include "admin/http_error.h"
 #include "cli/launcher/launch.h"
-#include "cli/supervisor/controller_watchdog.h"
+#include "cli/supervisor/hang_watchdog.h"
 #include "cli/supervisor/restart_backoff.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/process_resources.h"
@@ -73,8 +73,8 @@ class Supervisor {
       if (name == own_name_ || processes_.contains(name)) continue;
       Process& process = processes_.try_emplace(name, name).first->second;
       if (!attach_process(name, process)) schedule_restart(name, process);
-      if (has_role(name, MemberRole::kController)) {
-        process.watchdog = std::jthread(watch_controller, std::cref(directory_), name);
+      if (has_role(name, MemberRole::kController) || name == kRelayProcessName) {
+        process.watchdog = std::jthread(watch_for_hangs, std::cref(directory_), name);
       }
     }
   }

@@ -26,7 +26,7 @@ TransportConfig replace_node_id(TransportConfig config, NodeId node_id) {
 HostRelay::HostRelay(const TransportConfig& config, std::uint32_t partial_datagram_rate)
     : context_{replace_node_id(config, generate_node_id())},
       local_context_{
-          replace_node_id(config, compute_relay_node_id(config.cluster_key, config.address))},
+          replace_node_id(config, compute_address_node_id(config.cluster_key, config.address))},
       partial_datagram_interval_(Duration(1s) / partial_datagram_rate),
       udp_(context_),
       shared_memory_(local_context_) {}

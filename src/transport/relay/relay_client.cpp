@@ -12,7 +12,7 @@ constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(5);
 RelayClient::RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memory)
     : context_(context),
       shared_memory_(shared_memory),
-      relay_node_id_(compute_relay_node_id(
+      relay_node_id_(compute_address_node_id(
           context.config.cluster_key,
           {"", context.config.address.ip_address, context.config.relay_port})) {}
 

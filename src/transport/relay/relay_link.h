@@ -34,9 +34,6 @@ inline RelayAddressKey make_address_key(const SocketAddress& address) {
   return std::bit_cast<RelayAddressKey>(address.storage);
 }
 
-/// Returns the node id under which the relay at `address` accepts shared memory links.
-NodeId compute_relay_node_id(const ClusterKey& cluster_key, const NodeAddress& address);
-
 /// Writes messages to a link in order, and buffers a bounded burst while a channel is full.
 class RelayMessageWriter {
  public:

@@ -49,6 +49,14 @@ LinkHello make_hello(const ClusterKey& key, NodeId sender, NodeId receiver) {
   return {.sender = sender, .proof = derive_key(key, "link hello", to_bytes(context))};
 }
 
+NodeId compute_address_node_id(const ClusterKey& cluster_key, const NodeAddress& address) {
+  const std::string name = fmt::format("{} {}", address.ip_address, address.port);
+  const DerivedKey key = derive_key(cluster_key, "relay node id", std::as_bytes(std::span(name)));
+  NodeId node_id = kNoNode;
+  std::memcpy(&node_id, key.data(), sizeof node_id);
+  return node_id | 1U;
+}
+
 FileDescriptor listen_for_local_peers(const ClusterKey& key, NodeId node_id) {
   FileDescriptor socket = create_socket();
   check_system_call(call_with_address(::bind, socket, key, node_id), "bind(AF_UNIX)");
@@ -64,6 +72,15 @@ FileDescriptor connect_to_local_peer(const ClusterKey& key, NodeId peer) {
   }
   check_system_call(result, "connect(AF_UNIX)");
   return is_peer_same_user(socket) ? std::move(socket) : FileDescriptor();
+}
+
+bool probe_local_peer(const ClusterKey& key, NodeId peer, std::chrono::milliseconds timeout) {
+  const FileDescriptor socket = connect_to_local_peer(key, peer);
+  if (socket.is_open()) {
+    ::shutdown(socket.get(), SHUT_WR);
+  }
+  pollfd request{socket.get(), POLLRDHUP, 0};  // poll() ignores a negative descriptor.
+  return ::poll(&request, 1, static_cast<int>(timeout.count())) > 0;
 }
 
 bool is_peer_same_user(const FileDescriptor& socket) {

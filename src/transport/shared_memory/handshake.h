@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <span>
 
@@ -35,12 +36,19 @@ struct ReceivedHello {
 
 LinkHello make_hello(const ClusterKey& key, NodeId sender, NodeId receiver);
 
+/// Returns the id under which the relay or controller at `address` listens in every incarnation.
+NodeId compute_address_node_id(const ClusterKey& cluster_key, const NodeAddress& address);
+
 /// Throws std::system_error.
 FileDescriptor listen_for_local_peers(const ClusterKey& key, NodeId node_id);
 
 /// Returns no descriptor if `peer` does not listen in this network namespace as this user.
 /// Throws std::system_error for a temporary failure, such as a full backlog.
 FileDescriptor connect_to_local_peer(const ClusterKey& key, NodeId peer);
+
+/// Opens a connection and ends it without a hello. Returns true if the polling thread of `peer`
+/// closes it too, and otherwise false after `timeout`. Throws as connect_to_local_peer() does.
+bool probe_local_peer(const ClusterKey& key, NodeId peer, std::chrono::milliseconds timeout);
 
 bool is_peer_same_user(const FileDescriptor& socket);
 bool is_closed_by_peer(const FileDescriptor& socket);

@@ -47,6 +47,12 @@ SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
     listener_ = listen_for_local_peers(context.config.cluster_key, context.config.node_id);
     watch_descriptor(listener_, EPOLLIN);
   }
+  if (context.config.answers_probes) {
+    const ClusterKey& key = context.config.cluster_key;
+    probe_listener_ =
+        listen_for_local_peers(key, compute_address_node_id(key, context.config.address));
+    watch_descriptor(probe_listener_, EPOLLIN);
+  }
 }
 
 Link* SharedMemoryEndpoint::find_link(NodeId peer) const {
@@ -157,6 +163,9 @@ void SharedMemoryEndpoint::handle_socket_event(int descriptor, bool is_closed,
                                                std::vector<InboundMessage>& messages) {
   if (descriptor == listener_.get()) {
     accept_connections(messages);
+  } else if (descriptor == probe_listener_.get()) {
+    // Closing the connection answers the probe.
+    const FileDescriptor probe(::accept4(descriptor, nullptr, nullptr, SOCK_CLOEXEC));
   } else if (sockets_awaiting_hello_.contains(descriptor)) {
     accept_link(descriptor, messages);
   } else if (const auto entry = links_by_socket_.find(descriptor);

@@ -79,6 +79,7 @@ class SharedMemoryEndpoint {
   std::map<int, FileDescriptor> sockets_awaiting_hello_;
   FileDescriptor epoll_;
   FileDescriptor listener_;
+  FileDescriptor probe_listener_;
   FileDescriptor wakeup_event_;
   FileDescriptor status_file_;
   SharedMapping<NodeStatus> status_;

@@ -1,4 +1,4 @@
-#include "cli/supervisor/controller_watchdog.h"
+#include "cli/supervisor/hang_watchdog.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,8 +6,9 @@
 #include <thread>
 
 #include "base/process_status.h"
-#include "cli/launcher/round_trip.h"
+#include "cli/launcher/launch.h"
 #include "cli/supervisor/hang_detector.h"
+#include "transport/shared_memory/handshake.h"
 
 namespace flowring {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProbeInterval = 200ms;
+constexpr auto kProbeTimeout = 500ms;
 
 /// Returns 0 if the process has exited.
 Duration read_cpu_time(pid_t pid) {
@@ -24,35 +26,42 @@ Duration read_cpu_time(pid_t pid) {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-bool probe_for_hang(pid_t pid, RoundTripProbe& probe, HangDetector& detector) {
+NodeAddress load_address(const ClusterDirectory& directory, const std::string& process_name) {
+  if (process_name == kRelayProcessName) {
+    const HostState state = directory.load_host_state();
+    return {state.address.host, state.address.ip_address, state.relay_port};
+  }
+  return load_daemon_config(directory.get_config_path(process_name), MemberRole::kController)
+      .address;
+}
+
+bool probe_for_hang(pid_t pid, const ClusterKey& key, NodeId node_id, HangDetector& detector) {
   const Duration cpu_time = read_cpu_time(pid);
-  if (probe.measure_round_trip()) {
+  if (probe_local_peer(key, node_id, kProbeTimeout)) {
     detector.record_response();
     std::this_thread::sleep_for(kProbeInterval);
     return false;
   }
   // Only the probe's timeout counts, so a pause of the whole host is no hang.
   const std::vector<std::string> fields = read_process_fields(pid);
-  return !fields.empty() && detector.record_silence(RoundTripProbe::kQueryTimeout,
-                                                    read_cpu_time(pid) - cpu_time, fields[0][0]);
+  return !fields.empty() &&
+         detector.record_silence(kProbeTimeout, read_cpu_time(pid) - cpu_time, fields[0][0]);
 }
 
 }  // namespace
 
-void watch_controller(const std::stop_token& stop_token, const ClusterDirectory& directory,
-                      const std::string& process_name) {
+void watch_for_hangs(const std::stop_token& stop_token, const ClusterDirectory& directory,
+                     const std::string& process_name) {
   for (HangDetector detector; !stop_token.stop_requested();
        std::this_thread::sleep_for(kProbeInterval)) {
     const ProcessHandle process = read_pid_file(directory.get_pid_path(process_name));
     if (!is_running(process)) continue;
     try {
-      const NodeAddress address =
-          load_daemon_config(directory.get_config_path(process_name), MemberRole::kController)
-              .address;
-      RoundTripProbe probe(load_cluster_key(directory.get_key_path()), address.ip_address, address);
+      const ClusterKey key = load_cluster_key(directory.get_key_path());
+      const NodeId node_id = compute_address_node_id(key, load_address(directory, process_name));
       detector.record_response();
       while (!stop_token.stop_requested() && is_running(process)) {
-        if (!probe_for_hang(process.pid, probe, detector)) continue;
+        if (!probe_for_hang(process.pid, key, node_id, detector)) continue;
         send_signal({process}, SIGKILL);
         spdlog::error("killed {} with pid={}: it was hung", process_name, process.pid);
       }
