@@ -45,12 +45,32 @@ check on a card. The cards gained one `case` label, for the deletion.
 - A duplicate of a waiting fragment joined the preceding run, which then wrote no record for the
   original (35 of 300 rounds). It now joins the original's run.
 
-## Remaining case
+## Re-sent requests
 
-A write that is sent again after its interface card fails can restore a record that its reader has
-deleted. That equals a late duplicate on the wire, and matters only if the identifier is reused within
-2 s by another shared datagram. Keeping deleted records, with a nonce of their write, would prevent it
-at the price of a record for 2 s after every gap. It was found by reasoning, and is not built.
+A request whose reply is lost with a card is applied twice. That gave four wrong results:
+
+1. A write restored a verdict that its reader had deleted, for the next datagram to read.
+2. A write replaced the next datagram's verdict.
+3. A deletion removed the next datagram's verdict.
+4. The deletion that probes for a duplicate answered that there was no record, having deleted it.
+
+| Option | Result |
+|---|---|
+| Never send these requests again | Not built: a failover would drop fragments of saved connections. |
+| The writer deletes its record after a re-send | Not built: it cannot know whether the reader has come. |
+| Unique keys for each datagram | Not built: a later fragment has nothing but the identifier. |
+| A deletion keeps the record, which remembers the nonces of its latest changes | Chosen. |
+
+The nonce travels above the verdict in `sequence`, and the history in `max_ack`, which is replicated
+already, so no format changed. Its 64 bits hold three nonces of 21 bits. One nonce fixes only case 1
+or 4, and two miss case 2. Only a re-sent request is compared, so a coincidence cannot affect any
+other. An unbounded history would need memory outside the table, and its own replication.
+
+The price is a record for 2 s after every gap, which `connection_count` includes. A read that timed
+out used to delete any record that it found, as it could only be expired. It now checks that.
+
+With the comparison disabled, all three unit tests fail, but the cluster test fails only 1 run in 8:
+the kill must fall between a write and its reply. With it, 20 of 20 runs pass.
 
 ## Costs
 

@@ -53,7 +53,7 @@ enum class PacketKind : std::uint8_t {
 
   kLaterFragment = 32,    ///< Finds, or waits for, a fragment record.
   kFragmentVerdict,       ///< Not a packet: stores the verdict in `sequence` as a fragment record.
-  kDeleteFragmentRecord,  ///< As kDeleteRecord.
+  kDeleteFragmentRecord,  ///< Deletes that verdict. `drop` means that there was none.
 };
 
 /// The fields of one packet that decide its verdict.

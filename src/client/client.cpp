@@ -53,7 +53,7 @@ class Client::Implementation {
         transport(transport_config),
         core({config.interface_cards, options.max_pending_packet_count,
               options.prefers_local_cards ? config.host : "",
-              make_embedded_config(transport_config, steering)},
+              make_embedded_config(transport_config, steering), transport_config.node_id},
              transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
 

@@ -23,7 +23,8 @@ ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
     : sink_(sink),
       max_pending_count_(config.max_pending_packet_count),
       directory_(config.seed_addresses, config.preferred_host, sink, *this),
-      embedded_config_(config.embedded_card) {}
+      embedded_config_(config.embedded_card),
+      fragments_(*this, config.nonce_seed) {}
 
 void ClientCore::select_device_path(std::size_t path_index) {
   if (path_index >= directory_.get_device_path_count()) [[unlikely]] {

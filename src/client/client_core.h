@@ -26,6 +26,8 @@ struct ClientCoreConfig {
   std::string preferred_host{};
   /// If set, the client steers its own packets whenever it can.
   std::optional<EmbeddedCardConfig> embedded_card{};
+  /// See FragmentTracker.
+  std::uint64_t nonce_seed = 0;
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.
@@ -176,7 +178,7 @@ class ClientCore final : public StateMachine,
   std::uint64_t next_step_key_ = 0;
   /// Verdicts of steps, by key of `multi_step_packets_`, until advance_steps().
   std::vector<PacketResult> step_results_;
-  FragmentTracker fragments_{*this};
+  FragmentTracker fragments_;
 
   SilenceTimer silence_timer_;
   TimePoint last_tick_time_ = TimePoint::max();

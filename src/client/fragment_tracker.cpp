@@ -1,6 +1,7 @@
 #include "client/fragment_tracker.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "packet/packet_parser.h"
@@ -173,9 +174,11 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
   Run& run = run_iterator->second;
   const auto submit_step = [&](Run::Step step, PacketKind kind, std::uint32_t offset) {
     run.step = step;
+    last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
+    const FragmentChange change{static_cast<std::uint32_t>(run.verdict), last_nonce_};
     requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
     listener_.submit_fragment_request(
-        run.ingress_index, make_record_request(iterator->first.key, offset, kind, run.verdict),
+        run.ingress_index, make_record_request(iterator->first.key, offset, kind, change),
         next_serial_number_++);
   };
   const auto [begin, end, has_more_fragments] = run.extent;
@@ -207,7 +210,7 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
 /// numbers. The other eight change every byte of the identifier: IPv4's highest byte is free, and
 /// two IPv6 datagrams then collide only as often as random identifiers do.
 AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std::uint32_t offset,
-                                                    PacketKind kind, Verdict verdict) {
+                                                    PacketKind kind, FragmentChange change) {
   const std::uint32_t ports = key.datagram_id ^ (offset >> 8U) * 0x01010101U;
   const std::uint32_t protocol =
       (key.source_address < key.destination_address ? 0xC0U : 0xE0U) | (offset & 0xFFU) >> 3U;
@@ -219,7 +222,7 @@ AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std:
     descriptor.zone = key.zone;
     descriptor.protocol = static_cast<std::uint8_t>(protocol);
     descriptor.kind = kind;
-    descriptor.sequence = static_cast<std::uint32_t>(verdict);
+    descriptor.sequence = std::bit_cast<std::uint32_t>(change);
     return PacketSteps<Address>(descriptor);
   };
   return key.is_ipv6 ? make_steps(Ipv6Descriptor{}) : make_steps(Ipv4Descriptor{});

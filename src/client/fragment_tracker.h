@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/fifo.h"
 #include "client/fragment_set.h"
+#include "packet/fragment_change.h"
 #include "packet/packet_steps.h"
 
 namespace flowring {
@@ -27,8 +28,9 @@ namespace flowring {
 ///
 ///   1. The run that ends at the offset writes the record (kFragmentVerdict).
 ///   2. The run that begins there reads it, or waits for it on the owner (kLaterFragment).
-///   3. That run deletes it (kDeleteFragmentRecord), so the next datagram does not find it.
+///   3. That run deletes its verdict (kDeleteFragmentRecord), so the next datagram finds none.
 ///
+/// Writes and deletions carry a nonce, so each takes effect once even if it is sent again.
 /// A fragment that overlaps another client's therefore finds no record, and is an orphan.
 /// See journal/fragments.md.
 class FragmentTracker {
@@ -49,7 +51,9 @@ class FragmentTracker {
     ~Listener() = default;
   };
 
-  explicit FragmentTracker(Listener& listener) : listener_(listener) {}
+  /// `nonce_seed` must be random, so that the nonces of different clients differ.
+  FragmentTracker(Listener& listener, std::uint64_t nonce_seed)
+      : listener_(listener), last_nonce_(nonce_seed % FragmentChange::kMaxNonce) {}
 
   /// Requires `steps.is_fragment()`.
   template <typename Address>
@@ -154,9 +158,10 @@ class FragmentTracker {
   /// Submits the next request of the run, or answers its fragments.
   void advance_run(DatagramIterator iterator, Runs::iterator run_iterator);
   static AnyPacketSteps make_record_request(const DatagramKey& key, std::uint32_t offset,
-                                            PacketKind kind, Verdict verdict);
+                                            PacketKind kind, FragmentChange change);
 
   Listener& listener_;
+  std::uint32_t last_nonce_;
   std::map<DatagramId, Datagram> datagrams_;
   /// By request id.
   boost::unordered_flat_map<std::uint64_t, Requester> requesters_;

@@ -61,7 +61,7 @@ struct RecordValue {
   static constexpr std::uint8_t kDirtyFlag = 0x80;
 
   /// Bits of `shared_flags`; the others belong to the protocol's state machine. In a kFragment
-  /// record, `shared_flags` is the datagram's Verdict instead.
+  /// record, `shared_flags` is the datagram's Verdict instead: see fragment_record.h.
   /// kOriginReversedFlag: the high endpoint of the key opened the connection.
   static constexpr std::uint8_t kOriginReversedFlag = 0x01;
   /// kReplySeenFlag: a valid packet has travelled in the reply direction.

@@ -1,5 +1,6 @@
 #include "conntrack/tracker.h"
 
+#include "conntrack/fragment_record.h"
 #include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
 #include "packet/ip_protocol.h"
@@ -156,20 +157,17 @@ class PacketDecider {
         store_loaded_record(existing);
         break;
       case PacketKind::kDeleteRecord:
-      case PacketKind::kDeleteFragmentRecord:
-        // An earlier attempt may have deleted the record. A client trusts that a fragment record
-        // existed, so it is not told so in doubt.
+        // An earlier attempt may have deleted the record.
         decision_.verdict =
-            load_record(existing) || (event_.is_resent && event_.kind == PacketKind::kDeleteRecord)
-                ? kFoundVerdict
-                : kNotFoundVerdict;
+            load_record(existing) || event_.is_resent ? kFoundVerdict : kNotFoundVerdict;
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
       case PacketKind::kLaterFragment:
         find_fragment_verdict(existing);
         break;
       case PacketKind::kFragmentVerdict:
-        store_fragment_verdict(existing);
+      case PacketKind::kDeleteFragmentRecord:
+        change_fragment_verdict(existing);
         break;
       case PacketKind::kRelated:
         apply_policy(TrackingState::kRelated, Reason::kRelated);
@@ -357,18 +355,30 @@ class PacketDecider {
         is_new || event_.is_resent ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
-  void store_fragment_verdict(const RecordValue* existing) {
+  void change_fragment_verdict(const RecordValue* existing) {
+    const auto change = std::bit_cast<FragmentChange>(event_.sequence);
+    const bool deletes_verdict = is_deletion(event_.kind);
     // Later fragments return this byte as their reply, so it must not be one of the reply codes.
-    if (event_.sequence >= static_cast<std::uint32_t>(make_verdict(Action::kSkip, Reason{}))) {
+    if (!deletes_verdict && change.verdict >= kNoFragmentVerdict) {
       decision_.verdict = make_verdict(Action::kDrop, Reason::kInvalid);
       return;
     }
-    create_record(existing, RecordState::kFragment, static_cast<std::uint8_t>(event_.sequence));
-    decision_.verdict = kFoundVerdict;
+    RecordValue& value = decision_.value;
+    const bool has_record = load_record(existing);
+    auto history = has_record ? std::bit_cast<FragmentHistory>(value.max_ack) : FragmentHistory{};
+    if (event_.is_resent && history.has_change(deletes_verdict, change.nonce)) {
+      decision_.verdict = kFoundVerdict;
+    } else if (!deletes_verdict || (has_record && value.shared_flags != kNoFragmentVerdict)) {
+      create_record(existing, RecordState::kFragment,
+                    deletes_verdict ? kNoFragmentVerdict : change.verdict);
+      history.add_change(deletes_verdict, change.nonce);
+      value.max_ack = std::bit_cast<decltype(value.max_ack)>(history);
+      decision_.verdict = kFoundVerdict;
+    }
   }
 
   void find_fragment_verdict(const RecordValue* existing) {
-    if (load_record(existing)) {
+    if (load_record(existing) && decision_.value.shared_flags != kNoFragmentVerdict) {
       decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
     } else {
       decision_.verdict = kOrphanFragmentVerdict;

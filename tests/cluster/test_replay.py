@@ -55,15 +55,17 @@ def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster):
     first, middle, last = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1)
     verdicts = [replay_packets(cluster, [fragment]) for fragment in (first, middle, last, last)]
     assert verdicts == [[NEW], [NEW], [NEW], [UNKNOWN]]
-    assert cluster.get_status()["connection_count"] == 1
+    assert cluster.get_status()["connection_count"] == 3  # With two empty fragment records.
 
 
-def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(cluster):
+def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_cluster):
+    cluster = start_cluster("--interface-cards", 6)
     cluster.run("settings", "set", "fragment_timeout_ms=2000", "max_hold_ms=2500",
                 "fragment_record_timeout_ms=600000")
     status, random = cluster.get_status(), Random(1)
-    # No identifier is reused after requests are sent again, since they act as late duplicates.
-    victims = {10: status["service_cards"][0], 29: status["interface_cards"][0]}
+    # Every round reuses the identifiers of the previous one.
+    victims = dict(zip(range(10, 30, 3),
+                       [status["service_cards"][0], *status["interface_cards"][:-1]]))
     clients = [cluster.start("replay", "-", stdin=subprocess.PIPE) for _ in range(2)]
     for round_index in range(30):
         verdicts = random.choices([NEW, DENIED], k=200)
@@ -75,10 +77,12 @@ def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(cluster):
             capture = pack_capture([part for parts in datagrams for part in parts[index::2]])
             client.stdin.buffer.write(capture[24 if round_index else 0:])
             client.stdin.flush()
-        if round_index in victims:
-            os.kill(victims[round_index]["pid"], signal.SIGKILL)
         for client in clients:
-            results = [" ".join(client.stdout.readline().split()[1:3]) for _ in 2 * verdicts]
+            lines = [client.stdout.readline()]
+            if round_index in victims:  # The first result shows that records are being written.
+                os.kill(victims.pop(round_index)["pid"], signal.SIGKILL)
+            lines += [client.stdout.readline() for _ in range(2 * len(verdicts) - 1)]
+            results = [" ".join(line.split()[1:3]) for line in lines]
             assert results[::2] == results[1::2] == verdicts
 
 

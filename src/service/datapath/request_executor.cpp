@@ -177,6 +177,9 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
     slot.value = partition->get_current_value(slot.value, now);
   }
+  const auto has_expired = [&] {
+    return is_live && is_expired(request.key, slot.value, *policy_.get_rules().timeouts, now_ms);
+  };
   Decision decision =
       decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms,
                     {origin.device_path_id, table.get_device_path_id(slot)});
@@ -186,8 +189,10 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
     }
     // An expired record is deleted, or it would return when a repair restarts its idle timer.
     ++orphan_fragment_count_;
-    decision = {
-        {}, kNoRule, kOrphanFragmentVerdict, is_live ? RecordChange::kDelete : RecordChange::kNone};
+    decision = {{},
+                kNoRule,
+                kOrphanFragmentVerdict,
+                has_expired() ? RecordChange::kDelete : RecordChange::kNone};
   }
   if (decision.change == RecordChange::kCreate && has_replica) {
     if (const std::optional<Verdict> refusal =
@@ -206,9 +211,7 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
     return decision.verdict;
   }
   if (!has_replica) [[unlikely]] {
-    return answer_without_replica(
-        request, slot, decision,
-        is_live && is_expired(request.key, slot.value, *policy_.get_rules().timeouts, now_ms));
+    return answer_without_replica(request, slot, decision, has_expired());
   }
   return commit_decision(*partition, request, slot, decision, origin, now);
 }

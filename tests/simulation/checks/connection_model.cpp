@@ -1,6 +1,7 @@
 #include "simulation/checks/connection_model.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowring::simulation {
 
@@ -15,6 +16,9 @@ std::uint64_t ConnectionModel::encode_state() const {
                           follows_ignored_syn_, follows_reset_, follows_client_data_, is_restarted_,
                           is_reset_in_linux_, is_server_ack_current_}) {
     state = state << 1U | static_cast<unsigned>(flag);
+  }
+  for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
+    state = state * kNonceCount + nonce;
   }
   return state;
 }
@@ -32,20 +36,16 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
   switch (packet.kind) {
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
-    case PacketKind::kDeleteRecord:
-    case PacketKind::kDeleteFragmentRecord: {
-      const Verdict verdict = has_record() || (is_resent && type != FlowType::kFragment)
-                                  ? kAcceptEstablished
-                                  : kDropUnknown;
+    case PacketKind::kDeleteRecord: {
+      const Verdict verdict = has_record() || is_resent ? kAcceptEstablished : kDropUnknown;
       *this = {};
       return {verdict};
     }
     case PacketKind::kLaterFragment:
-      return {has_record() ? fragment_verdict_ : kDropUnknown};
+      return {fragment_verdict_};
     case PacketKind::kFragmentVerdict:
-      phase_ = Phase::kFragment;
-      fragment_verdict_ = static_cast<Verdict>(packet.sequence);
-      return {kAcceptEstablished, true};
+    case PacketKind::kDeleteFragmentRecord:
+      return change_fragment_verdict(packet, is_resent);
     default:
       break;
   }
@@ -60,6 +60,28 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     advance_tcp_phase(packet, is_resent);
   }
   return accept_packet(packet);
+}
+
+ConnectionModel::Outcome ConnectionModel::change_fragment_verdict(const Packet& packet,
+                                                                  bool is_resent) {
+  const auto nonce = static_cast<std::uint8_t>(packet.sequence >> kNonceShift);
+  const bool may_be_applied = is_resent && nonce != 0;
+  if (packet.kind == PacketKind::kFragmentVerdict) {
+    if (may_be_applied && (nonce == write_nonce_ || nonce == previous_write_nonce_)) {
+      return {kAcceptEstablished};
+    }
+    phase_ = Phase::kFragment;
+    fragment_verdict_ = static_cast<Verdict>(packet.sequence & 0xFFU);
+    previous_write_nonce_ = std::exchange(write_nonce_, nonce);
+  } else if (may_be_applied && nonce == deletion_nonce_) {
+    return {kAcceptEstablished};
+  } else if (fragment_verdict_ == kDropUnknown) {
+    return {kDropUnknown};
+  } else {
+    fragment_verdict_ = kDropUnknown;
+    deletion_nonce_ = nonce;
+  }
+  return {kAcceptEstablished, true};
 }
 
 bool ConnectionModel::is_invalid(const Packet& packet) const {

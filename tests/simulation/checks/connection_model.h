@@ -56,6 +56,7 @@ class ConnectionModel {
   void apply_fin(const Packet& packet, bool is_resent);
   void apply_data(const Packet& packet);
   void apply_acknowledgement(const Packet& packet);
+  Outcome change_fragment_verdict(const Packet& packet, bool is_resent);
   Outcome open_connection(FlowType type, const Packet& packet);
   Outcome accept_packet(const Packet& packet);
   bool is_reopened_by(const Packet& packet) const;
@@ -63,7 +64,10 @@ class ConnectionModel {
 
   Phase phase_ = Phase::kAbsent;
   Certainty reset_certainty_ = Certainty::kCertain;
-  Verdict fragment_verdict_{};
+  Verdict fragment_verdict_ = kDropUnknown;
+  std::uint8_t write_nonce_ = 0;
+  std::uint8_t previous_write_nonce_ = 0;
+  std::uint8_t deletion_nonce_ = 0;
   bool is_opened_by_server_ = false;
   bool has_reply_ = false;
   bool has_client_fin_ = false;

@@ -21,6 +21,10 @@ inline constexpr Verdict kDropPolicy = make_verdict(Action::kDrop, Reason::kPoli
 /// pair to the second, but none between the pairs, which are over 512 MiB apart.
 inline constexpr std::array<std::uint32_t, 4> kAckNumbers = {1000, 3000, 600'001'000, 600'003'000};
 
+/// The `sequence` of a change to a fragment record has a nonce above its verdict.
+inline constexpr unsigned kNonceShift = 11;
+inline constexpr unsigned kNonceCount = 16;
+
 enum class FlowType : std::uint8_t { kTcp, kUdp, kFragment };
 
 struct Packet {

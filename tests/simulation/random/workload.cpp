@@ -94,9 +94,10 @@ Packet Workload::draw_packet(Source& source) {
         random_.draw_element(std::array{kAcceptNew, kAcceptEstablished, kDropPolicy, kDropInvalid});
     const PacketKind change =
         verdict == kDropInvalid ? PacketKind::kDeleteFragmentRecord : PacketKind::kFragmentVerdict;
+    const auto nonce = static_cast<std::uint32_t>(source.flow->operations.size() % kNonceCount);
     return {random_.draw_boolean(0.03 + source.change_probability / 2) ? change
                                                                        : PacketKind::kLaterFragment,
-            false, static_cast<std::uint32_t>(verdict)};
+            false, nonce << kNonceShift | static_cast<std::uint32_t>(verdict)};
   }
   if (random_.draw_boolean(0.2)) {
     return {PacketKind::kRelatedLookup, random_.draw_boolean(0.5)};

@@ -13,8 +13,10 @@ class FragmentClient final : private FragmentTracker::Listener {
  public:
   static constexpr Duration kMaxHold = std::chrono::seconds(1);
   static constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
+  static constexpr Duration kResendDelay = std::chrono::milliseconds(40);
 
-  explicit FragmentClient(MapTracker& cluster) : cluster_(cluster) {}
+  explicit FragmentClient(MapTracker& cluster, std::uint64_t nonce_seed = 0)
+      : tracker(*this, nonce_seed), cluster_(cluster) {}
 
   /// Runs the timers, and decides the requests that were submitted at least `delay` ago.
   void poll_cluster(TimePoint now, Duration delay = {}) {
@@ -30,6 +32,13 @@ class FragmentClient final : private FragmentTracker::Listener {
         const Decision decision = cluster_.apply_descriptor(steps.get_descriptor());
         const bool is_waiting = decision.change == RecordChange::kAwaitFragment &&
                                 now - request.time < kFragmentTimeout;
+        if (PacketKind& kind = steps.get_descriptor().kind; !is_waiting && kind == resent_kind) {
+          resent_kind.reset();
+          kind = static_cast<PacketKind>(static_cast<unsigned>(kind) |
+                                         FlowKey<Ipv4Address>::kResentFlag);
+          request.time = now + kResendDelay;
+          return std::nullopt;
+        }
         return is_waiting ? std::nullopt : steps.apply_verdict(decision.verdict);
       };
       if (const auto verdict =
@@ -41,10 +50,12 @@ class FragmentClient final : private FragmentTracker::Listener {
     }
   }
 
-  FragmentTracker tracker{*this};
+  FragmentTracker tracker;
   std::map<std::uint64_t, Verdict> results;
   std::size_t request_count = 0;
   std::optional<PacketKind> refused_kind;
+  /// The next request of this kind is applied, loses its reply, and is re-sent after kResendDelay.
+  std::optional<PacketKind> resent_kind;
 
  private:
   struct PendingRequest {

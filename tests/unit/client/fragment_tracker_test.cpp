@@ -20,6 +20,7 @@ constexpr Verdict kDenied = make_verdict(Action::kDrop, Reason::kPolicy);
 constexpr FragmentExtent kFirst = {0, 1480, true};
 constexpr FragmentExtent kMiddle = {1480, 2960, true};
 constexpr FragmentExtent kLast = {2960, 3000, false};
+constexpr FragmentExtent kRemainder = {kFirst.end, kLast.end, false};
 
 template <typename Address>
 class FragmentTrackerTest : public testing::Test {
@@ -73,7 +74,8 @@ class FragmentTrackerTest : public testing::Test {
   }
 
   MapTracker cluster_{make_chain_text("udp dport 443 accept")};
-  std::array<FragmentClient, 2> clients_{FragmentClient(cluster_), FragmentClient(cluster_)};
+  std::array<FragmentClient, 2> clients_{FragmentClient(cluster_),
+                                         FragmentClient(cluster_, 1U << 20U)};
   Duration cluster_delay_{};
   IpFields fields_;
   /// By packet id.
@@ -147,6 +149,43 @@ TYPED_TEST(FragmentTrackerTest, duplicate_gets_the_verdict_until_its_datagram_is
     }
     this->expect_datagram_verdicts();
   }
+}
+
+TYPED_TEST(FragmentTrackerTest, resent_write_does_not_restore_a_deleted_verdict) {
+  for (const Verdict verdict : {kAccepted, kDenied, kAccepted}) {
+    this->clients_[0].resent_kind = PacketKind::kFragmentVerdict;
+    this->submit_fragment(kRemainder, verdict, 1);
+    this->advance_time(10ms);
+    this->submit_fragment(kFirst, verdict);
+    this->advance_time(10ms);
+    this->cluster_.fail_over();
+    this->advance_time(FragmentClient::kResendDelay);
+  }
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, resent_request_does_not_change_the_next_datagrams_verdict) {
+  for (const std::size_t client_index : {0, 1}) {
+    this->clients_.at(client_index).resent_kind =
+        client_index == 0 ? PacketKind::kFragmentVerdict : PacketKind::kDeleteFragmentRecord;
+    this->submit_fragment(kFirst, kDenied, 0);
+    this->submit_fragment(kRemainder, kDenied, 1);
+    this->advance_time(10ms);
+    this->submit_fragment(kFirst, kAccepted, 1 - client_index);
+    this->advance_time(FragmentClient::kResendDelay);
+    this->submit_fragment(kRemainder, kAccepted, 1 - client_index);
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, resent_probe_still_recognizes_a_duplicate) {
+  this->clients_[0].resent_kind = PacketKind::kDeleteFragmentRecord;
+  this->submit_fragment(kFirst);
+  for (const FragmentExtent& extent : {kMiddle, kMiddle, kLast}) {
+    this->submit_fragment(extent);
+    this->advance_time(2 * FragmentClient::kResendDelay);
+  }
+  this->expect_datagram_verdicts();
 }
 
 TYPED_TEST(FragmentTrackerTest, overlapping_or_oversized_datagram_never_passes_whole) {

@@ -222,12 +222,12 @@ TEST_F(TrackerTest, later_fragment_waits_for_a_live_fragment_record) {
   EXPECT_TRUE(is_waiting());
 }
 
-TEST_F(TrackerTest, deletion_finds_a_fragment_record_once_even_if_it_is_resent) {
+TEST_F(TrackerTest, deletion_without_a_nonce_finds_a_fragment_verdict_once) {
   const PacketKind kind{static_cast<std::uint8_t>(kDeleteFragmentRecord) |
                         FlowKey<Ipv4Address>::kResentFlag};
   send_from_client(kFragmentVerdict, 0);
-  EXPECT_EQ(send_from_client(kind), "accept established");
-  EXPECT_EQ(send_from_client(kind), "drop unknown");
+  EXPECT_EQ(send_from_client(kind, 0), "accept established");
+  EXPECT_EQ(send_from_client(kind, 0), "drop unknown");
 }
 
 TEST_F(TrackerTest, malformed_descriptors_are_invalid_and_create_nothing) {

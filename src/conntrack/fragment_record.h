@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "flowring/verdict.h"
+#include "packet/fragment_change.h"
+
+namespace flowring {
+
+/// The `shared_flags` of a kFragment record whose verdict was deleted. The record remains until it
+/// expires, for its FragmentHistory. Every verdict that can be stored is lower.
+inline constexpr auto kNoFragmentVerdict =
+    static_cast<std::uint8_t>(make_verdict(Action::kSkip, Reason{}));
+
+/// The `max_ack` of a kFragment record: the nonces of its latest changes. They keep a re-sent
+/// request from restoring a deleted verdict, and from replacing or deleting the next datagram's.
+struct FragmentHistory {
+  bool has_change(bool is_deletion, std::uint32_t nonce) const {
+    return nonce != 0 && (is_deletion ? nonce == deletion_nonce
+                                      : nonce == write_nonce || nonce == previous_write_nonce);
+  }
+
+  void add_change(bool is_deletion, std::uint32_t nonce) {
+    if (is_deletion) {
+      deletion_nonce = nonce;
+    } else {
+      previous_write_nonce = write_nonce;
+      write_nonce = nonce;
+    }
+  }
+
+  std::uint64_t write_nonce : FragmentChange::kNonceBitCount;
+  std::uint64_t previous_write_nonce : FragmentChange::kNonceBitCount;
+  std::uint64_t deletion_nonce : 64 - 2 * FragmentChange::kNonceBitCount;
+};
+
+}  // namespace flowring
