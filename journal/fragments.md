@@ -72,6 +72,10 @@ out used to delete any record that it found, as it could only be expired. It now
 With the comparison disabled, all three unit tests fail, but the cluster test fails only 1 run in 8:
 the kill must fall between a write and its reply. With it, 20 of 20 runs pass.
 
+A read that moves to another owner or interface card waits anew, and the same event may have delayed
+its write. The simulator allowed every read two waits, and failed a seed in which an orphan had both
+moves. It now allows one wait, and another for each kind of move that occurred.
+
 ## Costs
 
 A datagram of n fragments that is complete within the hold time costs one request, where it cost

@@ -114,8 +114,12 @@ void Simulation::check_result(const Flow& flow, const Operation& operation) {
       throw Violation("needless refusal or timeout: {}", format_operation(flow, operation));
     }
   }
+  // A later fragment's wait restarts at a new owner, and at a new interface card.
+  const bool has_moved = monitor.get_partition_timeline(flow.partition)
+                             .handoffs.has_overlap(operation.start_time, operation.end_time);
+  const int wait_count = 1 + (has_moved ? 1 : 0) + (operation.is_resent_by_client ? 1 : 0);
   const Duration fragment_wait = operation.packet.kind == PacketKind::kLaterFragment
-                                     ? 2 * cluster.config.settings.fragment_timeout
+                                     ? wait_count * cluster.config.settings.fragment_timeout
                                      : Duration{};
   if (operation.end_time - operation.start_time - fragment_wait > expectations.max_delay) {
     throw Violation("late verdict: {}", format_operation(flow, operation));
