@@ -47,7 +47,7 @@ Only a probe reply now shows that another host is reachable. Each host is probed
 
 ## Cards that are slow but answer
 
-A card with 8% of a core, or a host with 100 Mbit/s, lets packets time out for as long as that lasts. Any suspicion is safe for the records, so the question is only whether a failover helps. No rule was built; these judgements are from the protocol.
+A card with 8% of a core, or a host with 100 Mbit/s, lets packets time out for as long as that lasts. Any suspicion is safe for the records, so the question is only whether a failover helps. At first no rule was built, for the reasons below. `slow-parts.md` has the one that replaced them.
 
 | Rule | Judgement |
 |---|---|
@@ -73,3 +73,24 @@ Sixty-four saturated hosts had four wrong suspicions, three of them of interface
 | And the longer deadline | 0, 0, 0, 1 |
 
 The cost: while a host's delay stays above a third of the timeout, a paused card on it is found only by its missing heartbeats.
+
+## One detector
+
+Ten mechanisms lengthened or withheld a suspicion, and three of their limits followed `max_hold_ms`, so the 2 s that an etcd election adds to it tripled them. Each was switched off alone in the simulator, with CPU costs and bandwidth. Cells are suspicions summed over four seeds; no card that was suspected had failed. The multi-host schedules use a 60 ms timeout, to provoke them.
+
+| Without | Stalls up to 35 ms, one host | Up to 110 ms, six hosts | Saturated links | A repair on them | Repairs that stall cards | Decision |
+|---|---|---|---|---|---|---|
+| Nothing | 0 | 17 | 15 | 15 | 13 | |
+| The stall allowance | 0 | 58 | 23 | 34 | 71 | Kept, as the one back-off |
+| Withheld reports | 0 | 17 | 64 | 25 | 13 | Kept |
+| Extensions for a runnable card | 28 | 20 | 16 | 15 | 15 | Kept |
+| The queueing delay | 0 | 17 | 27 | 19 | 13 | Kept |
+| Late probe replies explain a link | 9 | 17 | 15 | 15 | 13 | Kept |
+| Distrust of a card that reports many hosts | 0 | 17 | 11 | 15 | 18, and 20 times the failed packets | Kept |
+| A longer probe after a recent reply | 0 | 20 | 13 | 17 | 13 | Kept; within the noise |
+| An extension for a sleeping card | 0 | 17 | 15 | 15 | 13 | Kept, for the cold fills of `failover-headroom.md` |
+| Extensions for the controller's own stall | 0 | 17 | 15 | 15 | 13 | Merged with the other two: one flag, one limit |
+| The link back-off | 0 | 17 | 15 | 15 | 13 | Removed. Link suspicions raise the one back-off |
+| The result | 1, as a slow card | 21 | 17 | 16 | 16 | |
+
+The expectation was that most could go, and that a multiplier per member would do. That was wrong: a repair stalls other cards than the suspected one, so the back-off must be the cluster's. `DetectionTimeouts` now has the timeouts, `max_stall_ms` bounds every extension, and `PeerLiveness` replaces four counters of silence. The result is no better than before, and may be slightly worse; four seeds cannot tell.

@@ -1,11 +1,13 @@
-"""Cards that answer, but late. `status` names them."""
+"""Cards that answer, but late. `status` names them, and the controller fails them over."""
 
 import re
 import time
 
 from fault_scenario import THREE_HOSTS, run_scenario
+from faults.convergence import wait_for_failover
 from faults.deployment import index_members, wait_until_empty
 from faults.injection import pause_processes
+from faults.slowness import delay_host
 
 SETTINGS = {"suspicion_timeout_ms": 1000}
 
@@ -37,3 +39,13 @@ def test_status_names_the_cards_of_a_host_with_too_little_bandwidth(tmp_path):
         with deployment.network.limit_bandwidth(host.ip_address, "2mbit"):
             wait_until_empty(lambda: [f"{card_id} is not slow"
                                       for card_id in expected_ids - list_slow_cards(deployment)])
+
+
+def test_distant_host_is_failed_over_until_its_delay_ends(tmp_path):
+    settings = SETTINGS | {"slow_delay_ms": 50, "slow_rejoin_delay_ms": 500}
+    with run_scenario(tmp_path, settings=settings, **THREE_HOSTS) as deployment:
+        host = deployment.hosts[1]
+        cards = [card for card in host.list_processes() if card.role == "service-card"]
+        with delay_host(deployment, host):
+            wait_for_failover(deployment, cards)
+            assert {card.id for card in cards} <= list_slow_cards(deployment)

@@ -1,0 +1,71 @@
+# Failing over slow cards and hosts
+
+## Problem
+
+A card that ran 5% of the time cost up to 32 M saved packets while its replicas were healthy. On six machines,
+cutting a host off cost nothing, but 100 ms of delay or 200 Mbit/s cost the other five 2.8 to 6.0 M packets in 7 s.
+`failure-detection.md` had rejected a failover, because overload looks the same and a card without load seems healthy.
+
+## Design
+
+Interface cards report the cards for which packets have waited `slow_delay_ms` without interruption. Each client batch
+carries its time in the client's queue, so a starved interface card reports itself. The controller probes such a card and
+a healthy one. The replies give its round trip and, since it is saturated, its capacity. Drains need the time that the
+card lacks, so the action is an ordinary suspicion with a longer back-off.
+
+| Evidence of slowness | Outcome |
+|---|---|
+| A backlog while the others have none | Not built. In a closed loop the whole window queues at the marginally slowest card |
+| A lower rate than the others have now | Not enough, by reasoning: a full client window slows all cards to the same rate |
+| Under 2/3 of a rate that cards reached recently, and for which the others' busy time has room, for 100 ms | Right in the simulator. On six saturated guests it failed over a healthy card within 10 s, at 58% |
+| **The same, once the card has lost 150 ms of work** | Chosen. No failover in 45 s of saturation with direct links, and twice 30 s with relays |
+| Two probe replies that are 50 ms late | Also fired on a saturated link, whose queue is regulated to 30 ms each way |
+| **No prompt reply for 300 ms** | Chosen, for a longer path that costs no throughput |
+| **Packets wait 250 ms, and the rate is under 90% of the others' present one** | Added. With 300 Mbit/s, a little less than it needed, a host was never failed over, and two others lost 1.7 M packets |
+
+The last rule is a trade-off. When the offered load is just above the weakest host's capacity, it can fail over that host.
+
+| Guard against overload of the network | Seeds with a wrong failover |
+|---|---|
+| Most cards have a backlog at this instant | 10 of 12 |
+| Also, a link is named only at 4 times the median wait (`experiments/name_only_outlier_links.patch`) | 12 of 12, in a similar schedule |
+| Most cards had a lasting backlog within a second | 1 of 12; 2 of 12 with the 90% rule |
+| **A quarter of the other cards had one** | **2 of 16** |
+
+That schedule offers three times the peak, with a timeout so short that wrong suspicions add repairs. In the two remaining
+seeds the backlog had gathered at one host, whose cards decided 17 and 34% of the healthy rate. **So "never for overload" is
+not fully met.** The last two rows do not differ measurably. The guard costs time: a host that slowed down 0.3 s after an
+overload went after 0.6 to 0.8 s, and packets failed.
+
+A growing queue used to refuse saved packets after 250 ms, before any failover could end. It now waits 3/4 of `max_hold_ms` first.
+
+## A longer path is not a queue
+
+A link's base round trip rose 1 ms a second, so after 100 ms were added its window stayed at the minimum for over a minute.
+A windowed minimum was not built, because under a regulated queue it rises without limit. The base now jumps only
+when the delay has outlasted a second at the smallest window.
+
+## Results
+
+Simulator, 70% of the peak, 16 seeds; time until the suspicion. No saved packet of a healthy host failed.
+
+| Fault | ms |
+|---|---|
+| A service card runs 1 ms in 21 | 220-240 |
+| An interface card does | 305-320. Up to 760 while one sample without a client batch ended its backlog |
+| 100 ms on a host; on the leader's host | 295-360; 235-280 |
+| 200 Mbit/s on a host; on the leader's host | 370-380; 240-260 |
+
+Six guests of 4 vCPUs, single runs at about two thirds of the peak. `docs/deployment.md` has four more, beside version 0.1.0.
+
+| Slow host | Healthy hosts' failed packets | Worst delay, ms |
+|---|---|---|
+| The only controller's: 100 ms; 200 Mbit/s | 0; 0 | 503; 926 |
+| The leader's, with etcd and relays: 100 ms; 200 Mbit/s | 0; 0 | 633; 1,342, with `max_hold_ms=3000` |
+| 50 Mbit/s, found by silence | 0 | 688 |
+| Relays, 270 Mbit/s at 1.7 M packets/s a host | **19,295**: the failover came after about 5 s | 1,055 |
+| Relays, 200 Mbit/s, likewise | **189,312**, all after the host's return | 1,094 |
+
+A client on the slow host loses 0.2 to 2 M packets either way: its packets cross the slow link to another interface card.
+Once the leader's host returned although its delay persisted. The cause was not found, and the simulator does not
+reproduce it. A card must now answer promptly for a whole `rejoin_delay_ms`, and it did not recur in one run.
