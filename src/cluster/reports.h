@@ -51,7 +51,7 @@ struct PartitionLoad {
   std::string connection = {};
 };
 
-/// An interface card's report that packets wait `slow_delay` for `node`, which may be itself.
+/// A card's report that packets wait `slow_delay` for `node`, which may be itself.
 struct Backlog {
   static constexpr int kSevereFactor = 5;
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/member_agent.h"
+#include "cluster/slow_link_monitor.h"
 #include "steering/packet_router.h"
-#include "steering/slow_link_monitor.h"
 #include "wire/silence_timer.h"
 
 namespace flowring {

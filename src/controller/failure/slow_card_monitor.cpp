@@ -69,6 +69,11 @@ void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sam
 
 void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now) {
   CardRecord& record = records_[backlog.node()];
+  // The interface cards judge a replica that has its share of packets.
+  if (state_.find_member(reporter)->role == MemberRole::kServiceCard &&
+      record.rate >= kMinRateFraction * records_[reporter].rate) {
+    return;
+  }
   const TimePoint start_time = now - backlog.duration_ms() * 1ms;
   if (backlog.is_severe()) {
     record.severe_report_time = now;

@@ -11,7 +11,7 @@ namespace flowring {
 
 /// Tells a slow card from an overloaded one. Not thread-safe.
 ///
-/// A card is **backlogged** while an interface card reports that packets wait `slow_delay` for it.
+/// A card is **backlogged** while some card reports that packets wait `slow_delay` for it.
 /// It is **slow** if its load does not explain that: it decides far fewer packets than healthy
 /// cards can, or answers probes, which never queue behind packets, `slow_delay` later than they do.
 /// See journal/slow-parts.md.
@@ -64,7 +64,7 @@ class SlowCardMonitor {
     TimePoint last_report_time = TimePoint::min();
     /// Of a backlog that had lasted twice `slow_delay`.
     TimePoint last_long_report_time = TimePoint::min();
-    /// The interface card with the longest uninterrupted backlog, and the start of that.
+    /// The reporter with the longest uninterrupted backlog, and the start of that.
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
     TimePoint severe_report_time = TimePoint::min();

@@ -116,6 +116,20 @@ TEST_F(SlowPartTest, card_that_falls_behind_gradually_is_failed_over_before_pack
   check_saved_packets(1s);
 }
 
+TEST_F(SlowPartTest, slow_card_that_is_only_a_replica_is_failed_over) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.1);
+  const MemberProcess& card = cluster.add_member(MemberRole::kServiceCard);
+  // Its acknowledgements queue, while it grants leases and answers probes.
+  cluster.network.add_cut([&](const Process& sender, const Process&, Channel channel) {
+    return &sender == &card && channel == Channel::kData;
+  });
+  environment_.run_for(100ms);
+  wait_for_suspicion(card.get_config().card_id);
+  EXPECT_TRUE(is_suspected_for_slowness(*cluster.get_state().find_member(card.node_id)));
+  environment_.run_for(300ms);
+  check_saved_packets(500ms);
+}
+
 TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {
   ClusterConfig config = LoadedCluster::make_config(6);
   config.settings.slow_rejoin_delay = 1500ms;

@@ -8,10 +8,10 @@
 
 namespace flowring {
 
-/// Derives an interface card's Backlog reports from samples of its packets' waits. Not thread-safe.
+/// Derives a card's Backlog reports from samples of its waits. Not thread-safe.
 class SlowLinkMonitor {
  public:
-  /// Returns the service cards for which a packet has waited longer than the argument.
+  /// Returns the service cards for which a packet or write has waited longer than the argument.
   using DelayedCardLookup = std::function<std::vector<NodeId>(Duration)>;
 
   explicit SlowLinkMonitor(NodeId self) : self_(self) {}

@@ -1,4 +1,4 @@
-#include "steering/slow_link_monitor.h"
+#include "cluster/slow_link_monitor.h"
 
 #include <gmock/gmock.h>
 
