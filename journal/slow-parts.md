@@ -69,3 +69,14 @@ Six guests of 4 vCPUs, single runs at about two thirds of the peak. `docs/deploy
 A client on the slow host loses 0.2 to 2 M packets either way: its packets cross the slow link to another interface card.
 Once the leader's host returned although its delay persisted. The cause was not found, and the simulator does not
 reproduce it. A card must now answer promptly for a whole `rejoin_delay_ms`, and it did not recur in one run.
+
+## The return of a host that is still slow
+
+The last row had two causes. Each run below kept 200 Mbit/s for 13 s, so it includes one return. They ran on other guests, at 53% of the peak.
+
+| Change | Healthy hosts' failed packets |
+|---|---|
+| A returning card is only a replica, for which no interface card waits. Owners now report late acknowledgements | Relays 0, 0. Direct links 75,083 |
+| The second failover came up to 3 s late, presumably because the slow host's client made its substitutes look overloaded. The guard no longer covers a card that was recently slow | Direct links 0, 0. Relays 0 |
+
+The run at 270 Mbit/s was not repeated.

@@ -8,8 +8,6 @@ namespace {
 constexpr int kMaxBackoffFactor = 32;
 /// This many entries may be in transit to a card that rejoins.
 constexpr int kMaxMissingEntryCount = 4;
-/// The back-off ends when a card stays unsuspected for this multiple of the initial one.
-constexpr int kBackoffResetFactor = 20;
 
 }  // namespace
 

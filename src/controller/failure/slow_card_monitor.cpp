@@ -7,6 +7,8 @@
 
 #include <fmt/core.h>
 
+#include "controller/failure/suspicions.h"
+
 namespace flowring {
 namespace {
 
@@ -134,6 +136,11 @@ bool SlowCardMonitor::has_recent_backlog(NodeId node, TimePoint now) const {
          records_.at(node).last_long_report_time > now - kRecurrenceInterval;
 }
 
+bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
+  return records_.at(node).slow_suspicion_end_time >
+         now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
+}
+
 std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : records_) {
@@ -148,6 +155,9 @@ void SlowCardMonitor::send_probes(TimePoint now) {
   std::erase_if(records_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
   for (auto& [node, record] : records_) {
     const Member& card = *state_.find_member(node);
+    if (is_suspected_for_slowness(card)) {
+      record.slow_suspicion_end_time = now;
+    }
     // A suspected card is probed once per heartbeat, so a silent one is not probed.
     if (card.is_suspected ? record.heartbeat.time > record.probe_time : is_backlogged(node, now)) {
       if (!state_.is_reachable(record.reference) || is_backlogged(record.reference, now)) {

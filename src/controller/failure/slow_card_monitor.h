@@ -38,6 +38,8 @@ class SlowCardMonitor {
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
   /// Returns whether it had a lasting backlog within the last second.
   bool has_recent_backlog(NodeId node, TimePoint now) const;
+  /// Returns whether it has returned from a failover for slowness, and its back-off has not ended.
+  bool was_recently_slow(NodeId node, TimePoint now) const;
 
  private:
   /// The fields of CardStatistics, and when they arrived.
@@ -68,6 +70,7 @@ class SlowCardMonitor {
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
     TimePoint severe_report_time = TimePoint::min();
+    TimePoint slow_suspicion_end_time = TimePoint::min();
     /// The healthy card that is probed for comparison.
     NodeId reference = kNoNode;
 

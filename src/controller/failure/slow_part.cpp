@@ -77,8 +77,7 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
   const auto is_backlogged = [&](const Member& member) {
     return std::ranges::binary_search(nodes, member.node_id);
   };
-  if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0 ||
-      count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0) {
+  if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0) {
     return {};
   }
   for (const NodeId node : nodes) {
@@ -87,8 +86,11 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
       continue;
     }
     Suspicions part = list_part(state, *state.find_member(node), slowness, nodes);
-    if (!part.empty() && !is_rest_overloaded(state, part, monitor, now) &&
-        !holds_last_complete_copy(state, part)) {
+    // The clients of a host that was slow make the interface cards that they moved to backlogged.
+    const bool is_overload = !monitor.was_recently_slow(node, now) &&
+                             (is_rest_overloaded(state, part, monitor, now) ||
+                              count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
+    if (!part.empty() && !is_overload && !holds_last_complete_copy(state, part)) {
       for (auto& [card, reason] : part) {
         reason =
             fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,

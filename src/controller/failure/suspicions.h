@@ -10,6 +10,9 @@ namespace flowring {
 /// The reason for each member.
 using Suspicions = std::map<NodeId, std::string>;
 
+/// A back-off ends when the card stays unsuspected for this multiple of the initial one.
+inline constexpr int kBackoffResetFactor = 20;
+
 /// Starts the Member::failure_reason of a card that was failed over for slowness.
 inline constexpr std::string_view kSlownessReasonPrefix = "packets kept waiting";
 
