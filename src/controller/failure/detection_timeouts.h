@@ -55,9 +55,7 @@ class DetectionTimeouts {
   }
 
   /// The detection of a single failure can take this much longer without a packet timing out.
-  Duration get_max_extension() const {
-    return std::min(get_settings().max_stall, get_settings().max_hold / 4);
-  }
+  Duration get_max_extension() const { return get_settings().max_stall; }
 
  private:
   const Settings& get_settings() const { return state_.get_settings(); }

@@ -9,6 +9,7 @@ namespace flowring::simulation {
 Settings make_short_settings() {
   Settings settings;
   settings.max_hold = 300ms;
+  settings.max_stall = 75ms;
   settings.heartbeat_interval = 50ms;
   settings.heartbeat_timeout = 200ms;
   settings.fragment_timeout = 30ms;
