@@ -21,15 +21,15 @@ The receiver of a backfill stores entries while it handles messages, so its requ
 
 ## Measurements
 
-**All figures are from the loaded simulator, one seed each; none is from a real cluster.** It has 12 + 6 cards with a core each,
+**All figures are from the loaded simulator; none is from a real cluster.** Ranges cover five seeds, and each ablation has one. The cluster has 12 + 6 cards with a core each,
 at 70% of their peak, and the chassis's records and partitions per card. One simulated record stands for 100.
 
 | Event | Duration | Worst delay | Longest pause of a transfer |
 |---|---|---|---|
-| Addition | 2.2 s | 1 ms | 1.1 ms |
-| Removal | 1.7 s | 4 ms | 4.7 ms |
-| Crash | 0.95 s | 6 ms | |
-| Crash at twice the peak rate | 2.65 s, at 92% of the survivors' peak | | |
+| Addition | 2.2 s | 1 ms | 1.0-1.2 ms |
+| Removal | 1.7 s | 4 ms | 4.4-4.9 ms |
+| Crash | 0.9-0.95 s | 5-7 ms | |
+| Crash at twice the peak rate | 2.75-3.0 s, at 91-93% of the survivors' peak | | |
 
 The old pacers counted entries, so at this scale they limited nothing. They gave 95, 60 and 128 ms and 80%, which
 shows what copies cost without pacing, and is no measurement of the old version.
@@ -48,7 +48,7 @@ The network rows have six hosts at 70% of what their links of 1.6 Gbit/s carry, 
 | The slow start of 3 s, the stop of 250 ms, and a quartered window while packets queue | Not run | The table above meets T6 and T7 | Removed. None had a figure of its own |
 | Long prevalidation steps with a prefetch; the interface cards' backlog flag | Not run | | Kept. The simulator has no cache, and does not reach the flag; `policy-reload.md` measured both. The flag now slows every task |
 
-With those links and the scaled pacer, a removal did not end within 60 s in any variant. The cause was not determined.
+With those links and the scaled pacer, a removal did not end within 60 s in any of three variants. The cause was not determined.
 
 ## Wrong guesses
 
