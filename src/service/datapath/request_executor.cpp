@@ -7,6 +7,8 @@ namespace flowring {
 namespace {
 
 constexpr std::size_t kMaxHeldFragmentCount = 16384;
+/// After this wait, a new record takes its page faults on the polling thread.
+constexpr Duration kMaxResidentMemoryWait = std::chrono::milliseconds(125);
 
 /// Rule 14: an earlier attempt of a re-sent packet may have had an effect that others have seen.
 template <typename Address>
@@ -285,7 +287,7 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
     return make_verdict(Action::kRefused, Reason::kTableFull);
   }
   if (store_.get_resident_headroom() < kMinHeadroomForCreation &&
-      now - arrival_time < state_.get_settings().max_hold / 8) {
+      now - arrival_time < kMaxResidentMemoryWait) {
     return kDeferredReply;
   }
   Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
