@@ -72,6 +72,8 @@ void visit_config(Table& table, DaemonConfig& config) {
   table.visit_value("relay_port", config.relay_port, 0, kMaxPort);
   table.visit_value("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("dedicated_cpu", config.dedicated_cpu);
+  table.visit_value("polling_interval_factor", config.polling_interval_factor, 1,
+                    kMaxPollingIntervalFactor);
   table.visit_value("shared_cpus", config.shared_cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("cpu_load_file", config.cpu_load_file);
   table.visit_value("background_cpus", config.background_cpus, 0, CPU_SETSIZE - 1);

@@ -12,6 +12,8 @@
 
 namespace flowring {
 
+inline constexpr int kMaxPollingIntervalFactor = 32;
+
 inline constexpr double kMinCardWeight = 0.01;
 inline constexpr double kMaxCardWeight = 100;
 
@@ -47,6 +49,7 @@ struct DaemonConfig {
   std::uint16_t relay_port = 0;
   std::vector<int> cpus;
   bool dedicated_cpu = false;
+  std::uint32_t polling_interval_factor = 1;
   /// The CPUs to which the polling thread may move, and the file that names their CpuLoadTable.
   std::vector<int> shared_cpus;
   std::string cpu_load_file;

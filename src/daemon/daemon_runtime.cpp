@@ -47,6 +47,7 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .sends_urgent_messages = config.role == MemberRole::kController,
                   .answers_probes = config.role == MemberRole::kController,
                   .has_long_cycles = config.role == MemberRole::kInterfaceCard,
+                  .polling_interval_factor = config.polling_interval_factor,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
   if (!config.background_cpus.empty()) {
     set_thread_cpus(config.background_cpus);
@@ -88,7 +89,8 @@ void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
                to_string(config_.role), config_.id, ::getpid(), node_id_, address.host,
                address.ip_address, address.port, fmt::join(config_.cpus, ","));
   duty_cycle_.emplace(transport_, state_machine,
-                      IdleConfig{.has_dedicated_core = config_.dedicated_cpu});
+                      IdleConfig{.has_dedicated_core = config_.dedicated_cpu,
+                                 .polling_interval_factor = config_.polling_interval_factor});
   while (!is_stop_requested && finish_cycle()) {
     const Duration busy_time = duty_cycle_->get_busy_time();
     if (duty_cycle_->run_or_wait_until(TimePoint::max())) {

@@ -31,21 +31,21 @@ bool IdleStrategy::should_yield_after_work(TimePoint now) const {
 }
 
 void IdleStrategy::record_data_input(TimePoint now) {
-  const bool is_frequent = now - data_input_time_ <= config_.max_polling_time;
-  polling_time_ =
-      std::min(std::max(is_frequent ? polling_time_ * 2 : polling_time_ / 4, kMinPollingTime),
-               config_.max_polling_time);
+  const Duration max_polling_time = config_.max_polling_time * config_.polling_interval_factor;
+  const bool is_frequent = now - data_input_time_ <= max_polling_time;
+  polling_time_ = std::min(std::max(is_frequent ? polling_time_ * 2 : polling_time_ / 4,
+                                    kMinPollingTime * config_.polling_interval_factor),
+                           max_polling_time);
   data_input_time_ = now;
 }
 
 void IdleStrategy::record_yield(TimePoint start_time, TimePoint end_time) {
   const Duration yield_time = end_time - start_time;
-  const Duration change =
-      (yield_time >= kSlowYieldTime ? std::min(yield_time, kContentionThreshold / 4)
-                                    : -yield_time) -
-      (start_time - run_start_time_);
+  const bool is_slow = yield_time >= kSlowYieldTime * config_.polling_interval_factor;
+  const Duration change = (is_slow ? std::min(yield_time, kContentionThreshold / 4) : -yield_time) -
+                          (start_time - run_start_time_);
   run_start_time_ = end_time;
-  if (yield_time >= kSlowYieldTime) {
+  if (is_slow) {
     // With a larger share, the long runs of three cards on a core would sustain each other.
     backlog_deadline_ = end_time + std::min(yield_time / 3, kSlowYieldTime);
   }

@@ -13,6 +13,9 @@ struct IdleConfig {
   /// The longest time to keep polling without input before sleeping. The actual time adapts to
   /// the traffic, so that occasional heartbeats cause almost no polling.
   Duration max_polling_time = std::chrono::milliseconds(2);
+  /// Multiplies the polling times, and the duration from which a yield counts as slow. See
+  /// TransportConfig.
+  std::uint32_t polling_interval_factor = 1;
 };
 
 /// Decides what a thread does between duty cycles. Performs no I/O.

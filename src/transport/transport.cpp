@@ -98,7 +98,7 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
 
 void Transport::State::poll_sockets() {
   const Duration interval = ++cycles_since_socket_poll < kCyclesPerSocketPoll
-                                ? kMaxSocketPollInterval
+                                ? kMaxSocketPollInterval * context.config.polling_interval_factor
                                 : kMinSocketPollInterval;
   const bool is_due = context.now >= socket_poll_time + interval;
   if (is_due) {

@@ -17,6 +17,16 @@ constexpr std::uint32_t kMinPinnedCoreCount = 8;
 /// If the cards leave fewer CPUs, the clients get all of them.
 constexpr std::size_t kMinCpuCountForControlCpu = 4;
 
+/// The polling intervals suit this many cards on a CPU, and grow in proportion to more.
+constexpr int kUsualCardsPerCpu = 3;
+/// With more cards per core, a round of their cycles is too long for the CpuBalancer to measure.
+/// They then stay on their CPUs. See journal/crowded-hosts.md.
+constexpr std::uint32_t kMaxBalancedCardsPerCore = 10;
+
+bool is_crowded(const Machine& machine, CardCounts counts) {
+  return counts.get_total() > kMaxBalancedCardsPerCore * machine.core_count;
+}
+
 bool contains_cpu(const std::vector<int>& cpus, int cpu) {
   return std::find(cpus.begin(), cpus.end(), cpu) != cpus.end();
 }
@@ -63,6 +73,18 @@ CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts,
   }
   const std::uint32_t card_core_count =
       std::min<std::uint32_t>(cpus.size(), machine.core_count - machine.core_count / 8);
+  const auto divide_cpus = [&](std::uint32_t service_core_count,
+                               std::uint32_t interface_core_count) {
+    const auto service_end = cpus.begin() + service_core_count;
+    return CpuLayout{.service_cpus = {cpus.begin(), service_end},
+                     .interface_cpus = {service_end, service_end + interface_core_count},
+                     .client_cpus = {}};
+  };
+  if (is_crowded(machine, counts)) {
+    const std::uint32_t core_count = std::min(card_core_count, machine.core_count * 13 / 16);
+    const std::uint32_t interface_core_count = std::min(counts.interface, core_count / 4);
+    return divide_cpus(core_count - interface_core_count, interface_core_count);
+  }
   const std::uint32_t interface_share =
       counts.get_total() <= card_core_count ? counts.interface : std::min(counts.interface, card_core_count * 3 / 7);
   const std::uint32_t service_core_count =
@@ -71,10 +93,7 @@ CpuLayout choose_card_cpus(const Machine& machine, CardCounts counts,
       counts.interface, counts.get_total() <= card_core_count
                             ? interface_share
                             : std::max(1U, (card_core_count - service_core_count) / 2));
-  const auto service_end = cpus.begin() + service_core_count;
-  return {.service_cpus = {cpus.begin(), service_end},
-          .interface_cpus = {service_end, service_end + interface_core_count},
-          .client_cpus = {}};
+  return divide_cpus(service_core_count, interface_core_count);
 }
 
 /// One spare CPU remains for the controller.
@@ -132,7 +151,8 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   } else if (is_automatic && card_cpu_count != 0 && !client_cpus.empty()) {
     layout.spare_cpus = free_cpus;
   }
-  if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total()) {
+  if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total() &&
+      !is_crowded(machine, counts)) {
     add_shared_cpus(layout);
   }
   return layout;
@@ -184,7 +204,12 @@ void assign_cpus(const CpuLayout& layout, const std::vector<DaemonConfig>& exist
     card.cpus = {cpu};
     ++card_counts[cpu];
   }
+  int max_card_count = 0;
+  for (const auto& [cpu, card_count] : card_counts)
+    max_card_count = std::max(max_card_count, card_count);
   for (DaemonConfig& card : new_cards) {
+    card.polling_interval_factor =
+        std::clamp(max_card_count / kUsualCardsPerCpu, 1, kMaxPollingIntervalFactor);
     if (!card.cpus.empty() && contains_cpu(layout.shared_cpus, card.cpus.front())) {
       card.shared_cpus = layout.shared_cpus;
       card.cpu_load_file = "../cpu-loads";

@@ -11,7 +11,7 @@
 namespace flowring {
 namespace {
 
-constexpr std::uint64_t kBytesPerRecordCopy = 96;
+constexpr std::uint64_t kBytesPerRecordCopy = 84;
 constexpr double kBytesPerEmptyCard = 16e6;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 
@@ -32,7 +32,7 @@ std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
   for (const auto& [limit, timeout_ms] : {std::pair<Duration, std::uint32_t>{0us, 0},
                                           {250us, 35},
                                           {1ms, 75},
-                                          {4ms, 150},
+                                          {4ms, 250},
                                           {12ms, 400}}) {
     if (min_round_trip <= limit) return timeout_ms;
   }

@@ -7,6 +7,10 @@ constexpr Duration kControlPollInterval = std::chrono::microseconds(250);
 
 }  // namespace
 
+LinkPoller::LinkPoller(const TransportConfig& config)
+    : data_reader_(config.has_long_cycles),
+      control_poll_interval_(kControlPollInterval * config.polling_interval_factor) {}
+
 void LinkPoller::read_messages(std::span<SharedMemoryLink* const> links, TimePoint now,
                                std::vector<InboundMessage>& messages) {
   for (SharedMemoryLink* link : read_links_) {
@@ -14,7 +18,7 @@ void LinkPoller::read_messages(std::span<SharedMemoryLink* const> links, TimePoi
   }
   read_links_.clear();
   if (now >= next_control_poll_time_) {
-    next_control_poll_time_ = now + kControlPollInterval;
+    next_control_poll_time_ = now + control_poll_interval_;
     for (SharedMemoryLink* link : links) {
       link->get_reader(Channel::kControl).prefetch_header();
     }

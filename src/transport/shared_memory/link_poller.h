@@ -10,8 +10,7 @@ namespace flowring {
 /// Reads one duty cycle's messages from a node's polled shared memory links. Not thread-safe.
 class LinkPoller {
  public:
-  /// See TransportConfig::has_long_cycles.
-  explicit LinkPoller(bool has_long_cycles) : data_reader_(has_long_cycles) {}
+  explicit LinkPoller(const TransportConfig& config);
 
   /// Appends messages that stay valid until the next call.
   void read_messages(std::span<SharedMemoryLink* const> links, TimePoint now,
@@ -27,6 +26,7 @@ class LinkPoller {
   DataReader<SharedMemoryLink, /*kReadsInRounds=*/true> data_reader_;
   /// The links whose data messages the next cycle releases.
   std::vector<SharedMemoryLink*> read_links_;
+  Duration control_poll_interval_;
   TimePoint next_control_poll_time_{};
 };
 

@@ -90,7 +90,7 @@ void SharedMemoryEndpoint::remove_peer(NodeId peer) {
 
 void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
   if (context_.now >= next_review_time_) {
-    next_review_time_ = context_.now + kReviewInterval;
+    next_review_time_ = context_.now + kReviewInterval * context_.config.polling_interval_factor;
     review_polled_links(messages);
   }
   if (context_.now >= next_memory_release_time_) {
@@ -294,8 +294,9 @@ void SharedMemoryEndpoint::review_polled_links(std::vector<InboundMessage>& mess
       ++index;
     }
   }
-  const Duration timeout =
-      polled_links_.size() > kPreferredPolledLinkCount ? kShortPollingTimeout : kPollingTimeout;
+  const Duration timeout = polled_links_.size() > kPreferredPolledLinkCount
+                               ? kShortPollingTimeout * context_.config.polling_interval_factor
+                               : kPollingTimeout;
   std::erase_if(polled_links_, [timeout, now = context_.now](SharedMemoryLink* link) {
     return now - link->update_data_traffic_time(now) > timeout && link->try_stop_polling();
   });

@@ -68,7 +68,7 @@ class SharedMemoryEndpoint {
   std::vector<SharedMemoryLink*> polled_links_;
   std::vector<SharedMemoryLink*> written_links_;
   std::vector<std::unique_ptr<SharedMemoryLink>> closed_links_;
-  LinkPoller poller_{context_.config.has_long_cycles};
+  LinkPoller poller_{context_.config};
   TimePoint next_review_time_{};
   TimePoint next_memory_release_time_{};
   TimePoint data_send_time_{};

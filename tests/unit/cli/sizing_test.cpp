@@ -37,6 +37,18 @@ TEST(SizingTest, MemoryCheckAcceptsTheChassisOnlyWhereItFits) {
   }
 }
 
+TEST(SizingTest, cards_of_a_crowded_host_stay_on_the_cpus_of_their_role_and_poll_longer) {
+  const CpuLayout layout = plan_cpu_layout(make_machine(32), {987, 12}, {});
+  EXPECT_EQ(layout.service_cpus.size(), 20);
+  EXPECT_EQ(layout.interface_cpus.size(), 6);
+  EXPECT_TRUE(layout.shared_cpus.empty());
+  EXPECT_EQ(place_cards(layout, {987, 12}).back().polling_interval_factor, 16);
+  EXPECT_EQ(place_cards(plan_cpu_layout(make_machine(32), {48, 12}, {}), {48, 12})
+                .front()
+                .polling_interval_factor,
+            1);
+}
+
 TEST(SizingTest, automatic_layout_shares_all_cpus_but_those_of_clients_and_the_controller) {
   const CpuLayout layout = plan_cpu_layout(make_machine(32), {48, 1}, {"", "", "21-31"});
   EXPECT_EQ(layout.shared_cpus, make_machine(20).cpus);
@@ -80,7 +92,7 @@ TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
   };
   for (const int round_trip_us : {10, 100, 250}) EXPECT_EQ(choose_timeout(round_trip_us), "35");
   for (const int round_trip_us : {1100, 2200, 3900})
-    EXPECT_EQ(choose_timeout(round_trip_us), "150");
+    EXPECT_EQ(choose_timeout(round_trip_us), "250");
   EXPECT_EQ(choose_timeout(400'000), "1000");
 }
 

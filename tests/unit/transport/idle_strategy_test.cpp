@@ -45,6 +45,18 @@ TEST(IdleStrategyTest, repeated_slow_yields_switch_to_sleeping) {
   EXPECT_EQ(strategy.get_idle_action(now), Action::kYield);
 }
 
+TEST(IdleStrategyTest, long_round_of_a_crowded_cpu_causes_no_sleep) {
+  for (const std::uint32_t factor : {1, 16}) {
+    IdleStrategy strategy({.polling_interval_factor = factor});
+    TimePoint now(1h);
+    for (int count = 0; count < 100; ++count, now += 3ms) {
+      strategy.record_data_input(now);
+      strategy.record_yield(now, now + 3ms);
+    }
+    EXPECT_EQ(strategy.get_idle_action(now), factor == 1 ? Action::kSleep : Action::kYield);
+  }
+}
+
 TEST(IdleStrategyTest, backlog_after_a_slow_yield_keeps_the_core_for_a_third_of_that_time) {
   for (const bool has_backlog : {false, true}) {
     IdleStrategy strategy({});
