@@ -16,7 +16,8 @@ inline constexpr Verdict kDeferredReply{0xF0};
 inline constexpr Verdict kRedirectReply{0xF1};
 /// As kRedirectReply, but the attempt may have been applied, so the next one is marked re-sent.
 inline constexpr Verdict kRedirectAppliedReply{0xF2};
-/// As kRedirectReply, for each request of a batch that has missed its deadline.
+/// As kRedirectReply, for each request of a batch that has missed its deadline, and for a short
+/// request whose key has.
 inline constexpr Verdict kLateReply{0xF3};
 /// As kDeferredReply, for a short IPv6 request without an entry. The interface card answers with
 /// kRemainders: a MessageHeader and any number of SplitKey.

@@ -121,7 +121,7 @@ void ReplyWriter::fill_statistics(CardStatistics& statistics) const {
   if (statistics.is_detailed) {
     statistics.counters["requested_remainder_count"] = get_count(kRemainderNeededReply);
     statistics.counters["redirected_packet_count"] =
-        get_count(kRedirectReply) + get_count(kRedirectAppliedReply);
+        get_count(kRedirectReply) + get_count(kRedirectAppliedReply) + get_count(kLateReply);
   }
 }
 

@@ -362,7 +362,7 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
     for (const HeldRequest& late :
          unkeyed_.take_late_requests(state_.get_settings().max_hold, now)) {
       if (!late.is_cancelled) {
-        replies_.add_deferred_reply(late.origin.target, kRedirectReply);
+        replies_.add_deferred_reply(late.origin.target, kLateReply);
       }
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "service/datapath/held_requests.h"
@@ -32,13 +33,21 @@ class UnkeyedRequests {
     return requests;
   }
 
-  /// Removes a bounded number of the requests that have waited for `max_hold`, and returns them.
+  /// Removes and returns a bounded number of the requests that have waited for `max_hold`, and the
+  /// later ones of the same hash and interface card, which would overtake them.
   std::vector<HeldRequest> take_late_requests(Duration max_hold, TimePoint now) {
     const auto is_late = [&](FlowHash /*hash*/, const RequestOrigin& origin) {
       return now - origin.arrival_time >= max_hold;
     };
-    std::vector<HeldRequest> requests = requests_.extract_ready_groups(max_hold, now, is_late);
-    put_back_requests(requests, [&](const HeldRequest& held) { return !is_late(0, held.origin); });
+    std::vector<HeldRequest> requests = requests_.extract_ready_groups(max_hold / 32, now, is_late);
+    std::set<std::pair<FlowHash, NodeId>> late_senders;
+    put_back_requests(requests, [&](const HeldRequest& held) {
+      const std::pair sender(get_id(held).get_hash(), held.origin.target.interface_card);
+      if (is_late(sender.first, held.origin)) {
+        late_senders.insert(sender);
+      }
+      return !late_senders.contains(sender);
+    });
     return requests;
   }
   TimePoint get_next_step_time(TimePoint now) const { return requests_.get_next_step_time(now); }

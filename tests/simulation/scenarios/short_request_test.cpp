@@ -10,7 +10,8 @@ constexpr Packet kReply{PacketKind::kData, true};
 
 class ShortRequestTest : public Scenario {
  protected:
-  ShortRequestTest() : Scenario(make_config(), {.type = FlowType::kUdp, .is_ipv6 = true}) {}
+  explicit ShortRequestTest(const ClusterConfig& config = make_config())
+      : Scenario(config, {.type = FlowType::kUdp, .is_ipv6 = true}) {}
 
   /// Submits a first packet, whose interface card does not hear that the owner needs the key.
   std::uint32_t submit_unkeyed_packet() {
@@ -85,6 +86,50 @@ TEST_F(ShortRequestTest, packet_whose_id_belongs_to_another_key_is_refused) {
   EXPECT_EQ(get_counter("flow_id_collision_count"), 1);
   address_byte ^= 1U;
   EXPECT_EQ(decide_packet(kReply), kAcceptEstablished);
+}
+
+/// The packets of an embedded card do not age during a pause, so they outlast their requests.
+class PausedShortRequestTest : public ShortRequestTest {
+ protected:
+  static ClusterConfig make_embedded_config() {
+    ClusterConfig config = make_config();
+    config.settings.timeouts.udp_unreplied_ms = config.settings.timeouts.udp_replied_ms = 10'000;
+    config.embedded_client_mask = UINT32_MAX;
+    return config;
+  }
+
+  PausedShortRequestTest() : ShortRequestTest(make_embedded_config()) {
+    // Gives the link a reading of the owner's clock, and starts the owner's periodic check.
+    EXPECT_EQ(decide_packet(kReply), kDropPolicy);
+    reply_cut_ = cut_data(a_, client_);
+  }
+
+  void pause_client() {
+    client_.pause_process();
+    network_.remove_cut(reply_cut_);
+  }
+
+  Process& client_ = simulation_.clients.get_process(0);
+  const Duration max_hold_ = cluster_.config.settings.max_hold;
+};
+
+TEST_F(PausedShortRequestTest, late_request_is_not_overtaken_by_a_waiting_one) {
+  const std::uint32_t first = submit_packet(kData);
+  const std::uint32_t reply = submit_packet(kReply);
+  ASSERT_EQ(count_held_requests(), 2);
+  pause_client();
+  EXPECT_TRUE(environment_.run_until([&] { return count_held_requests() < 2; }, 3 * max_hold_));
+  client_.resume_process();
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
+  EXPECT_EQ(wait_for_verdict(reply), kAcceptEstablished);
+}
+
+TEST_F(PausedShortRequestTest, pause_beyond_max_hold_causes_no_timeout) {
+  const std::uint32_t first = submit_packet(kData);
+  pause_client();
+  environment_.run_for(max_hold_ * 3 / 2);
+  client_.resume_process();
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
 }
 
 }  // namespace

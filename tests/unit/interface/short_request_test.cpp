@@ -28,6 +28,18 @@ TEST_F(RouterTest, remainder_is_sent_on_request_and_the_verdict_is_deferred) {
   EXPECT_EQ(verdicts.at(packet), kDrop);
 }
 
+TEST_F(RouterTest, request_with_a_late_key_is_refused_if_a_later_batch_overtook_it) {
+  const std::uint32_t packet = submit_packet<Ipv6Address>(0);
+  const Batch batch = receive_batch(kCardA);
+  answer_batch(batch, {kRemainderNeededReply});
+  submit_packet<Ipv6Address>(0);
+  const Batch later_batch = receive_batch(kCardA);
+  deliver_replies(batch, MessageType::kDeferredReplies, {},
+                  {{batch.header.batch_id, 0, kLateReply}});
+  answer_batch(later_batch, {kDrop});
+  EXPECT_EQ(get_action(verdicts.at(packet)), Action::kRefused);
+}
+
 TEST_F(RouterTest, link_sends_all_remainders_only_while_many_requests_miss) {
   constexpr std::size_t kBatchSize = 100;
   const auto exchange_batch = [&](Verdict short_reply) {
