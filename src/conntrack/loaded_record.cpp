@@ -11,7 +11,7 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
   value.state = static_cast<RecordState>(record.state);
   bool is_reply_seen = record.is_reply_seen != 0;
   if (protocol == ip_protocol::kTcp) {
-    if (value.state < kSynSent || value.state > kClosed) {
+    if (!is_tcp_state(value.state)) {
       return std::nullopt;
     }
     // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.

@@ -63,7 +63,6 @@ constexpr bool is_connection(RecordState state) { return state > RecordState::kF
 /// A connection is assured once it has qualified for its protocol's long timeout.
 template <typename Address>
 bool is_assured(const RecordSummary& replied_record) {
-  constexpr std::uint16_t kDnsPort = 53;
   switch (replied_record.protocol) {
     case ip_protocol::kTcp:
       return replied_record.state >= RecordState::kEstablished;

@@ -85,6 +85,11 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
   return true;
 }
 
+template <typename Address>
+bool has_dns_port(const FlowKey<Address>& key) {
+  return key.low_port == kDnsPort || key.high_port == kDnsPort;
+}
+
 /// Returns true if a flow of `protocol` can contain a packet of `kind`.
 template <typename Address>
 bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
@@ -293,9 +298,7 @@ class PacketDecider {
     const RecordValue& value = decision_.value;
     // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
     const bool is_stable = value.state == RecordState::kReplied
-                               ? key_.protocol != ip_protocol::kSctp &&
-                                     key_.protocol != ip_protocol::kIcmpOf<Address> &&
-                                     key_.low_port != kDnsPort && key_.high_port != kDnsPort
+                               ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
                                : value.state == RecordState::kEstablished &&
                                      (value.shared_flags &
                                       (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) == 0;
@@ -404,12 +407,11 @@ bool has_ack_range_change(const RecordValue& before, const RecordValue& after) {
 /// The flag then costs no write of its own.
 template <typename Address>
 void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
-  const bool is_dns = key.low_port == kDnsPort || key.high_port == kDnsPort;
   const bool is_closing = is_sctp_state(value.state)
                               ? get_sctp_state(value.state) != SctpState::kEstablished
                               : value.state >= RecordState::kTimeWait && is_fully_closed(value);
   if (is_unconfirmed(value.state) || is_closing ||
-      (value.state == RecordState::kReplied && is_dns)) {
+      (value.state == RecordState::kReplied && has_dns_port(key))) {
     value.shared_flags |= RecordValue::kExactAgeFlag;
   }
 }

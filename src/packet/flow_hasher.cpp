@@ -108,13 +108,7 @@ template <typename Address>
 Request<Address> FlowHasher::make_request(const Descriptor<Address>& descriptor) const {
   StoredRequest<Address> stored;
   make_requests<Address>({&descriptor, 1}, &stored);
-  const KeyRemainder* remainder = nullptr;
-  if constexpr (kIsIpv6<Address>) {
-    remainder = &stored.remainder;
-  }
-  Request<Address> request{restore_key<Address>(stored.id, remainder), stored.id, stored.sequence};
-  request.key.flags = stored.flags;
-  return request;
+  return restore_request(stored);
 }
 
 template void FlowHasher::make_requests(std::span<const Ipv4Descriptor>,

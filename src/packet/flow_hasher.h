@@ -31,9 +31,20 @@ class FlowHasher {
   void make_requests(std::span<const Descriptor<Address>> descriptors,
                      StoredRequest<Address>* output) const;
 
-  /// As make_requests(), followed by restore_key().
+  /// As make_requests(), followed by restore_request().
   template <typename Address>
   Request<Address> make_request(const Descriptor<Address>& descriptor) const;
+
+  template <typename Address>
+  Request<Address> restore_request(const StoredRequest<Address>& stored) const {
+    const KeyRemainder* remainder = nullptr;
+    if constexpr (kIsIpv6<Address>) {
+      remainder = &stored.remainder;
+    }
+    FlowKey<Address> key = restore_key<Address>(stored.id, remainder);
+    key.flags = stored.flags;
+    return {key, stored.id, stored.sequence};
+  }
 
   /// Returns the key of `id`, without per-packet flags. Only IPv6 reads `*remainder`.
   template <typename Address>

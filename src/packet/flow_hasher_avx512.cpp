@@ -93,8 +93,7 @@ FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
   __m512i ids = keys & broadcast_words(UINT64_MAX, kTailKeyMask);
   cipher.encrypt_blocks(ids);
 
-  // Indexes from 16 select the ids, and the blends
-  // keep each descriptor's `sequence`.
+  // Indexes from 16 select the ids, and the blends keep each descriptor's `sequence`.
   const __m512i flags = _mm512_srli_epi32(keys, 24);
   const __m512i front_indexes =
       _mm512_setr_epi32(16, 17, 18, 19, 0, 3, 20, 21, 22, 23, 0, 7, 24, 25, 26, 27);

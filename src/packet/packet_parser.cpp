@@ -69,13 +69,13 @@ std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView f
 template <typename Address>
 TransportSegment get_segment(const IpHeader<Address>& header, PacketView packet) {
   return {packet.get_suffix(header.header_length), header.protocol,
-          sizeof(Address) == sizeof(Ipv6Address), header.has_more_fragments};
+          kIsIpv6<Address>, header.has_more_fragments};
 }
 
 template <typename Address>
 FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
   // IPv6's length field omits the fixed header, and reassembly removes the fragment header.
-  constexpr std::size_t kOmittedLength = sizeof(Address) == sizeof(Ipv6Address) ? 48 : 0;
+  constexpr std::size_t kOmittedLength = kIsIpv6<Address> ? 48 : 0;
   const std::size_t length =
       header.total_length - std::min(header.fragment_data_offset, header.total_length);
   return {header.fragment_id,
@@ -112,7 +112,7 @@ template <typename Address>
       header.total_length > packet.get_length()) {
     return kMalformedVerdict;
   }
-  if (std::is_same_v<Address, Ipv4Address> && frame.checksum_mode != ChecksumMode::kIgnore &&
+  if (!kIsIpv6<Address> && frame.checksum_mode != ChecksumMode::kIgnore &&
       has_bad_ipv4_checksum(packet.get_prefix(header.header_length), frame.checksum_mode)) {
     return kMalformedVerdict;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "packet/checksum.h"
+#include "packet/flow_id.h"
 #include "packet/ip_header.h"
 #include "packet/tcp_udp_header.h"
 
@@ -29,7 +30,6 @@ template <typename Address>
 [[gnu::always_inline]] inline bool parse_plain_packet(PacketView packet, std::uint16_t zone,
                                                       ChecksumMode checksum_mode,
                                                       Descriptor<Address>& descriptor) {
-  constexpr bool kIsIpv6 = std::is_same_v<Address, Ipv6Address>;
   constexpr std::size_t kIpLength = IpHeader<Address>::kFixedLength;
   constexpr std::size_t kUdpLength = 8;
   constexpr std::size_t kTcpLength = 20;
@@ -37,21 +37,21 @@ template <typename Address>
   if (packet.get_captured_length() < kIpLength + kUdpLength) [[unlikely]] {
     return false;
   }
-  const std::uint8_t protocol = packet.read_uint8(kIsIpv6 ? 6 : 9);
-  if ((kIsIpv6 ? packet.read_uint8(0) >> 4U != 6 : packet.read_uint8(0) != 0x45) ||
+  const std::uint8_t protocol = packet.read_uint8(kIsIpv6<Address> ? 6 : 9);
+  if ((kIsIpv6<Address> ? packet.read_uint8(0) >> 4U != 6 : packet.read_uint8(0) != 0x45) ||
       (protocol != ip_protocol::kTcp && protocol != ip_protocol::kUdp)) [[unlikely]] {
     return false;
   }
   auto header = read_ip_header<Address>(packet);
   if (header.total_length < kIpLength + kUdpLength || header.total_length > packet.get_length() ||
       header.fragment_offset != 0 || header.has_more_fragments || header.hop_limit <= 1 ||
-      (!kIsIpv6 && checksum_mode != ChecksumMode::kIgnore &&
+      (!kIsIpv6<Address> && checksum_mode != ChecksumMode::kIgnore &&
        sum_words(packet.get_prefix(kIpLength)) % kChecksumModulus != 0)) [[unlikely]] {
     return false;
   }
 
   packet = packet.get_prefix(header.total_length);
-  TransportSegment segment = {packet.get_suffix(kIpLength), protocol, kIsIpv6};
+  TransportSegment segment = {packet.get_suffix(kIpLength), protocol, kIsIpv6<Address>};
   const bool is_tcp = protocol == ip_protocol::kTcp;
   if (segment.bytes.get_captured_length() < (is_tcp ? kTcpLength : kUdpLength)) [[unlikely]] {
     return false;

@@ -9,13 +9,10 @@ namespace {
 
 template <typename Address>
 void restore_descriptor(const FlowHasher& hasher, const std::byte* source, std::byte* target) {
-  const auto& request = *reinterpret_cast<const StoredRequest<Address>*>(source);
-  const KeyRemainder* remainder = nullptr;
-  if constexpr (kIsIpv6<Address>) {
-    remainder = &request.remainder;
-  }
-  FlowKey<Address> key = hasher.restore_key<Address>(request.id, remainder);
-  if ((request.flags & FlowKey<Address>::kReversedFlag) != 0) {
+  const Request<Address> request =
+      hasher.restore_request(*reinterpret_cast<const StoredRequest<Address>*>(source));
+  FlowKey<Address> key = request.key;
+  if (request.is_reversed()) {
     std::swap(key.low_address, key.high_address);
     std::swap(key.low_port, key.high_port);
   }

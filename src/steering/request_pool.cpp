@@ -44,8 +44,7 @@ std::uint64_t RequestPool::find_counted_packets(PendingPacket packet,
   std::uint64_t counted_mask = 0;
   for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
     const std::uint32_t offset = std::countr_zero(packet_mask);
-    const auto kind = static_cast<PacketKind>(get_flags(first_packet.select_packet(offset, 0)) &
-                                              FlowKey<Ipv4Address>::kKindMask);
+    const PacketKind kind = get_request(first_packet.select_packet(offset, 0)).get_kind();
     counted_mask |= static_cast<std::uint64_t>(is_counted_packet(kind)) << offset;
   }
   return counted_mask;

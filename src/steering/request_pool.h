@@ -93,14 +93,12 @@ class RequestPool {
   }
   void sort_by_arrival_time(std::span<PendingPacket> packets) const;
 
-  bool is_resent(PendingPacket packet) const { return (get_flags(packet) & kResentFlag) != 0; }
-  void mark_resent(PendingPacket packet) { get_flags(packet) |= kResentFlag; }
+  bool is_resent(PendingPacket packet) const { return get_request(packet).is_resent(); }
+  void mark_resent(PendingPacket packet) {
+    get_request(packet).flags |= FlowKey<Ipv4Address>::kResentFlag;
+  }
 
  private:
-  static constexpr std::uint8_t kResentFlag = FlowKey<Ipv4Address>::kResentFlag;
-
-  std::uint8_t& get_flags(PendingPacket packet) const { return get_request(packet).flags; }
-
   std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask) const;
   /// These act on the batch of `packet`.
   void flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict);

@@ -16,8 +16,8 @@ class VerdictSink {
                             std::uint64_t counted_mask) = 0;
 
   /// Returns whether a session with pending packets was closed since the previous call.
-  virtual bool consume_abandonment() { return false; }
-  virtual bool is_closed(std::uint32_t /*session_index*/) const { return false; }
+  virtual bool consume_abandonment() = 0;
+  virtual bool is_closed(std::uint32_t session_index) const = 0;
 };
 
 }  // namespace flowring

@@ -50,9 +50,9 @@ struct PartitionCopy {
 
   /// Calls `visit(const RecordTable&, Slot&)` for each record and tombstone. See RecordTable.
   template <typename Visitor>
-  void visit_entries(Visitor&& visit, bool reads_keys = false) const {
+  void visit_entries(Visitor&& visit) const {
     for (const RecordTable& table : tables) {
-      table.visit_entries([&](Slot& slot) { visit(table, slot); }, reads_keys);
+      table.visit_entries([&](Slot& slot) { visit(table, slot); });
     }
   }
 

@@ -26,7 +26,7 @@ bool LeaseFences::remove_ended_fences(TimePoint now) {
     }
     for (const PartitionRange range : fence.ranges) {
       add_fence_count(range, -1);
-      restart_idle_timers(range, now);
+      repeat_promotion(range, now);
     }
     return true;
   };
@@ -47,7 +47,7 @@ bool LeaseFences::has_ended(const Fence& fence, TimePoint now) const {
 }
 
 /// Rule 9: the old owner may have accepted packets until now.
-void LeaseFences::restart_idle_timers(PartitionRange range, TimePoint now) {
+void LeaseFences::repeat_promotion(PartitionRange range, TimePoint now) {
   for (PartitionId id = range.begin; id < range.end; ++id) {
     Partition* partition = store_.find_partition(id);
     // A transfer brings idle ages from an owner whose own fence has ended.

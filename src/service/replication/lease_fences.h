@@ -30,7 +30,7 @@ class LeaseFences {
   };
 
   bool has_ended(const Fence& fence, TimePoint now) const;
-  void restart_idle_timers(PartitionRange range, TimePoint now);
+  void repeat_promotion(PartitionRange range, TimePoint now);
   void add_fence_count(PartitionRange range, int count);
 
   const ClusterState& state_;
