@@ -54,5 +54,9 @@ A picked-up record in `ESTABLISHED` would let an ACK flood bypass the unconfirme
 two hours. It therefore has the state of an unreplied flow until the other side answers, and is only listed
 as `ESTABLISHED`.
 
+The bridge does not verify the checksum of TCP data, so a corrupt ACK created a record. Verifying it always
+would read every payload, and deleting the record after its verdict would let packets find it meanwhile. The
+clients' view of the cluster now says whether pickup is on, and only then do they verify data.
+
 Picking up from the server's side, if the policy admits the reverse direction, would also revive a download
 whose receiver is silent. It would let any outside host reach any subscriber with an ACK, so it was not built.

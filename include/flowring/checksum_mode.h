@@ -12,6 +12,8 @@ enum class ChecksumMode : std::uint8_t {
   /// For captures. Also accepts the value that a sender stores before its device computes the
   /// checksum: 0, or the sum of the pseudo-header.
   kVerifyUnlessOffloaded,
+  /// As kVerify, and also the data packets of TCP and SCTP, which means reading every payload.
+  kVerifyAll,
 };
 
 }  // namespace flowring

@@ -111,6 +111,9 @@ class Client {
   /// Applies to each RawFrame that is submitted from now on. The default is kIgnore. The call is
   /// one store, so it can precede every frame.
   void set_checksum_mode(ChecksumMode mode);
+  /// Returns the mode in effect as of the last poll. During mid-stream pickup a TCP data segment
+  /// can create a record, so kVerify becomes kVerifyAll.
+  ChecksumMode get_checksum_mode() const;
 
   /// Transmits the submitted packets. poll() and wait() also do.
   void flush();

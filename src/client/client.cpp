@@ -100,6 +100,12 @@ class Client::Implementation {
     wait_until(compute_deadline(timeout), [&] { return core.get_result_count() != 0; });
   }
 
+  ChecksumMode get_checksum_mode() const {
+    return core.is_pickup_enabled() && checksum_mode == ChecksumMode::kVerify
+               ? ChecksumMode::kVerifyAll
+               : checksum_mode;
+  }
+
   std::chrono::milliseconds connect_timeout;
   Transport transport;
   ClientCore core;
@@ -194,7 +200,7 @@ bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint6
                               .original_length = frame.original_length,
                               .zone = frame.zone,
                               .is_routed = frame.is_routed,
-                              .checksum_mode = implementation_->checksum_mode}),
+                              .checksum_mode = implementation_->get_checksum_mode()}),
                 packet_id);
 }
 
@@ -204,6 +210,8 @@ bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
 }
 
 void Client::set_checksum_mode(ChecksumMode mode) { implementation_->checksum_mode = mode; }
+
+ChecksumMode Client::get_checksum_mode() const { return implementation_->get_checksum_mode(); }
 
 void Client::flush() { implementation_->run_duty_cycle(); }
 

@@ -45,6 +45,7 @@ class ClientCore final : public StateMachine,
   /// Returns whether every available interface card has answered.
   bool is_fully_connected() const { return !directory_.has_missing_card(); }
   bool is_steering() const { return is_steering_; }
+  bool is_pickup_enabled() const { return directory_.get_view().is_pickup_enabled; }
   std::size_t get_ingress_count() const { return directory_.get_ingress_count(); }
   std::size_t get_pending_count() const { return pending_count_; }
   std::size_t get_result_count() const { return result_count_; }

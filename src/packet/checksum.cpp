@@ -27,14 +27,14 @@ bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
     crc = _mm_crc32_u8(crc, packet.read_uint8(offset));
   }
   const auto checksum = packet.read_raw<std::uint32_t>(kChecksumOffset);
-  return checksum != ~crc && (mode == ChecksumMode::kVerify || checksum != 0);
+  return checksum != ~crc && (mode != ChecksumMode::kVerifyUnlessOffloaded || checksum != 0);
 }
 
 }  // namespace
 
 bool has_bad_ipv4_checksum(PacketView header, ChecksumMode mode) {
   return !is_cut_short(header) && fold_words(header) != 0 &&
-         (mode == ChecksumMode::kVerify || header.read_uint16(10) != 0);
+         (mode != ChecksumMode::kVerifyUnlessOffloaded || header.read_uint16(10) != 0);
 }
 
 bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addresses,
@@ -55,7 +55,7 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
       checksum = bytes.read_uint16(2);
       break;
     case ip_protocol::kIcmp:
-      return fold_words(bytes) != 0 && (mode == ChecksumMode::kVerify || bytes.read_uint16(2) != 0);
+      return fold_words(bytes) != 0 && (mode != ChecksumMode::kVerifyUnlessOffloaded || bytes.read_uint16(2) != 0);
     case ip_protocol::kSctp:
       return has_bad_sctp_checksum(bytes, mode);
     default:
@@ -68,7 +68,7 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
       (sum_without_length + bytes.get_length()) % kChecksumModulus;
   const bool is_offloaded = checksum == 0 || checksum % kChecksumModulus == pseudo_header_sum ||
                             checksum % kChecksumModulus == sum_without_length;
-  return (mode == ChecksumMode::kVerify || !is_offloaded) &&
+  return (mode != ChecksumMode::kVerifyUnlessOffloaded || !is_offloaded) &&
          (pseudo_header_sum + fold_words(bytes)) % kChecksumModulus != 0;
 }
 

@@ -27,10 +27,11 @@ inline std::uint64_t sum_words(PacketView bytes) {
   return static_cast<std::uint32_t>(sum) + static_cast<std::uint64_t>(sum >> 32U);
 }
 
-/// The data packets of TCP and SCTP neither create nor close a record.
+/// The data packets of TCP and SCTP neither create nor close a record, except during pickup.
 inline bool needs_checksum(ChecksumMode mode, std::uint8_t protocol, PacketKind kind) {
-  return mode != ChecksumMode::kIgnore && kind != PacketKind::kSctpPayload &&
-         (protocol != ip_protocol::kTcp || kind != PacketKind::kData);
+  const bool is_data =
+      kind == (protocol == ip_protocol::kTcp ? PacketKind::kData : PacketKind::kSctpPayload);
+  return is_data ? mode == ChecksumMode::kVerifyAll : mode != ChecksumMode::kIgnore;
 }
 
 /// Returns true for a UDP datagram whose sender computed no checksum.

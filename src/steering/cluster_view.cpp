@@ -27,7 +27,8 @@ ClusterView make_cluster_view(const MemberAgent& agent) {
                    state.get_settings().max_hold,
                    {},
                    state.get_cluster_id(),
-                   agent.get_config().controller_addresses};
+                   agent.get_config().controller_addresses,
+                   state.get_settings().tcp_pickup_duration != Duration::zero()};
   for (const auto& [card_id, member] : members) {
     view.cards.push_back({member->node_id, member->address, get_card_status(*member)});
   }

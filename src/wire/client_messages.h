@@ -140,6 +140,8 @@ struct ClusterView {
   // An embedded interface card joins with these.
   std::uint64_t cluster_id = 0;
   std::vector<NodeAddress> controller_addresses = {};
+  /// Settings::tcp_pickup_duration is not 0.
+  bool is_pickup_enabled = false;
 
   bool operator==(const ClusterView&) const = default;
 };
