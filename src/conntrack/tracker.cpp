@@ -297,11 +297,12 @@ class PacketDecider {
   bool is_steady() const {
     const RecordValue& value = decision_.value;
     // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
-    const bool is_stable = value.state == RecordState::kReplied
-                               ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
-                               : value.state == RecordState::kEstablished &&
-                                     (value.shared_flags &
-                                      (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) == 0;
+    const bool is_stable =
+        value.state == RecordState::kReplied
+            ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
+            : value.state == RecordState::kEstablished &&
+                  (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
+                      0;
     return is_stable && reaches_established_rule(*rules_.policy, key_);
   }
 

@@ -55,7 +55,8 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
       checksum = bytes.read_uint16(2);
       break;
     case ip_protocol::kIcmp:
-      return fold_words(bytes) != 0 && (mode != ChecksumMode::kVerifyUnlessOffloaded || bytes.read_uint16(2) != 0);
+      return fold_words(bytes) != 0 &&
+             (mode != ChecksumMode::kVerifyUnlessOffloaded || bytes.read_uint16(2) != 0);
     case ip_protocol::kSctp:
       return has_bad_sctp_checksum(bytes, mode);
     default:

@@ -68,8 +68,8 @@ std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView f
 
 template <typename Address>
 TransportSegment get_segment(const IpHeader<Address>& header, PacketView packet) {
-  return {packet.get_suffix(header.header_length), header.protocol,
-          kIsIpv6<Address>, header.has_more_fragments};
+  return {packet.get_suffix(header.header_length), header.protocol, kIsIpv6<Address>,
+          header.has_more_fragments};
 }
 
 template <typename Address>

@@ -54,7 +54,8 @@ std::vector<std::byte> encode_cluster_view(const ClusterView& view) {
     text += address.host + address.ip_address;
   }
   const EncodedView header{view.suspicion_timeout, view.max_hold,
- static_cast<std::uint32_t>(cards.size()), view.is_pickup_enabled ? 1U : 0U, view.cluster_id};
+                           static_cast<std::uint32_t>(cards.size()),
+                           view.is_pickup_enabled ? 1U : 0U, view.cluster_id};
   std::vector<std::byte> bytes;
   for (const ByteSpan part :
        {to_bytes(header), std::as_bytes(std::span(cards)), std::as_bytes(std::span(text))}) {

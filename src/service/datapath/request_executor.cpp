@@ -359,15 +359,24 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
     retry_fragments(now);
   }
   if (unkeyed_.get_request_count() != 0) {
-    for (const HeldRequest& late :
-         unkeyed_.take_late_requests(state_.get_settings().max_hold, now)) {
-      if (!late.is_cancelled) {
-        replies_.add_deferred_reply(late.origin.target, kLateReply);
-      }
-    }
+    redirect_late_unkeyed_requests(now);
   }
   return std::min({held_.get_next_step_time(now), fragments_.get_next_step_time(now),
                    unkeyed_.get_next_step_time(now)});
+}
+
+void RequestExecutor::redirect_late_unkeyed_requests(TimePoint now) {
+  const Duration max_hold = state_.get_settings().max_hold;
+  // After a repair, the interface card cancels the attempt and sends no key.
+  const auto is_late = [&](FlowHash hash, const RequestOrigin& origin) {
+    return now - origin.arrival_time >= max_hold ||
+           origin.ring_version < state_.get_assignment(store_.to_partition(hash)).repair_version;
+  };
+  for (const HeldRequest& late : unkeyed_.take_late_requests(max_hold / 32, now, is_late)) {
+    if (!late.is_cancelled) {
+      replies_.add_deferred_reply(late.origin.target, kLateReply);
+    }
+  }
 }
 
 void RequestExecutor::retry_partitions(TimePoint now) {

@@ -50,10 +50,11 @@ class RequestExecutor {
 
   /// Call after any event that may let a held request run.
   void schedule_retry() { held_.schedule_pass(); }
-  /// Call after assignments change, which also affects waiting fragments.
+  /// Call after assignments change, which also affects waiting fragments and unkeyed requests.
   void schedule_full_retry() {
     held_.schedule_pass();
     fragments_.schedule_pass();
+    unkeyed_.schedule_pass();
   }
   /// Call after a merge adds entries to `partition` or completes it.
   void handle_merge(Partition& partition);
@@ -89,6 +90,7 @@ class RequestExecutor {
   std::optional<Verdict> check_admission(const Partition& partition,
                                          const Request<Address>& request, RecordState state,
                                          TimePoint arrival_time, TimePoint now);
+  void redirect_late_unkeyed_requests(TimePoint now);
   void retry_partitions(TimePoint now);
   void retry_fragments(TimePoint now);
   void execute_held_requests(const std::vector<HeldRequest>& requests, TimePoint now);

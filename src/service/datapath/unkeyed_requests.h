@@ -33,13 +33,13 @@ class UnkeyedRequests {
     return requests;
   }
 
-  /// Removes and returns a bounded number of the requests that have waited for `max_hold`, and the
-  /// later ones of the same hash and interface card, which would overtake them.
-  std::vector<HeldRequest> take_late_requests(Duration max_hold, TimePoint now) {
-    const auto is_late = [&](FlowHash /*hash*/, const RequestOrigin& origin) {
-      return now - origin.arrival_time >= max_hold;
-    };
-    std::vector<HeldRequest> requests = requests_.extract_ready_groups(max_hold / 32, now, is_late);
+  /// Removes and returns a bounded number of the requests for which `is_late(hash, origin)` is
+  /// true, and the later ones of the same hash and interface card, which would overtake them.
+  /// A pass starts every `interval`, and after schedule_pass().
+  template <typename Predicate>
+  std::vector<HeldRequest> take_late_requests(Duration interval, TimePoint now,
+                                              const Predicate& is_late) {
+    std::vector<HeldRequest> requests = requests_.extract_ready_groups(interval, now, is_late);
     std::set<std::pair<FlowHash, NodeId>> late_senders;
     put_back_requests(requests, [&](const HeldRequest& held) {
       const std::pair sender(get_id(held).get_hash(), held.origin.target.interface_card);
@@ -50,6 +50,7 @@ class UnkeyedRequests {
     });
     return requests;
   }
+  void schedule_pass() { requests_.schedule_pass(); }
   TimePoint get_next_step_time(TimePoint now) const { return requests_.get_next_step_time(now); }
 
   std::vector<ReplyTarget> cancel_requests(NodeId interface_card) {

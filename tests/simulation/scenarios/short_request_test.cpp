@@ -14,9 +14,9 @@ class ShortRequestTest : public Scenario {
       : Scenario(config, {.type = FlowType::kUdp, .is_ipv6 = true}) {}
 
   /// Submits a first packet, whose interface card does not hear that the owner needs the key.
-  std::uint32_t submit_unkeyed_packet() {
+  std::uint32_t submit_unkeyed_packet(const Process& interface_card) {
     decide_packet(kLookup);  // A link without a reading of the owner's clock delivers nothing.
-    reply_cut_ = cut_data(a_, interface_);
+    reply_cut_ = cut_data(a_, interface_card);
     const std::uint32_t operation = submit_packet(kData);
     EXPECT_EQ(count_held_requests(), 1);
     EXPECT_EQ(count_records(a_), 0);
@@ -41,7 +41,7 @@ TEST_F(ShortRequestTest, only_the_first_packet_needs_its_remainder) {
 }
 
 TEST_F(ShortRequestTest, full_request_does_not_overtake_a_waiting_one) {
-  const std::uint32_t first = submit_unkeyed_packet();
+  const std::uint32_t first = submit_unkeyed_packet(interface_);
   const std::uint32_t deletion = submit_packet(kDelete);
   network_.remove_cut(reply_cut_);
   EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
@@ -50,14 +50,14 @@ TEST_F(ShortRequestTest, full_request_does_not_overtake_a_waiting_one) {
 }
 
 TEST_F(ShortRequestTest, silent_interface_card_delays_only_its_own_packets) {
-  const std::uint32_t first = submit_unkeyed_packet();
+  const std::uint32_t first = submit_unkeyed_packet(interface_);
   EXPECT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
   network_.remove_cut(reply_cut_);
   EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
 }
 
 TEST_F(ShortRequestTest, request_whose_key_never_arrives_ends_without_effect) {
-  submit_unkeyed_packet();
+  submit_unkeyed_packet(interface_);
   simulation_.clients.get_process(0).pause_process();
   environment_.run_for(3 * cluster_.config.settings.max_hold);
   EXPECT_EQ(count_held_requests(), 0);
@@ -65,8 +65,15 @@ TEST_F(ShortRequestTest, request_whose_key_never_arrives_ends_without_effect) {
   simulation_.clients.get_process(0).resume_process();
 }
 
+TEST_F(ShortRequestTest, repair_ends_a_waiting_request_at_once) {
+  const std::uint32_t first = submit_unkeyed_packet(interface_);
+  commit_repair(a_, c_);
+  EXPECT_EQ(count_held_requests(), 0);
+  EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
+}
+
 TEST_F(ShortRequestTest, fence_cancels_a_waiting_request) {
-  const std::uint32_t first = submit_unkeyed_packet();
+  const std::uint32_t first = submit_unkeyed_packet(interface_);
   cut_link(interface_, simulation_.clients.get_process(0));
   cut_link(simulation_.clients.get_process(0), interface_);
   EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
@@ -93,16 +100,11 @@ class PausedShortRequestTest : public ShortRequestTest {
  protected:
   static ClusterConfig make_embedded_config() {
     ClusterConfig config = make_config();
-    config.settings.timeouts.udp_unreplied_ms = config.settings.timeouts.udp_replied_ms = 10'000;
     config.embedded_client_mask = UINT32_MAX;
     return config;
   }
 
-  PausedShortRequestTest() : ShortRequestTest(make_embedded_config()) {
-    // Gives the link a reading of the owner's clock, and starts the owner's periodic check.
-    EXPECT_EQ(decide_packet(kReply), kDropPolicy);
-    reply_cut_ = cut_data(a_, client_);
-  }
+  PausedShortRequestTest() : ShortRequestTest(make_embedded_config()) {}
 
   void pause_client() {
     client_.pause_process();
@@ -114,7 +116,7 @@ class PausedShortRequestTest : public ShortRequestTest {
 };
 
 TEST_F(PausedShortRequestTest, late_request_is_not_overtaken_by_a_waiting_one) {
-  const std::uint32_t first = submit_packet(kData);
+  const std::uint32_t first = submit_unkeyed_packet(client_);
   const std::uint32_t reply = submit_packet(kReply);
   ASSERT_EQ(count_held_requests(), 2);
   pause_client();
@@ -125,7 +127,9 @@ TEST_F(PausedShortRequestTest, late_request_is_not_overtaken_by_a_waiting_one) {
 }
 
 TEST_F(PausedShortRequestTest, pause_beyond_max_hold_causes_no_timeout) {
-  const std::uint32_t first = submit_packet(kData);
+  decide_packet(kData);  // Starts the owner's periodic pass before the next request arrives.
+  decide_packet(kDelete);
+  const std::uint32_t first = submit_unkeyed_packet(client_);
   pause_client();
   environment_.run_for(max_hold_ * 3 / 2);
   client_.resume_process();
