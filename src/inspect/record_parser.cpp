@@ -86,10 +86,19 @@ constexpr NamedValue kCommandNames[] = {{"-A", RecordEvent::kNone},
                                         {"-I", RecordEvent::kNew},
                                         {"--create", RecordEvent::kNew}};
 
-/// Whether each status implies that a reply has been seen.
-constexpr NamedValue kReplyStatusNames[] = {
-    {"SEEN_REPLY", true}, {"ASSURED", true},    {"OFFLOAD", true},   {"HW_OFFLOAD", true},
-    {"UNSET", false},     {"UNREPLIED", false}, {"EXPECTED", false}, {"FIXED_TIMEOUT", false}};
+constexpr std::uint8_t kAssuredStatus = RecordSummary::kReplySeenFlag | RecordSummary::kAssuredFlag;
+
+/// The flags of RecordSummary::status that each name implies.
+constexpr NamedValue kStatusFlags[] = {
+    {"SEEN_REPLY", RecordSummary::kReplySeenFlag},
+    {"ASSURED", kAssuredStatus},
+    {"OFFLOAD", RecordSummary::kReplySeenFlag},
+    {"HW_OFFLOAD", RecordSummary::kReplySeenFlag},
+    {"UNSET", 0},
+    {"UNREPLIED", 0},
+    {"EXPECTED", 0},
+    {"FIXED_TIMEOUT", 0},
+};
 
 Field find_option_field(std::string_view name) {
   static const auto fields = [] {
@@ -133,7 +142,7 @@ class RecordBuilder {
   /// `line` is what follows the protocol's name.
   void add_listing(std::string_view line) {
     is_listing_ = true;
-    is_reply_seen_ = true;
+    listed_status_ = RecordSummary::kReplySeenFlag;
     texts_[kProtocol] = take_word(line);
     for (std::string_view word = take_word(line); !word.empty(); word = take_word(line)) {
       add_listing_word(word);
@@ -152,7 +161,7 @@ class RecordBuilder {
     record.protocol = get_argument(kProtocol).parse_protocol();
     parse_ports(record);
     record.zone = has_field(kZone) ? get_argument(kZone).parse_number(UINT16_MAX) : 0;
-    record.status = parse_reply_status() ? RecordSummary::kReplySeenFlag : 0;
+    record.status = parse_status();
     // Linux lists neither a timeout nor a state for an offloaded flow.
     record.timeout_s = is_listing_ && !has_field(kTimeout)
                            ? UINT32_MAX
@@ -187,7 +196,9 @@ class RecordBuilder {
       }
     }
     if (word == "[UNREPLIED]") {
-      is_reply_seen_ = false;
+      listed_status_ = 0;
+    } else if (word == "[ASSURED]") {
+      listed_status_ = kAssuredStatus;
     } else if (!has_field(kSource)) {
       texts_[word[0] <= '9' ? kTimeout : kState] = word;
     }
@@ -229,14 +240,14 @@ class RecordBuilder {
     }
   }
 
-  bool parse_reply_status() const {
-    bool is_reply_seen = is_reply_seen_;
+  std::uint8_t parse_status() const {
+    std::uint8_t flags = listed_status_;
     if (has_field(kStatus)) {
       for (const Argument& status : get_argument(kStatus).split_text(',')) {
-        is_reply_seen |= status.parse_name(kReplyStatusNames) != 0;
+        flags |= status.parse_name(kStatusFlags);
       }
     }
-    return is_reply_seen;
+    return flags;
   }
 
   /// Earlier releases list SCTP without a state.
@@ -249,7 +260,7 @@ class RecordBuilder {
 
   std::array<std::string_view, kIgnored + 1> texts_;
   bool is_listing_ = false;
-  bool is_reply_seen_ = false;
+  std::uint8_t listed_status_ = 0;
 };
 
 }  // namespace

@@ -43,6 +43,17 @@ TEST(RecordParser, reads_the_lines_of_linux_and_of_each_output_format) {
   }
 }
 
+TEST(RecordParser, status_filter_matches_only_assured_lines) {
+  const RecordFilter filter = parse_filter({{"--status", "ASSURED"}});
+  const auto matches_line = [&](std::string_view line) {
+    return filter.matches_record(parse_record_line(line).value());
+  };
+  EXPECT_TRUE(matches_line(std::string(kTcpLine) + " [ASSURED]"));
+  EXPECT_TRUE(matches_line("-A -t 9 -u SEEN_REPLY,ASSURED -s ::1 -d ::2 -p 50"));
+  EXPECT_FALSE(matches_line(kTcpLine));
+  EXPECT_FALSE(matches_line("-A -t 9 -u SEEN_REPLY -s ::1 -d ::2 -p 50"));
+}
+
 TEST(RecordParser, skips_lines_without_a_record) {
   for (const char* line :
        {"", " \r", "# tcp", "flowring conntrack: 1 flow entries have been shown.",
