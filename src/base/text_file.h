@@ -12,6 +12,11 @@ namespace flowring {
 std::string read_text_file(const std::filesystem::path& path,
                            std::size_t max_bytes = std::size_t{1} << 20U);
 
+constexpr std::string_view skip_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 /// Replaces `path` atomically with a file of mode 0600. A power loss leaves the old or the new
 /// content; sync_directory() excludes the old. Throws std::runtime_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text);

@@ -27,8 +27,6 @@ void add_setting_assignment(const std::string& assignment, SettingValues& values
 }
 
 SettingValues parse_settings_text(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   if (text.find('\0') != std::string_view::npos) {
     throw std::invalid_argument("the file has NUL bytes: save it as UTF-8, not UTF-16");
   }
@@ -56,9 +54,13 @@ SettingValues parse_settings_text(std::string_view text) {
 
 }  // namespace
 
+std::string resolve_input_path(const std::string& path) {
+  return path == "-" ? "/dev/stdin" : path;
+}
+
 PolicyFile read_policy_file(const std::string& path) {
   try {
-    std::string text = read_policy_text(path == "-" ? "/dev/stdin" : path);
+    std::string text = read_policy_text(resolve_input_path(path));
     const std::shared_ptr<const Policy> policy = check_policy(text).policy;
     for (const PolicyMessage& warning : policy->get_warnings()) {
       fmt::print(stderr, "warning: {}\n", warning.format(path));
@@ -76,9 +78,9 @@ SettingValues parse_setting_assignments(const std::vector<std::string>& assignme
 }
 
 SettingValues read_settings_file(const std::string& path) {
-  const std::string text = read_text_file(path == "-" ? "/dev/stdin" : path);
+  const std::string text = read_text_file(resolve_input_path(path));
   try {
-    SettingValues values = parse_settings_text(text);
+    SettingValues values = parse_settings_text(skip_byte_order_mark(text));
     if (values.empty()) throw std::invalid_argument("the file has no setting");
     return values;
   } catch (const std::exception& error) {

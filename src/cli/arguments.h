@@ -10,6 +10,9 @@
 
 namespace flowring {
 
+/// Returns `path`, or the path of standard input for "-".
+std::string resolve_input_path(const std::string& path);
+
 struct PolicyFile {
   std::string text;
   std::uint32_t rule_count = 0;

@@ -30,9 +30,9 @@ void register_element_command(CLI::App& policy, const std::string& verb,
   command->callback([arguments, verb, &options] {
     const std::string& path = arguments->path;
     if (path.empty() && arguments->elements.empty()) throw CLI::RequiredError("elements or --file");
-    const std::string text =
-        path.empty() ? fmt::to_string(fmt::join(arguments->elements, "\n"))
-                     : read_text_file(path == "-" ? "/dev/stdin" : path, kMaxPolicyFileBytes);
+    const std::string text = path.empty()
+                                 ? fmt::to_string(fmt::join(arguments->elements, "\n"))
+                                 : read_text_file(resolve_input_path(path), kMaxPolicyFileBytes);
     const nlohmann::json reply =
         ClusterDirectory(options.directory)
             .connect()

@@ -8,6 +8,7 @@
 
 #include <fmt/core.h>
 
+#include "base/text_file.h"
 #include "inspect/record_commands.h"
 #include "inspect/record_parser.h"
 #include "transport/file_descriptor.h"
@@ -45,7 +46,7 @@ class BlockReader {
 
   const std::string& get_name() const { return name_; }
 
-  /// Replaces `block`, which is empty at the end of the file, and `lines`, which point into it.
+  /// Replaces `block` and `lines`, which point into it and are empty at the end of the file.
   /// Returns the number of the first line.
   std::uint64_t read_lines(std::string& block, std::vector<std::string_view>& lines) {
     const std::lock_guard lock(mutex_);
@@ -71,11 +72,10 @@ class BlockReader {
 
  private:
   void split_lines(std::string_view text, std::vector<std::string_view>& lines) {
-    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
     if (text.find('\0') != std::string_view::npos) {
       throw std::runtime_error(name_ + " is not UTF-8 text; it may be compressed or UTF-16");
     }
-    text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+    text = skip_byte_order_mark(text);
     lines.clear();
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;
          text.remove_prefix(end + 1)) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/text_file.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring {
@@ -34,9 +35,7 @@ ClusterKey load_cluster_key(const std::filesystem::path& path) {
         path.string(), status.st_mode & ACCESSPERMS));
   }
 
-  if (text.starts_with("\xEF\xBB\xBF")) {
-    text.erase(0, 3);
-  }
+  text = skip_byte_order_mark(text);
   std::erase_if(text, [](unsigned char character) { return std::isspace(character) != 0; });
   ClusterKey key;
   std::size_t key_size = 0;
