@@ -103,9 +103,8 @@ void print_status(const json& status) {
   if (status.contains("health")) print_health(status.at("health"));
   const int total_count = status.value("rebalance_partition_count", 0);
   fmt::print(
-      "ring version: {}{}\nconnections: {}\npartitions: {} degraded, {} lost, {} moving{}, {} on "
-      "one "
-      "host\n",
+      "ring version: {}{}\nconnections: {}\n"
+      "partitions: {} degraded, {} lost, {} moving{}, {} on one host\n",
       format_field(status, "ring_version"),
       status.value("rebalancing", false) ? " (rebalancing)" : "",
       format_field(status, "connection_count"), format_field(status, "degraded_partition_count"),

@@ -148,8 +148,7 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
   const SettingValues timeouts =
-      choose_timeouts(machine, counts,
-                      RoundTripProbe(key, state.address.ip_address, seed).measure_min_round_trip());
+      choose_timeouts(machine, counts, measure_min_round_trip(key, state.address.ip_address, seed));
   const bool was_started = raise_timeouts(client, timeouts, source.controller, launch);
   launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);

@@ -3,40 +3,49 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
+
+#include "transport/transport.h"
 
 namespace flowring {
+namespace {
 
-RoundTripProbe::RoundTripProbe(const ClusterKey& key, const std::string& ip_address,
-                               NodeAddress peer)
-    : transport_({.node_id = generate_node_id(),
-                  .address = {.host = {}, .ip_address = ip_address},
-                  .cluster_key = key,
-                  .uses_shared_memory = false}),
-      peer_(std::move(peer)) {}
+using namespace std::chrono_literals;
 
-std::optional<Duration> RoundTripProbe::measure_round_trip() {
+constexpr Duration kMeasurementDuration = 250ms;
+/// A query without an answer after this time counts as lost, not as slow.
+constexpr Duration kQueryTimeout = 500ms;
+constexpr Duration kFirstAnswerTimeout = 10s;
+
+std::optional<Duration> measure_round_trip(Transport& transport, const NodeAddress& peer) {
   const TimePoint start_time = Clock::now();
-  transport_.discover_peer(peer_);
+  transport.discover_peer(peer);
   for (TimePoint now = start_time; now < start_time + kQueryTimeout; now = Clock::now()) {
-    if (!transport_.receive_input(now).events.empty()) return Clock::now() - start_time;
-    transport_.transmit_output(now);
-    transport_.wait_until(start_time + kQueryTimeout);
+    if (!transport.receive_input(now).events.empty()) return Clock::now() - start_time;
+    transport.transmit_output(now);
+    transport.wait_until(start_time + kQueryTimeout);
   }
   return std::nullopt;
 }
 
-Duration RoundTripProbe::measure_min_round_trip() {
-  constexpr Duration kMeasurementDuration = std::chrono::milliseconds(250);
+}  // namespace
+
+Duration measure_min_round_trip(const ClusterKey& key, const std::string& ip_address,
+                                const NodeAddress& peer) {
+  Transport transport({.node_id = generate_node_id(),
+                       .address = {.host = {}, .ip_address = ip_address},
+                       .cluster_key = key,
+                       .uses_shared_memory = false});
   std::optional<Duration> minimum;
-  for (TimePoint deadline = Clock::now() + std::chrono::seconds(10); Clock::now() < deadline;) {
-    if (const std::optional<Duration> sample = measure_round_trip()) {
+  for (TimePoint deadline = Clock::now() + kFirstAnswerTimeout; Clock::now() < deadline;) {
+    if (const std::optional<Duration> sample = measure_round_trip(transport, peer)) {
       if (!minimum) deadline = Clock::now() + kMeasurementDuration;
       minimum = std::min(*sample, minimum.value_or(*sample));
     }
   }
   if (!minimum) {
     throw std::runtime_error(fmt::format("{} does not answer on UDP port {}: check the firewall",
-                                         peer_.ip_address, peer_.port));
+                                         peer.ip_address, peer.port));
   }
   return *minimum;
 }

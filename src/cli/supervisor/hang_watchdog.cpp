@@ -31,8 +31,7 @@ NodeAddress load_address(const ClusterDirectory& directory, const std::string& p
     const HostState state = directory.load_host_state();
     return {state.address.host, state.address.ip_address, state.relay_port};
   }
-  return load_daemon_config(directory.get_config_path(process_name), MemberRole::kController)
-      .address;
+  return directory.find_daemon_config(process_name).value().address;
 }
 
 bool probe_for_hang(pid_t pid, const ClusterKey& key, NodeId node_id, HangDetector& detector) {
