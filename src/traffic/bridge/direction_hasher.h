@@ -20,7 +20,7 @@ class DirectionHasher {
   }
 
   template <typename Address>
-  PendingFrames::FlowId compute_flow_id(const Descriptor<Address>& descriptor) const {
+  PendingFrames::DirectionHash compute_hash(const Descriptor<Address>& descriptor) const {
     if (descriptor.kind == PacketKind::kLaterFragment) {
       return PendingFrames::kNoFlow;
     }

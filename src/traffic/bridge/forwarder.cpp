@@ -115,9 +115,9 @@ inline void Forwarder::set_outcome(PendingFrames::FrameId id, Outcome outcome) {
 
 inline PendingFrames::FrameId Forwarder::add_pending_frame(const Frame& frame,
                                                            std::uint32_t queue_index,
-                                                           PendingFrames::FlowId flow_id) {
+                                                           PendingFrames::DirectionHash hash) {
   const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
-  const PendingFrames::FrameId id = pending_frames_.add_frame(pending_frame, flow_id);
+  const PendingFrames::FrameId id = pending_frames_.add_frame(pending_frame, hash);
   if (id == PendingFrames::kNoFrame) [[unlikely]] {
     release_frame(pending_frame, Outcome::kBufferFull);
   }
@@ -142,7 +142,7 @@ bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
                           get_checksum_mode(frame.is_checksum_verified), descriptor)) [[unlikely]] {
     return false;
   }
-  const auto id = add_pending_frame(frame, queue_index, hasher_.compute_flow_id(descriptor));
+  const auto id = add_pending_frame(frame, queue_index, hasher_.compute_hash(descriptor));
   if (id != PendingFrames::kNoFrame) [[likely]] {
     batch.frame_ids[batch.count++] = id;
   }
@@ -170,8 +170,8 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
   const auto id = add_pending_frame(
       frame, queue_index,
       ipv4_steps != nullptr
-          ? hasher_.compute_flow_id(ipv4_steps->get_descriptor())
-          : hasher_.compute_flow_id(std::get<Ipv6PacketSteps>(packet).get_descriptor()));
+          ? hasher_.compute_hash(ipv4_steps->get_descriptor())
+          : hasher_.compute_hash(std::get<Ipv6PacketSteps>(packet).get_descriptor()));
   if (id != PendingFrames::kNoFrame) {
     Client& client = connection_.get_client();
     record_submission(

@@ -54,7 +54,7 @@ class alignas(64) Forwarder {
   void submit_frame(const Frame& frame, std::uint32_t queue_index);
   /// Returns kNoFrame, and discards the frame, if the buffer is full.
   PendingFrames::FrameId add_pending_frame(const Frame& frame, std::uint32_t queue_index,
-                                           PendingFrames::FlowId flow_id);
+                                           PendingFrames::DirectionHash hash);
   /// Discards the frames beyond the `submitted_count` that the client has taken.
   void record_submission(std::span<const PendingFrames::FrameId> frame_ids,
                          std::size_t submitted_count);

@@ -20,7 +20,7 @@ void PendingFrames::rebuild_index() {
   bucket_shift_ = 64 - std::countr_zero(bucket_count);
   for (FrameId id : std::exchange(buckets_, std::vector(bucket_count, kNoFrame))) {
     while (id != kNoFrame) {
-      find_last_frame(nodes_[id].flow_id) = id;
+      find_last_frame(nodes_[id].hash) = id;
       id = std::exchange(nodes_[id].next_id, kNoFrame);
     }
   }

@@ -19,22 +19,22 @@ struct PendingFrame {
 class PendingFrames {
  public:
   using FrameId = std::uint32_t;
-  /// A hash of the flow, whose high bits are uniform.
-  using FlowId = std::uint64_t;
+  /// Of one direction of a connection. Its high bits are uniform.
+  using DirectionHash = std::uint64_t;
 
   static constexpr FrameId kNoFrame = UINT32_MAX;
   /// For a later fragment. It has no ports and can wait long for its first fragment, so it is not
   /// ordered, and such frames may use only a quarter of the buffer.
-  static constexpr FlowId kNoFlow = 0;
+  static constexpr DirectionHash kNoFlow = 0;
 
   explicit PendingFrames(std::size_t buffer_bytes);
 
   std::size_t get_count() const { return count_; }
 
   /// Returns kNoFrame if the buffer has no room.
-  FrameId add_frame(PendingFrame frame, FlowId flow_id) {
+  FrameId add_frame(PendingFrame frame, DirectionHash hash) {
     if (frame.memory_size > free_bytes_ ||
-        (flow_id == kNoFlow && frame.memory_size > free_fragment_bytes_)) [[unlikely]] {
+        (hash == kNoFlow && frame.memory_size > free_fragment_bytes_)) [[unlikely]] {
       return kNoFrame;
     }
     if (first_free_id_ == kNoFrame) [[unlikely]] {
@@ -43,14 +43,14 @@ class PendingFrames {
     const FrameId id = first_free_id_;
     Node& node = nodes_[id];
     first_free_id_ = node.next_id;
-    node = {frame, flow_id};
+    node = {frame, hash};
     ++count_;
     free_bytes_ -= frame.memory_size;
-    if (flow_id == kNoFlow) [[unlikely]] {
+    if (hash == kNoFlow) [[unlikely]] {
       free_fragment_bytes_ -= frame.memory_size;
       return id;
     }
-    FrameId& last_id = find_last_frame(flow_id);
+    FrameId& last_id = find_last_frame(hash);
     if (last_id != kNoFrame) {
       nodes_[last_id].successor_id = id;
       node.next_id = nodes_[last_id].next_id;
@@ -71,10 +71,10 @@ class PendingFrames {
     }
     do {
       const FrameId successor_id = node->successor_id;
-      if (node->flow_id == kNoFlow) [[unlikely]] {
+      if (node->hash == kNoFlow) [[unlikely]] {
         free_fragment_bytes_ += node->frame.memory_size;
       } else if (successor_id == kNoFrame) {
-        find_last_frame(node->flow_id) = node->next_id;
+        find_last_frame(node->hash) = node->next_id;
       }
       node->next_id = first_free_id_;
       first_free_id_ = id;
@@ -103,7 +103,7 @@ class PendingFrames {
 
   struct Node {
     PendingFrame frame;
-    FlowId flow_id;
+    DirectionHash hash;
     /// In its bucket, which lists the last frame of each flow, or in the free list.
     FrameId next_id = kNoFrame;
     /// In its flow.
@@ -114,9 +114,9 @@ class PendingFrames {
   };
 
   /// Returns the link to the last frame of a flow, or else the end of its bucket.
-  FrameId& find_last_frame(FlowId flow_id) {
-    FrameId* link = &buckets_[flow_id >> bucket_shift_];
-    while (*link != kNoFrame && nodes_[*link].flow_id != flow_id) {
+  FrameId& find_last_frame(DirectionHash hash) {
+    FrameId* link = &buckets_[hash >> bucket_shift_];
+    while (*link != kNoFrame && nodes_[*link].hash != hash) {
       link = &nodes_[*link].next_id;
     }
     return *link;

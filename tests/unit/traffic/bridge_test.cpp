@@ -124,8 +124,8 @@ TEST(PendingFrames, order_survives_growing_and_shrinking_the_index) {
 
 TEST(PendingFrames, undecided_flow_and_orphan_fragments_delay_no_other_flow) {
   PendingFrames pending(100'000);
-  const auto has_room = [&](std::uint32_t size, PendingFrames::FlowId flow_id) {
-    return pending.add_frame(make_sized_frame(size), flow_id) != PendingFrames::kNoFrame;
+  const auto has_room = [&](std::uint32_t size, PendingFrames::DirectionHash hash) {
+    return pending.add_frame(make_sized_frame(size), hash) != PendingFrames::kNoFrame;
   };
   EXPECT_TRUE(has_room(20'000, PendingFrames::kNoFlow));
   EXPECT_FALSE(has_room(20'000, PendingFrames::kNoFlow));
