@@ -16,7 +16,7 @@ target_include_directories(
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/flowring)
 install(TARGETS flowring_shared EXPORT flowring-config)
 install(EXPORT flowring-config NAMESPACE flowring:: DESTINATION ${package_directory})
-write_basic_package_version_file(flowring-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(flowring-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flowring-config-version.cmake
         DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/flowring TYPE INCLUDE)

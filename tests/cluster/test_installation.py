@@ -86,7 +86,7 @@ def build_with_cmake(prefix, source_path, output_directory):
     (output_directory / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.25)
         project(example C)
-        find_package(flowring REQUIRED)
+        find_package(flowring 0.1 REQUIRED)  # As a program for the first release does.
         add_executable(decide_packet "{source_path}")
         target_link_libraries(decide_packet flowring::client)
     """)
