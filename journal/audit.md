@@ -2,7 +2,7 @@
 
 ## Fifth audit
 
-The auditor had written none of the code. It reviewed the tests that changed since 1f1bd9e, read the new tracker, parser, client
+The audit was independent of the implementation. It reviewed the tests that changed since 1f1bd9e, read the new tracker, parser, client
 and flow-id code, and sent its own inputs to small clusters with default settings.
 
 ### Defects fixed
@@ -46,7 +46,7 @@ and flow-id code, and sent its own inputs to small clusters with default setting
 
 ## Fourth audit
 
-The auditor had written none of the code. It read the changes since ef72088, and recorded at d6be129.
+The audit was independent of the implementation. It read the changes since ef72088, and recorded at d6be129.
 
 **In 12 recordings with 8.7 G packets, 31 host faults and over 1,800 pauses of interface cards, no saved connection got a wrong
 verdict, no record was lost or duplicated, and no denied connection continued.** Packets timed out only on a host that was paused or
@@ -98,7 +98,7 @@ used 16 vCPUs of one machine, beside other heavy work.
 5. **A load waits while a partition has no reachable complete copy,** unless the leader has seen the previous sweep finish. No partition gets
    the new policy meanwhile. This follows from reading, and `docs/protocol.md` states it.
 
-After those two fixes, their author repeated the three runs on one machine at e65c879, for 35 s each and with new seeds. The only
+After those two fixes, the three runs were repeated on one machine at e65c879, for 35 s each and with new seeds. The only
 findings were five delays over 50 ms during rebalancing, beside other heavy work.
 
 ### Where the audit was wrong
@@ -108,7 +108,7 @@ findings were five delays over 50 ms during rebalancing, beside other heavy work
 
 ## Third audit
 
-The auditor had written none of the code. The defects found by reading are in [code-review.md](code-review.md#third-review).
+The audit was independent of the implementation. The defects found by reading are in [code-review.md](code-review.md#third-review).
 
 **In 12 recordings with 19 G packets, 183 events, 130 policy loads and 24 host faults, no connection was lost, no packet
 timed out, and none was accepted while the policy denied it.** One packet of a connection that had been reset got a wrong verdict. The runs used
@@ -167,7 +167,7 @@ are 4.5 s apart, so any lag over 5.5 s loses connections. The second run's other
 
 ## Second audit
 
-The auditor had written none of the code, and read the changed packet path before running it. The first
+The audit was independent of the implementation, and read the changed packet path before running it. The first
 audit, which wrote the recorder and the checker, is [below](#first-audit).
 
 **In 37 recordings on one machine with 25 G packets and over 330 events, and five runs on five or six machines,
@@ -276,8 +276,8 @@ hosts that never failed. Clients on a host that was cut off got timeouts, and no
 
 ### Problem and method
 
-Every checker so far had an author who knew the implementation. An auditor who had written none of the
-code listed the promises (`docs/guarantees.md`) and wrote `tests/audit/` from them, without reading the
+Every checker so far had been written with knowledge of the implementation. An independent
+audit listed the promises (`docs/guarantees.md`) and wrote `tests/audit/` from them, without reading the
 fault tests' history checker.
 
 The runs used 8-core AMD EPYC virtual machines, of which 7 cores were used. One machine has 4 + 2 cards

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each part had been tested only by its author. A reviewer who wrote none of it read the code for wrong
+Each part had only the tests that were written with it. An independent review read the code for wrong
 assumptions about its libraries and formats, for style, and for fault tests that had been weakened.
 
 Read: the admin server and client, certificates, both stores, link authentication, the relay, the UDP
@@ -11,7 +11,7 @@ capture and packet parsers, the tracker, the service card's request path and the
 Not read: the interface card, the client, the generator, the ring planner, the classifier, the TCP state
 table, the record table, the shared memory queue and the UDP retransmission code.
 
-Library behaviour was judged from the reviewer's knowledge of each interface, not from a new reading of
+Library behaviour was judged from prior knowledge of each interface, not from a new reading of
 its manual. Suspected faults in cpp-httplib were tried on a running controller.
 
 ## Faults fixed
@@ -187,7 +187,7 @@ sessions that Flowring itself starts. 0.1.0 had no `cpu_load_file`, and its dire
 |---|---|
 | `standing_queue_refuses_syn...` became `growing_queue_refuses_syn...` | **No.** Nothing tested a long queue without growth any more, which hid fault 13. Its test restores that |
 | Simulator: padding rules for odd ports | Stricter. Loads now occur with and without a filter |
-| Simulator: a restarted connection stays established in the model | It follows fault 15. The reviewer wrote it, so it has had no second reader |
+| Simulator: a restarted connection stays established in the model | It follows fault 15. It was written during this review, so no other has checked it |
 | `network_copy_pacer_test`; the host isolation tests in their own file | Stricter: tighter bounds, and more cases |
 | `sizing_test`, `backlog_monitor_test`, `admission_control_test`, `failover_test` | Yes. They follow a value or an interface |
 | T1: three workers, and 10 s of warm-up | The same load and checks, on a machine with one core free. Its figure must say so |
