@@ -99,6 +99,19 @@ def test_host_is_supervised_again_after_a_reboot(supervised_cluster):
     assert all(map(is_process_running, supervised_cluster.get_pids().values()))
 
 
+def test_crashed_card_restarts_after_a_forced_removal_is_refused(supervised_cluster):
+    cluster = supervised_cluster
+    card = cluster.get_member(cluster.run_json("card", "add")["id"])
+    supervisor_pid = cluster.get_pids()["supervisor"]
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    os.kill(card["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.get_member(card["id"])["state"] == "dead")
+    error = cluster.run_failing("card", "remove", "--force", "--host", card["host"])
+    assert "still running" in error
+    os.kill(supervisor_pid, signal.SIGCONT)
+    wait_until(lambda: cluster.get_member(card["id"])["state"] == "active")
+
+
 def test_supervisor_undoes_no_command(supervised_cluster):
     cluster = supervised_cluster
     added_ids = cluster.run_json("card", "add", "--count", 2)["ids"]

@@ -46,13 +46,19 @@ std::set<CardId> list_selected_ids(const json& members, const CardSelection& sel
   return ids;
 }
 
-void remove_local_daemons(const ClusterDirectory& directory, const std::set<CardId>& ids) {
-  const FileDescriptor lock = directory.acquire_lock();
+/// The caller holds the lock.
+std::vector<std::string> list_local_names(const ClusterDirectory& directory,
+                                          const std::set<CardId>& ids) {
   std::vector<std::string> names;
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
     if (ids.contains(daemon.id)) names.push_back(get_process_name(daemon));
   }
-  directory.remove_processes(names);
+  return names;
+}
+
+void remove_local_daemons(const ClusterDirectory& directory, const std::set<CardId>& ids) {
+  const FileDescriptor lock = directory.acquire_lock();
+  directory.remove_processes(list_local_names(directory, ids));
 }
 
 json post_card_command(AdminClient& client, const std::string& operation,
@@ -77,6 +83,32 @@ json request_removal(AdminClient& client, const CardSelection& selection,
     if (remaining_ids.empty()) return client.post("/v1/cards/wait", json::object());
     return request_removal(client, {{remaining_ids.begin(), remaining_ids.end()}, {}},
                            remaining_ids, is_forced);
+  }
+}
+
+/// Stops the local daemons of `ids` first. They have no pid files during the request, so the
+/// supervisor restarts them only if it fails.
+json request_forced_removal(const ClusterDirectory& directory, AdminClient& client,
+                            const CardSelection& selection, const std::set<CardId>& ids) {
+  std::map<std::filesystem::path, ProcessHandle> processes;
+  {
+    const FileDescriptor lock = directory.acquire_lock();
+    for (const std::string& name : list_local_names(directory, ids)) {
+      const std::filesystem::path path = directory.get_pid_path(name);
+      processes[path] = read_pid_file(path);
+      stop_processes({processes[path]});
+      std::filesystem::remove(path);
+    }
+  }
+  try {
+    return request_removal(client, selection, ids, true);
+  } catch (const std::exception&) {
+    const FileDescriptor lock = directory.acquire_lock();
+    for (const std::string& name : list_local_names(directory, ids)) {
+      const std::filesystem::path path = directory.get_pid_path(name);
+      if (!std::filesystem::exists(path)) write_pid_file(path, processes[path]);
+    }
+    throw;
   }
 }
 
@@ -193,11 +225,9 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
     }
   }
   const std::set<CardId> ids = list_selected_ids(old_members, selection, is_forced);
-  if (is_forced) {
-    check_forced_removal(old_members, list_running_local_ids(directory, ids));
-    remove_local_daemons(directory, ids);  // The supervisor would restart those that have crashed.
-  }
-  json result = request_removal(client, selection, ids, is_forced);
+  if (is_forced) check_forced_removal(old_members, list_running_local_ids(directory, ids));
+  json result = is_forced ? request_forced_removal(directory, client, selection, ids)
+                          : request_removal(client, selection, ids, false);
   result["ids"] = ids;
   remove_local_daemons(directory, ids);
   if (!directory.has_host_state()) return result;  // The operator maintains client.toml.

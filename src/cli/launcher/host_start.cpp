@@ -118,8 +118,7 @@ std::size_t stop_host(const ClusterDirectory& directory) {
   // On SIGTERM, an etcd leader waits for seconds to hand over to a member that is stopping too.
   // Every commit is already on disk.
   for (const std::string& name : list_names_with_prefix(directory, "etcd")) {
-    const ProcessHandle process = read_pid_file(directory.get_pid_path(name));
-    if (is_running(process)) ::kill(process.pid, SIGKILL);
+    send_signal({read_pid_file(directory.get_pid_path(name))}, SIGKILL);
   }
   directory.remove_processes(directory.list_process_names());
   std::filesystem::remove(directory.get_path() / kClientConfigFileName);

@@ -85,7 +85,8 @@ pid_t spawn_process(const ProcessOptions& options) {
   return pid;
 }
 
-/// Overwrites the file in place and without a sync, so that a restart works on a full or slow disk.
+}  // namespace
+
 void write_pid_file(const std::filesystem::path& path, const ProcessHandle& process) {
   const std::string operation = "cannot write " + path.string();
   const FileDescriptor file(check_system_call(
@@ -94,8 +95,6 @@ void write_pid_file(const std::filesystem::path& path, const ProcessHandle& proc
       ::dprintf(file.get(), "%d\n%s\n", process.pid, process.start_stamp.c_str()), operation);
   check_system_call(::ftruncate(file.get(), size), operation);
 }
-
-}  // namespace
 
 ProcessHandle start_process(const ProcessOptions& options) {
   const pid_t pid = spawn_process(options);

@@ -35,6 +35,9 @@ ProcessHandle start_process(const ProcessOptions& options);
 /// Returns a handle that is not running if the file is missing.
 ProcessHandle read_pid_file(const std::filesystem::path& pid_path);
 
+/// Overwrites the file in place and without a sync, so that a restart works on a full or slow disk.
+void write_pid_file(const std::filesystem::path& path, const ProcessHandle& process);
+
 /// A paused process is running. One that has exited but is not yet reaped is not.
 bool is_running(const ProcessHandle& process);
 
