@@ -6,7 +6,7 @@ import sys
 from bridge_support import *  # noqa: F401,F403
 from bridge_support import build_frame, can_ping, exchange_frames, start_bridge, stop_bridge
 from driver.bridge_topology import SERVER_ADDRESSES
-from synthetic_packets import RST, SYN, Direction, corrupt_packet
+from synthetic_packets import ACK, RST, SYN, Direction, corrupt_packet
 
 POLICY = """
 table inet firewall {
@@ -73,3 +73,13 @@ def test_corrupt_packets_neither_create_nor_close_a_record(topology, cluster):
     assert stop_bridge(bridge)[0]["dropped"] == 6
     assert cluster.run("conntrack", "-L", "-p", "tcp").stdout.count("SYN_SENT") == 2
     assert "sport=1 " not in cluster.run("conntrack", "-L").stdout
+
+
+def test_corrupt_segment_is_not_picked_up(topology, cluster):
+    cluster.run("settings", "set", "tcp_pickup_duration_ms=600000")
+    start_bridge(cluster)
+    flow = Direction("100.64.0.9", "203.0.113.9")
+    packets = corrupt_packet(flow._replace(source_port=1).build_tcp(ACK)), flow.build_tcp(ACK)
+    frames = [build_frame(packet, 0x0800) for packet in packets]
+    assert exchange_frames(topology.subscriber, topology.server, frames, 1) == {frames[1]}
+    assert cluster.run("conntrack", "-L", "-p", "tcp").stdout.count("ESTABLISHED") == 1

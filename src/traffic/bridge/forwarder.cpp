@@ -50,6 +50,7 @@ Forwarder::Forwarder(const BridgeOptions& options, std::array<std::string, 2> de
 }
 
 void Forwarder::configure_client(Client& client) {
+  client.set_checksum_mode(ChecksumMode::kVerify);
   const auto get_device = [&](std::size_t index) {
     // The name of a virtual DPDK device can exceed the kernel's limit.
     return DeviceIdentity{std::string_view(device_names_[index]).substr(0, kMaxDeviceNameLength),
@@ -64,6 +65,7 @@ void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
   Duration busy_time{};
   TimePoint now = Clock::now();
   while (!is_stopped.load(std::memory_order_relaxed)) {
+    checksum_mode_ = connection_.get_client().get_checksum_mode();
     std::size_t frame_count = 0;
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       frame_count += submit_burst(static_cast<std::uint32_t>(index));
@@ -138,8 +140,8 @@ template <typename Address>
 bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
                              std::uint32_t queue_index, DescriptorBatch<Address>& batch) {
   Descriptor<Address>& descriptor = batch.descriptors[batch.count];
-  if (!parse_plain_packet(payload.bytes, payload.zone,
-                          get_checksum_mode(frame.is_checksum_verified), descriptor)) [[unlikely]] {
+  if (!parse_plain_packet(payload.bytes, payload.zone, get_checksum_mode(frame), descriptor))
+      [[unlikely]] {
     return false;
   }
   const auto id = add_pending_frame(frame, queue_index, hasher_.compute_hash(descriptor));
@@ -161,7 +163,7 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
 
 [[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
   const ParsedPacket packet =
-      classify_frame(frame.bytes, frame.is_checksum_verified, options_.classifier);
+      classify_frame(frame.bytes, get_checksum_mode(frame), options_.classifier);
   if (const auto* verdict = std::get_if<Verdict>(&packet)) {
     release_frame({frame.buffer, frame.memory_size, queue_index}, get_outcome(*verdict));
     return;

@@ -43,6 +43,9 @@ class alignas(64) Forwarder {
 
   /// Prepares a new Client.
   void configure_client(Client& client);
+  ChecksumMode get_checksum_mode(const Frame& frame) const {
+    return frame.is_checksum_verified ? ChecksumMode::kIgnore : checksum_mode_;
+  }
   /// Returns the number of frames received.
   std::size_t submit_burst(std::uint32_t queue_index);
   /// Returns false if the frame needs submit_frame().
@@ -70,6 +73,8 @@ class alignas(64) Forwarder {
   std::vector<QueueState> queues_;
   /// By receiving device. See Client::select_device_path().
   std::array<std::size_t, 2> path_indexes_{};
+  /// Client::get_checksum_mode() at the start of this duty cycle.
+  ChecksumMode checksum_mode_ = ChecksumMode::kVerify;
   ClusterConnection connection_;
   PendingFrames pending_frames_;
   PacketIdTable packet_ids_;

@@ -50,7 +50,7 @@ void check_classifier_options(const ClassifierOptions& options) {
   }
 }
 
-ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
+ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
                             const ClassifierOptions& options) {
   const FramePayload payload = find_payload(frame, options);
   if (payload.ether_type == kArpEtherType ||
@@ -59,9 +59,8 @@ ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
     return kBypassVerdict;
   }
 
-  ParsedPacket packet = parse_packet({.bytes = frame,
-                                      .zone = payload.zone,
-                                      .checksum_mode = get_checksum_mode(is_checksum_verified)});
+  ParsedPacket packet =
+      parse_packet({.bytes = frame, .zone = payload.zone, .checksum_mode = checksum_mode});
   const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
   if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kUntracked &&
       !options.filters_neighbor_discovery && is_discovery_message(payload.bytes)) {

@@ -44,12 +44,8 @@ inline FramePayload find_payload(ByteSpan frame, const ClassifierOptions& option
           options.uses_vlan_zones ? vlan_id : options.zone};
 }
 
-constexpr ChecksumMode get_checksum_mode(bool is_checksum_verified) {
-  return is_checksum_verified ? ChecksumMode::kIgnore : ChecksumMode::kVerify;
-}
-
 /// As parse_packet(), but returns kBypassVerdict for address resolution and the passed EtherTypes.
-ParsedPacket classify_frame(ByteSpan frame, bool is_checksum_verified,
+ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
                             const ClassifierOptions& options);
 
 }  // namespace flowring::bridge

@@ -29,7 +29,7 @@ std::vector<std::byte> make_icmpv6_frame(std::uint8_t type, IpFields fields,
 }
 
 bool bypasses_policy(ByteSpan frame, const ClassifierOptions& options = {}) {
-  const ParsedPacket packet = classify_frame(frame, true, options);
+  const ParsedPacket packet = classify_frame(frame, ChecksumMode::kIgnore, options);
   const auto* verdict = std::get_if<Verdict>(&packet);
   return verdict != nullptr && get_action(*verdict) == Action::kAccept;
 }
