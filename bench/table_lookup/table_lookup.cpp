@@ -59,14 +59,13 @@ class FlowringTable {
     std::byte* end = messages_.data();
     for (; !trace.empty(); trace = trace.subspan(kMessageRequestCount)) {
       std::array<StoredRequest<Address>, kMessageRequestCount> requests;
+      std::array<const ShortRequest*, kMessageRequestCount> pointers{};
       for (std::size_t index = 0; index < requests.size(); ++index) {
         requests[index] = make_stored_request(trace[index]);
-        requests[index].needs_remainder = 0;  // Keeps the next message aligned.
+        requests[index].format &= ~request_format::kFull;  // Keeps the next message aligned.
+        pointers[index] = &requests[index];
       }
-      const auto get_request = [&](std::size_t index) {
-        return std::pair<const ShortRequest*, bool>(&requests[index], kIsIpv6<Address>);
-      };
-      end = write_request_columns(requests.size(), get_request, false, end);
+      end = write_request_columns(pointers, false, end);
     }
   }
   double get_bytes_per_record() const {

@@ -75,11 +75,12 @@ std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_inde
   return 1;
 }
 
-void EmbeddedCard::add_verdicts(std::uint32_t /*session_index*/, VerdictGroup group,
+void EmbeddedCard::add_verdicts(std::uint32_t /*session_index*/, std::uint32_t batch_id,
+                                std::uint64_t packet_mask, Verdict verdict,
                                 std::uint64_t counted_mask) {
   if (!is_withdrawing_) [[likely]] {
-    verdicts_.push_back(group);
-    verdict_counts_.count_packets(group.verdict, counted_mask);
+    verdicts_.emplace_back().assign_fields(packet_mask, batch_id, verdict);
+    verdict_counts_.count_packets(verdict, counted_mask);
   }
 }
 

@@ -94,8 +94,8 @@ class EmbeddedCard final : public IngressSession,
   void handle_link_reset(NodeId peer) override { router_.reset_link(peer); }
   void fill_statistics(CardStatistics& statistics) override;
 
-  void add_verdicts(std::uint32_t session_index, VerdictGroup group,
-                    std::uint64_t counted_mask) override;
+  void add_verdicts(std::uint32_t session_index, std::uint32_t batch_id, std::uint64_t packet_mask,
+                    Verdict verdict, std::uint64_t counted_mask) override;
   bool consume_abandonment() override { return is_withdrawing_; }
   bool is_closed(std::uint32_t /*session_index*/) const override { return is_withdrawing_; }
 

@@ -41,12 +41,12 @@ class ClientSessions final : public VerdictSink {
   std::optional<std::uint32_t> admit_batch(NodeId client, const ClientHeader& header,
                                            TimePoint now);
 
-  void add_verdicts(std::uint32_t session_index, VerdictGroup group,
-                    std::uint64_t counted_mask) override {
+  void add_verdicts(std::uint32_t session_index, std::uint32_t batch_id, std::uint64_t packet_mask,
+                    Verdict verdict, std::uint64_t counted_mask) override {
     Session& session = sessions_[session_index];
-    session.verdicts.push_back(group);
-    session.pending_count -= std::popcount(group.packet_mask);
-    verdict_counts_.count_packets(group.verdict, counted_mask);
+    session.verdicts.extend_back(1)->assign_fields(packet_mask, batch_id, verdict);
+    session.pending_count -= std::popcount(packet_mask);
+    verdict_counts_.count_packets(verdict, counted_mask);
   }
 
   /// Returns whether a session has pending packets or unsent output.

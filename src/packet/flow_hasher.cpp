@@ -28,6 +28,17 @@ struct KeyBlocks {
   __m128i third;
 };
 
+void set_fields(ShortRequest& request, std::uint32_t sequence, std::uint8_t flags,
+                std::uint8_t format) {
+  using namespace request_format;
+  request.sequence = sequence;
+  request.flags = flags;
+  request.format = format | (flags & kReversed) |
+                   static_cast<int>((flags & ~kReversed) != 0) * kFull |
+                   static_cast<int>(sequence != 0) * kHasSequence;
+  request.reserved = 0;
+}
+
 /// Fills all of `request` but its id.
 KeyBlocks order_endpoints(const Ipv4Descriptor& descriptor, StoredRequest<Ipv4Address>& request) {
   const __m128i reversed_bit = make_block(0, kTailReversedBit);
@@ -36,9 +47,7 @@ KeyBlocks order_endpoints(const Ipv4Descriptor& descriptor, StoredRequest<Ipv4Ad
                                               _mm_shuffle_epi8(tuple, get_destination_shuffle()));
   const __m128i swapped = _mm_shuffle_epi8(tuple, get_swap_shuffle()) | reversed_bit;
   const __m128i ordered = _mm_blendv_epi8(tuple, swapped, is_reversed);
-  request.sequence = descriptor.sequence;
-  request.flags = _mm_extract_epi8(ordered, 15);
-  request.reserved = request.needs_remainder = 0;
+  set_fields(request, descriptor.sequence, _mm_extract_epi8(ordered, 15), 0);
   return {ordered & make_block(UINT64_MAX, kTailKeyMask), __m128i{}, __m128i{}};
 }
 
@@ -62,11 +71,9 @@ KeyBlocks order_endpoints(const Ipv6Descriptor& descriptor, StoredRequest<Ipv6Ad
   const std::uint32_t ports =
       std::rotl(static_cast<std::uint32_t>(tail), static_cast<int>(16 * is_reversed));
   tail = (tail & ~(kTailReversedBit | UINT32_MAX)) | is_reversed * kTailReversedBit | ports;
-  request.sequence = descriptor.sequence;
-  request.flags = tail >> 56U;
-  request.reserved = 0;
-  request.needs_remainder = static_cast<std::uint16_t>(descriptor.source_port == kDnsPort ||
-                                                       descriptor.destination_port == kDnsPort);
+  const bool is_dns = descriptor.source_port == kDnsPort || descriptor.destination_port == kDnsPort;
+  set_fields(request, descriptor.sequence, tail >> 56U,
+             request_format::kIpv6 | (is_dns ? request_format::kFull : 0));
   _mm_storeu_si64(&request.remainder.high_address_prefix, high_address);
   std::memcpy(&request.remainder.low_address, &low_address, sizeof low_address);
   return {low_address, _mm_move_epi64(high_address),

@@ -73,6 +73,20 @@ class WideAes128 {
   __m512i round_keys_[Aes128::kRoundCount + 1];
 };
 
+/// The 32-bit words of a lane are a request's sequence, and its flags twice. Replaces the second
+/// copy with its format. `full_mask` has the second bit of each lane that needs a full request.
+FLOWRING_AVX512_AES inline __m512i set_formats(__m512i fields, std::uint64_t family_format,
+                                               __mmask16 full_mask) {
+  using namespace request_format;
+  const __mmask16 is_set = _mm512_test_epi32_mask(fields, broadcast_words(0x7F'FFFFFFFF, 0));
+  fields = (fields & broadcast_words(0xFF'FFFFFFFF | std::uint64_t{kReversed} << 40U, 0)) |
+           broadcast_words(family_format << 40U, 0);
+  fields = _mm512_mask_or_epi32(fields, is_set | full_mask, fields,
+                                broadcast_words(std::uint64_t{kFull} << 40U, 0));
+  return _mm512_mask_or_epi32(fields, is_set << 1U, fields,
+                              broadcast_words(std::uint64_t{kHasSequence} << 40U, 0));
+}
+
 FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
                                                    const Ipv4Descriptor* input,
                                                    StoredRequest<Ipv4Address>* output) {
@@ -93,18 +107,18 @@ FLOWRING_AVX512_AES inline void make_four_requests(const WideAes128& cipher,
   __m512i ids = keys & broadcast_words(UINT64_MAX, kTailKeyMask);
   cipher.encrypt_blocks(ids);
 
-  // Indexes from 16 select the ids, and the blends keep each descriptor's `sequence`.
-  const __m512i flags = _mm512_srli_epi32(keys, 24);
-  const __m512i front_indexes =
-      _mm512_setr_epi32(16, 17, 18, 19, 0, 3, 20, 21, 22, 23, 0, 7, 24, 25, 26, 27);
-  const __m512i back_indexes =
-      _mm512_setr_epi32(0, 11, 28, 29, 30, 31, 0, 15, 0, 0, 0, 0, 0, 0, 0, 0);
+  // Each lane gets a descriptor's `sequence` and the last word of its key.
+  const __m512i words = _mm512_mask_blend_epi32(
+      0x8888, _mm512_permutex2var_epi64(front, _mm512_setr_epi64(2, 2, 5, 5, 8, 8, 11, 11), back),
+      keys);
+  const __m512i fields =
+      set_formats(_mm512_shuffle_epi8(words, broadcast_words(0x0F0F'03020100, 0)), 0, 0);
+  // Indexes from 8 select the fields.
   _mm512_storeu_si512(
-      output,
-      _mm512_mask_blend_epi32(0x0410, _mm512_permutex2var_epi32(flags, front_indexes, ids), front));
+      output, _mm512_permutex2var_epi64(ids, _mm512_setr_epi64(0, 1, 8, 2, 3, 10, 4, 5), fields));
   _mm256_storeu_si256(reinterpret_cast<__m256i*>(output) + 2,
-                      _mm512_castsi512_si256(_mm512_mask_blend_epi32(
-                          0x0041, _mm512_permutex2var_epi32(flags, back_indexes, ids), back)));
+                      _mm512_castsi512_si256(_mm512_permutex2var_epi64(
+                          ids, _mm512_setr_epi64(12, 6, 7, 14, 0, 0, 0, 0), fields)));
 }
 
 /// Returns four of the 12 blocks of three vectors.
@@ -160,10 +174,11 @@ FLOWRING_AVX512_AES inline Ipv6Group load_group(const Ipv6Descriptor* input) {
 
 FLOWRING_AVX512_AES inline void store_requests(const Ipv6Group& group,
                                                StoredRequest<Ipv6Address>* output) {
-  const unsigned dns_ports =
-      _mm512_mask_cmpeq_epi16_mask(0x03030303, group.tails, _mm512_set1_epi16(kDnsPort));
-  __m512i fields = _mm512_shuffle_epi8(group.tails, broadcast_words(0xFFFFFF07'0B0A0908, 0));
-  fields = _mm512_mask_set1_epi16(fields, (dns_ports << 3U | dns_ports << 2U) & 0x08080808U, 1);
+  const __m512i dns_ports =
+      _mm512_movm_epi16(_mm512_cmpeq_epi16_mask(group.tails, _mm512_set1_epi16(kDnsPort)));
+  __m512i fields =
+      set_formats(_mm512_shuffle_epi8(group.tails, broadcast_words(0x0707'0B0A0908, 0)),
+                  request_format::kIpv6, _mm512_test_epi32_mask(dns_ports, dns_ports) << 1U);
   fields = _mm512_unpacklo_epi64(fields, group.highs);
   auto* vectors = reinterpret_cast<__m512i*>(output);
   _mm512_storeu_si512(vectors, select_blocks<0, 4, 8, 1>(group.ids, fields, group.lows));

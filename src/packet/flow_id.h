@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <type_traits>
 
@@ -30,14 +29,6 @@ struct FlowId {
 struct KeyRemainder {
   std::array<std::uint8_t, 8> high_address_prefix;
   Ipv6Address low_address;
-
-  /// The default operator would call memcmp().
-  bool operator==(const KeyRemainder& other) const {
-    using Words = std::array<std::uint64_t, 3>;
-    const auto left = std::bit_cast<Words>(*this);
-    const auto right = std::bit_cast<Words>(other);
-    return ((left[0] ^ right[0]) | (left[1] ^ right[1]) | (left[2] ^ right[2])) == 0;
-  }
 };
 
 /// The whole key of an IPv6 flow.

@@ -61,6 +61,12 @@ inline KeyRemainder get_remainder(const FlowKey<Ipv6Address>& key) {
   return remainder;
 }
 
+inline bool has_remainder(const FlowKey<Ipv6Address>& key, const KeyRemainder& remainder) {
+  return std::memcmp(&key.low_address, &remainder.low_address, sizeof key.low_address) == 0 &&
+         std::memcmp(&key.high_address, &remainder.high_address_prefix,
+                     sizeof remainder.high_address_prefix) == 0;
+}
+
 /// A packet with its whole key, as the tracker decides it.
 template <typename Address>
 struct Request {

@@ -1,12 +1,62 @@
 #include "packet/request_columns.h"
 
 #include <bit>
+#include <cstring>
 
 namespace flowring {
+namespace {
+
+using namespace request_format;
+
+constexpr std::uint64_t kEachByte = 0x0101010101010101;
+
+std::byte* write_details(const ShortRequest& request, std::byte* output) {
+  *output++ = std::byte{request.flags};
+  if ((request.format & kIpv6) == 0) {
+    return output;
+  }
+  std::memcpy(output, &static_cast<const StoredRequest<Ipv6Address>&>(request).remainder,
+              sizeof(KeyRemainder));
+  return output + sizeof(KeyRemainder);
+}
+
+}  // namespace
+
+std::byte* write_request_columns(std::span<const ShortRequest* const> requests,
+                                 bool sends_all_remainders, std::byte* output) {
+  const std::size_t count = requests.size();
+  std::byte* const formats = output + count * sizeof(FlowId);
+  std::byte* end = formats + (count + 7) / 8 * 8;
+  const std::uint64_t forced_bits = sends_all_remainders ? kIpv6 * kEachByte : 0;
+  for (std::size_t first_index = 0; first_index < count; first_index += 8) {
+    const std::span group =
+        requests.subspan(first_index, std::min<std::size_t>(8, count - first_index));
+    std::uint64_t word = 0;
+    for (const ShortRequest* request : group) {  // Branch-free: formats are unpredictable.
+      const std::uint64_t format = request->format;
+      std::memcpy(output, &request->id, sizeof(FlowId));
+      std::memcpy(end, &request->sequence, sizeof request->sequence);
+      static_assert(kHasSequence == sizeof request->sequence);
+      output += sizeof(FlowId);
+      end += format & kHasSequence;
+      word = std::rotr(word | format, 8);
+    }
+    word = std::rotl(word, static_cast<int>(8 * group.size()));
+    word |= (word & forced_bits) / kIpv6 * kFull;
+    std::memcpy(formats + first_index, &word, sizeof word);
+  }
+  for (std::size_t first_index = 0; first_index < count; first_index += 8) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, formats + first_index, sizeof word);
+    for (word &= kFull * kEachByte; word != 0; word &= word - 1) {
+      end = write_details(*requests[first_index + std::countr_zero(word) / 8], end);
+    }
+  }
+  *end = {};
+  return end + (end - formats) % 2;
+}
 
 std::optional<RequestColumns> read_request_columns(ByteReader& reader, std::size_t count) {
-  using namespace request_format;
-  constexpr std::uint64_t kEachByte = 0x0101010101010101;
   const auto ids = reader.read_array<FlowId>(count);
   const auto format_words = reader.read_array<std::uint64_t>((count + 7) / 8);
   std::size_t sequence_count = 0;

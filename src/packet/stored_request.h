@@ -6,16 +6,28 @@
 
 namespace flowring {
 
+/// Bits of a request's format.
+namespace request_format {
+inline constexpr std::uint8_t kIpv6 = 1;
+/// The packet is not kData, is re-sent, or is IPv6 DNS, which usually has no record.
+inline constexpr std::uint8_t kFull = 2;
+inline constexpr std::uint8_t kHasSequence = 4;
+inline constexpr std::uint8_t kReversed = FlowKey<Ipv4Address>::kReversedFlag;
+}  // namespace request_format
+
 /// A packet as a router keeps it, without an IPv6 key's remainder.
 struct ShortRequest {
   FlowId id;
   std::uint32_t sequence;
   /// As FlowKey::flags.
   std::uint8_t flags;
-  std::uint8_t reserved;
-  /// 1 for IPv6 to or from the DNS port. Such a packet usually has no record.
-  std::uint16_t needs_remainder;
+  std::uint8_t format;
+  std::uint16_t reserved;
 
+  void mark_resent() {
+    flags |= FlowKey<Ipv4Address>::kResentFlag;
+    format |= request_format::kFull;
+  }
   PacketKind get_kind() const {
     return static_cast<PacketKind>(flags & FlowKey<Ipv4Address>::kKindMask);
   }

@@ -53,7 +53,7 @@ std::uint64_t RequestPool::find_counted_packets(PendingPacket packet,
 void RequestPool::flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict) {
   RequestBatch& batch = get_batch(packet);
   sessions_.add_verdicts(
-      batch.session_index, {packet_mask, batch.batch_id, verdict, {}},
+      batch.session_index, batch.batch_id, packet_mask, verdict,
       batch.may_have_uncounted_packets ? find_counted_packets(packet, packet_mask) : packet_mask);
   batch.pending_mask &= ~packet_mask;
   batch.decided_mask &= ~packet_mask;

@@ -94,9 +94,7 @@ class RequestPool {
   void sort_by_arrival_time(std::span<PendingPacket> packets) const;
 
   bool is_resent(PendingPacket packet) const { return get_request(packet).is_resent(); }
-  void mark_resent(PendingPacket packet) {
-    get_request(packet).flags |= FlowKey<Ipv4Address>::kResentFlag;
-  }
+  void mark_resent(PendingPacket packet) { get_request(packet).mark_resent(); }
 
  private:
   std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask) const;
@@ -154,13 +152,16 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
 
 inline std::byte* RequestPool::write_requests(std::span<const PendingPacket> packets,
                                               bool sends_all_remainders, std::byte* output) {
-  const auto get_request = [batches = batches_.get_batches(), packets](std::size_t index) {
-    const PendingPacket packet = packets[index];
-    return std::pair(reinterpret_cast<const ShortRequest*>(
-                         batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset())),
-                     packet.is_ipv6());
-  };
-  return write_request_columns(packets.size(), get_request, sends_all_remainders, output);
+  const std::span<RequestBatch> batches = batches_.get_batches();
+  // A loop of its own overlaps the cache misses.
+  std::array<const ShortRequest*, kMaxRequestsPerMessage> requests;
+  const ShortRequest** end = requests.data();
+  for (const PendingPacket packet : packets) {
+    *end = reinterpret_cast<const ShortRequest*>(
+        batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()));
+    prefetch_line(&(*end++)->sequence);
+  }
+  return write_request_columns({requests.data(), end}, sends_all_remainders, output);
 }
 
 }  // namespace flowring

@@ -12,7 +12,8 @@ class VerdictSink {
   virtual ~VerdictSink() = default;
 
   /// Must not call the router. The statistics include only the packets in `counted_mask`.
-  virtual void add_verdicts(std::uint32_t session_index, VerdictGroup group,
+  virtual void add_verdicts(std::uint32_t session_index, std::uint32_t batch_id,
+                            std::uint64_t packet_mask, Verdict verdict,
                             std::uint64_t counted_mask) = 0;
 
   /// Returns whether a session with pending packets was closed since the previous call.

@@ -102,6 +102,14 @@ struct VerdictGroup {
   std::uint32_t batch_id;
   Verdict verdict;
   std::array<std::uint8_t, 3> reserved;
+
+  /// A copy of a local group would stall on its narrow stores.
+  void assign_fields(std::uint64_t mask, std::uint32_t id, Verdict common_verdict) {
+    packet_mask = mask;
+    batch_id = id;
+    verdict = common_verdict;
+    reserved = {};
+  }
 };
 
 static_assert(sizeof(VerdictGroup) == 16);

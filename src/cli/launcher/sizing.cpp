@@ -11,7 +11,7 @@
 namespace flowring {
 namespace {
 
-constexpr std::uint64_t kBytesPerRecordCopy = 84;
+constexpr std::uint64_t kBytesPerRecordCopy = 90;
 constexpr double kBytesPerEmptyCard = 16e6;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 

@@ -161,7 +161,7 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   }
   const RecordTable& table = partition->copy.get_table(kIsIpv6<Address>);
   if constexpr (kIsIpv6<Address>) {
-    if (!slot.is_empty() && *table.get_view().get_remainder(slot) != get_remainder(request.key))
+    if (!slot.is_empty() && !has_remainder(request.key, *table.get_view().get_remainder(slot)))
         [[unlikely]] {
       ++collision_count_;
       return make_refusal(request, Reason::kTableFull);

@@ -93,6 +93,9 @@ class Replicator {
 
   /// Returns an upper bound on the number of this card's last write of the key that has `hash`.
   WriteNumber get_last_write_number(const Partition& partition, FlowHash hash) const {
+    if (find_lagging_peer(partition, partition.last_write_number) == kNoPeer) [[likely]] {
+      return partition.last_write_number;  // Saves a cache miss.
+    }
     return std::min(partition.last_write_number,
                     last_write_numbers_[hash % last_write_numbers_.size()]);
   }

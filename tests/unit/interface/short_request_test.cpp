@@ -64,24 +64,24 @@ TEST_F(RouterTest, link_sends_all_remainders_only_while_many_requests_miss) {
 TEST(RequestColumnsTest, short_requests_take_17_or_21_bytes_and_truncation_is_detected) {
   constexpr std::size_t kCount = 64;
   alignas(8) std::array<std::byte, kCount * kMaxRequestSize + 16> bytes{};
-  const auto get_request_size = [&](const StoredRequest<Ipv6Address>& request) {
-    const auto get_request = [&](std::size_t) {
-      return std::pair<const ShortRequest*, bool>(&request, true);
-    };
+  const auto get_request_size = [&](const Ipv6Descriptor& packet) {
+    StoredRequest<Ipv6Address> request;
+    FlowHasher(HashKey{}).make_requests<Ipv6Address>({&packet, 1}, &request);
     const ByteSpan message(bytes.data(),
-                           write_request_columns(kCount, get_request, false, bytes.data()));
+                           write_request_columns(std::vector<const ShortRequest*>(kCount, &request),
+                                                 false, bytes.data()));
     for (std::size_t size = 0; size <= message.size(); ++size) {
       ByteReader reader(message.first(size));
       EXPECT_EQ(read_request_columns(reader, kCount).has_value(), size == message.size());
     }
     return message.size() / kCount;
   };
-  StoredRequest<Ipv6Address> request{};
-  EXPECT_EQ(get_request_size(request), 17);
-  request.sequence = 1;
-  EXPECT_EQ(get_request_size(request), 21);
-  request.needs_remainder = 1;
-  EXPECT_EQ(get_request_size(request), kMaxRequestSize);
+  Ipv6Descriptor packet{};
+  EXPECT_EQ(get_request_size(packet), 17);
+  packet.sequence = 1;
+  EXPECT_EQ(get_request_size(packet), 21);
+  packet.destination_port = 53;
+  EXPECT_EQ(get_request_size(packet), kMaxRequestSize);
 }
 
 }  // namespace
