@@ -11,6 +11,7 @@
 #include "inspect/filter_parser.h"
 #include "inspect/names.h"
 #include "inspect/operations.h"
+#include "packet/ip_header.h"
 #include "packet/transport_header.h"
 
 namespace flowring {
@@ -43,7 +44,12 @@ RecordSummary parse_tuple(FilterArguments arguments) {
     arguments.try_emplace("--icmp-type", protocol == ip_protocol::kIcmp ? "8" : "128");
     arguments.try_emplace("--icmp-id", "0");
   }
-  return parse_tuple_filter(arguments).value;
+  const RecordSummary tuple = parse_tuple_filter(arguments).value;
+  if (tuple.ip_version == 6 && get_extension_length(tuple.protocol, {}) != 0) {
+    throw std::invalid_argument(fmt::format(
+        "--proto {} is an IPv6 extension header: give the protocol after it", tuple.protocol));
+  }
+  return tuple;
 }
 
 bool is_icmp_error(const RecordSummary& tuple) {

@@ -150,3 +150,8 @@ def test_invalid_packet_is_a_usage_error(create_cluster, options, message):
     result = create_cluster().run(
         "trace", "-s", WEB.source, "-d", WEB.destination, *options.split(), check=False)
     assert result.returncode == 2 and message in result.stderr
+
+
+def test_ipv6_extension_header_is_no_protocol(create_cluster):
+    error = create_cluster().run_failing("trace", "-p", 51, "-s", "::1", "-d", "::2")
+    assert "--proto 51 is an IPv6 extension header" in error
