@@ -23,7 +23,8 @@ HostState load_compatible_host_state(const ClusterDirectory& directory) {
   if (state.wire_version != kWireProtocolVersion) {
     throw std::runtime_error(
         fmt::format("the cluster uses wire protocol version {}, but this release uses version {}: "
-                    "run `down` on every host, then `up` and `join`",
+                    "run `down --no-wait` on every host, then `up` and `join`; that ends every "
+                    "connection unless you first list them as in docs/cutover.md",
                     state.wire_version, kWireProtocolVersion));
   }
   return state;
