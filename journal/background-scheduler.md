@@ -63,3 +63,9 @@ With those links and the scaled pacer, a removal did not end within 60 s in any 
 ## Still whole partitions
 
 Resizing one table, erasing a partition's tombstones after a backfill or before a release, and clearing a reused policy generation.
+
+## Refusal thresholds
+
+The delays from which new connections are refused were made constants of 75, 100 and 250 ms, independent of `max_hold_ms`. The fault
+test that caps a host at 2 Mbit/s then had six SYNs refused, although its packets may wait for two minutes. Those refusals exist only
+to keep saved packets from expiring, so they follow `max_hold_ms` again. A setting of their own would need that test to set it too.

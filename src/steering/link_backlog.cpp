@@ -4,30 +4,24 @@
 #include <utility>
 
 namespace flowring {
-namespace {
-
-using namespace std::chrono_literals;
-
-/// The queueing delays from which opening packets are refused.
-constexpr Duration kMaxGrowingQueueDelay = 75ms;
-constexpr Duration kMaxConstantQueueDelay = 250ms;
-/// A stall of either card makes a short queue old, so it counts only as one long tick.
-constexpr Duration kMaxTickDuration = 31ms;
-
-}  // namespace
 
 LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queue,
                                                           Duration max_hold, TimePoint now) {
+  // Opening packets are refused so that no saved packet expires, so these follow `max_hold`.
+  const Duration max_growing_queue_delay = max_hold * 3 / 40;
+  const Duration max_constant_queue_delay = max_hold / 4;
+  // A stall of either card makes a short queue old, so it counts only as one long tick.
+  const Duration max_tick_duration = max_hold / 32;
   if (start_time_ == TimePoint::max()) {
     start_time_ = tick_time_ = now;
     start_batch_id_ = queue.next_batch_id;
     draining_duration_ = {};
   }
-  draining_duration_ += std::min(now - std::exchange(tick_time_, now), kMaxTickDuration);
-  if (draining_duration_ <= kMaxGrowingQueueDelay / 2) {
+  draining_duration_ += std::min(now - std::exchange(tick_time_, now), max_tick_duration);
+  if (draining_duration_ <= max_growing_queue_delay / 2) {
     early_pending_count_ = queue.pending_count;
   }
-  if (draining_duration_ <= kMaxGrowingQueueDelay) {
+  if (draining_duration_ <= max_growing_queue_delay) {
     return Congestion::kNone;
   }
   // Packets that came from a failed card are old, but have not waited for this one.
@@ -43,7 +37,7 @@ LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queu
   // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
   // reaches kRefuseAll before it has grown.
   const bool has_grown = 2 * queue.pending_count > 3 * early_pending_count_;
-  return queueing_delay > (has_grown ? kMaxGrowingQueueDelay : kMaxConstantQueueDelay)
+  return queueing_delay > (has_grown ? max_growing_queue_delay : max_constant_queue_delay)
              ? Congestion::kRefuseOpening
              : Congestion::kNone;
 }
