@@ -107,6 +107,10 @@ class RuleExpander {
         add_dependency(match.source, condition.fields[kProtocol],
                        {selector->protocol, selector->protocol});
       }
+      // A negated concatenation does not restrict the field, but needs the header too.
+      if (selector->field == kSourcePort || selector->field == kDestinationPort) {
+        condition.fields[selector->field].intersect_with({0, kAbsentPort - 1});
+      }
       has_protocol_context_ = has_protocol_context_ || sets_protocol_context(*selector, match);
       if (selector->header == "th" && raw_port_match_ == nullptr) {
         raw_port_match_ = &match;

@@ -91,7 +91,8 @@ TEST(SemanticsTest, negation_keeps_implicit_dependencies) {
   expect_matches(kIpv6Packet, false,
                  {"ip saddr != 10.0.0.9", "ip protocol tcp", "ip protocol != udp"});
   expect_matches({.has_transport_header = false}, false,
-                 {"tcp dport 443", "tcp dport != 80", "th sport 0-65535"});
+                 {"tcp dport 443", "tcp dport != 80", "th sport 0-65535",
+                  "ip daddr . tcp dport != { 192.0.2.1 . 80 }"});
   expect_matches({.has_transport_header = false}, true, {"meta l4proto tcp"});
 }
 
