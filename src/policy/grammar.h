@@ -284,14 +284,20 @@ struct CounterStatement : plus<CounterValue> {
 };
 struct CounterObject : seq<Require<Name<&Builder::declare_counter>>,
                            sor<Block<CounterStatement>, star<CounterValue>>> {};
+struct IgnoredObjectType
+    : sor<seq<Keyword<"ct">, sor<Keyword<"helper">, Keyword<"timeout">, Keyword<"expectation">>>,
+          Keyword<"flowtable">, Keyword<"limit">, Keyword<"quota">, Keyword<"synproxy">,
+          Keyword<"secmark">> {};
+/// Follows such a type in a rule, which is an error outside a chain.
+struct StatementKeyword : sor<Keyword<"set">, Keyword<"name">, Keyword<"rate">, Keyword<"over">,
+                              Keyword<"until">, Keyword<"mss">> {};
 /// Has an effect only through a rule, which then gets its own error or warning.
-struct IgnoredObject : seq<sor<Keyword<"flowtable">, Keyword<"ct">, Keyword<"limit">,
-                               Keyword<"quota">, Keyword<"synproxy">, Keyword<"secmark">>,
-                           StatementRemainder> {};
+struct IgnoredObject
+    : seq<IgnoredObjectType, not_at<StatementKeyword>, Skip, Word, StatementRemainder> {};
 /// `Parent` names the table in a command.
 template <typename Parent>
 struct TableObject : sor<seq<Keyword<"chain">, Parent, Chain>, seq<SetKeyword, Parent, NamedSet>,
-                         seq<Keyword<"counter">, Parent, CounterObject>, IgnoredObject> {
+                         seq<Keyword<"counter">, not_at<sor<SimpleVerdict, Keyword<"reject">>>, Parent, CounterObject>, IgnoredObject> {
   static constexpr auto kError = "unsupported in a table: expected chain, set, map, counter or '}'";
 };
 struct Family : sor<Keyword<"inet">, Keyword<"ip">, Keyword<"ip6">, Keyword<"arp">,

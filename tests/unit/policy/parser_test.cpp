@@ -125,6 +125,10 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"table bridge b {}", "bridge"},
       {"table u { flags dormant; }", "flags"},
       {"table u { map m {}; }", "m"},
+      {"table u { ct state invalid drop; }", "ct"},
+      {"table u { counter drop; }", "counter"},
+      {"table u { quota 1 mbytes drop; }", "quota"},
+      {"limit rate over 1/second drop", "limit"},
       {"set inet t s { type mark; }; rule inet t c ct zone @s", "mark"},
       {"set inet t s { type ipv4_addr; flags timeout; }; rule inet t c ip saddr @s", "timeout"},
       {"table inet t { set s { type ipv4_addr; }; chain c { ip saddr @s drop; }; "
@@ -167,7 +171,7 @@ TEST(ParserTest, reports_every_error_in_line_order) {
 
 TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
   const auto policy = compile_policy(R"(table inet t {
-    counter total { packets 1 bytes 2 }
+    counter total { packets 1 bytes 2 }; ct helper f { type "ftp" protocol tcp; }; quota q { 1 mbytes }
     flowtable fast { hook ingress priority 0; devices = { eth0 }; }
     set recent { type ether_addr; flags dynamic; }
     chain input { type filter hook input priority 0; policy drop; tcp flags & (syn | ack) == syn jump local; }
