@@ -57,8 +57,12 @@ struct StatementRemainder : success {
   }
 };
 
-/// Finds the sets that an unsupported statement changes.
-struct SetUpdates : star<sor<seq<sor<ExactText<"add">, ExactText<"update">, ExactText<"delete">>,
+/// Finds the sets that an unsupported statement changes: `add @S { KEY }` or `set add KEY @S`.
+struct SetOperation : sor<ExactText<"add">, ExactText<"update">, ExactText<"delete">> {};
+struct SetUpdateStart
+    : sor<SetOperation,
+          seq<ExactText<"set">, Skip, SetOperation, rep_max<3 * kMaxNestingDepth, Skip, plus<WordCharacter>>>> {};
+struct SetUpdates : star<sor<seq<SetUpdateStart,
                                  Punctuation<'@'>, Capture<&Builder::mark_dynamic_set, Word>>,
                              OpaqueText>> {};
 

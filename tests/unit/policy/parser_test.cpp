@@ -134,6 +134,9 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"table inet t { set s { type ipv4_addr; }; chain c { ip saddr @s drop; }; "
        "chain i { type filter hook input priority 0; add @s { ip saddr }; }; }",
        "s"},
+      {"table inet t { set s { type ipv4_addr; }; chain c { ip saddr @s drop; }; "
+       "chain i { type filter hook input priority 0; set update ip saddr @s; }; }",
+       "s"},
       {"table u { set s { type ipv4_addr; elements = { 1 }; }; }", "1"},
       {"table u { set s {}; }", "s"},
       {"table inet t { chain a { jump a; }; chain c { jump a; }; }", "jump a"},
