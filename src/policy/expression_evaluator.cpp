@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "policy/set_index.h"
 
 namespace flowring::policy {
@@ -46,11 +48,26 @@ bool have_common_element(const ElementGroup& left, const ElementGroup& right) {
                     });
 }
 
-void check_verdict_conflicts(std::vector<ElementGroup>& groups) {
-  const auto get_range = [](const ElementGroup& group) {
-    const Intervals& intervals = group.keys.back().get_intervals();
-    return Interval{intervals.front().first, intervals.back().last};
-  };
+Interval get_key_range(std::size_t field, const ElementGroup& group) {
+  const Intervals& intervals = group.keys[field].get_intervals();
+  return {intervals.front().first, intervals.back().last};
+}
+
+/// Returns the field that separates the most groups. The first one has many values in each.
+std::size_t select_sweep_field(const std::vector<ElementGroup>& groups, std::size_t field_count) {
+  std::pair<std::size_t, std::size_t> best_choice{};
+  for (std::size_t field = 1; field < field_count; ++field) {
+    std::set<Interval> ranges;
+    for (const ElementGroup& group : groups) {
+      ranges.insert(get_key_range(field, group));
+    }
+    best_choice = std::max(best_choice, {ranges.size(), field});
+  }
+  return best_choice.second;
+}
+
+void check_verdict_conflicts(std::vector<ElementGroup>& groups, std::size_t field_count) {
+  const auto get_range = std::bind_front(get_key_range, select_sweep_field(groups, field_count));
   std::ranges::stable_sort(groups, {}, get_range);
   for (auto group = groups.begin(); group != groups.end(); ++group) {
     for (auto other = group + 1;
@@ -209,7 +226,7 @@ std::vector<ElementGroup> ExpressionEvaluator::group_elements(
     }
   }
   if (is_map) {
-    check_verdict_conflicts(groups);
+    check_verdict_conflicts(groups, types.size());
   }
   return groups;
 }

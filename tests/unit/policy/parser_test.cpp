@@ -86,6 +86,9 @@ TEST(ParserTest, invalid_rule_names_its_line_and_construct) {
       {"ct state vmap { new }", "new"},
       {"ct state vmap { new : accept } drop", "drop"},
       {"tcp dport vmap { 1-5 : accept, 5 : drop }", "drop"},
+      {"ct zone . tcp sport . tcp dport vmap "
+       "{ 1 . 1-9 . 2 : accept, 2 . 3 . 2 : return, 1 . 9 . 2 : drop }",
+       "drop"},
       {"ct zone set 1", "set"},
       {"ip saddr . tcp dport { 1.1.1.1 } accept", "1.1.1.1"},
       {"ip saddr & 0.0.0.1 == 0.0.0.1 accept", "&"},
