@@ -161,8 +161,7 @@ void check_occupancy(const ClusterStatus& status, double (*get_percent)(const Me
 }
 
 void check_members(const ClusterStatus& status, Problems& problems) {
-  if (status.ring_version != 0 && !status.interface_cards.empty() &&
-      count_serving_cards(status.interface_cards) == 0) {
+  if (status.ring_version != 0 && count_serving_cards(status.interface_cards) == 0) {
     problems.push_back({kCritical, "no_interface_card",
                         "no interface card is reachable, so their clients get no verdicts"});
   }

@@ -53,6 +53,8 @@ TEST_F(HealthTest, refusals_and_timeouts_are_critical_but_drops_are_not) {
   EXPECT_THAT(describe_health(), StartsWith("warning [card_down]"));
   status_.interface_cards[0].member.is_suspected = true;
   EXPECT_THAT(describe_health(), StartsWith("critical [no_interface_card]"));
+  status_.interface_cards.clear();  // As after dead_member_retention_ms.
+  EXPECT_THAT(describe_health(), StartsWith("critical [no_interface_card]"));
 }
 
 TEST_F(HealthTest, nearly_full_resources_and_slow_cards_are_warnings) {
