@@ -175,7 +175,7 @@ class HttpServer::Implementation {
       HttpRequest request = convert_header(parser.get());
       if (config_.is_trusted(request)) {
         untrusted.reset();
-        co_await read_body(stream, buffer, parser);
+        if (parser.get().method() == http::verb::post) co_await read_body(stream, buffer, parser);
         request.body = std::move(parser.get().body());
         const bool accepts_gzip =
             http::ext_list(parser.get()[http::field::accept_encoding]).exists("gzip");

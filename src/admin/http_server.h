@@ -16,7 +16,7 @@ struct HttpServerConfig {
   std::size_t max_body_bytes = 0;
   /// Gets the request before its body is read. It must not block or throw.
   std::function<bool(const HttpRequest&)> is_trusted;
-  /// Must not throw. It may block for a trusted request. Any other request has no body.
+  /// Must not throw. It may block for a trusted request. Only a trusted POST has a body.
   std::function<HttpResponse(const HttpRequest&)> handle_request;
 };
 

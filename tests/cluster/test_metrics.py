@@ -1,5 +1,6 @@
 """The Prometheus metrics, read by a parser, by promtool and by a real Prometheus."""
 
+import http.client
 import json
 import os
 import re
@@ -117,6 +118,14 @@ def test_monitoring_token_reads_only_metrics_and_dashboard(cluster):
     ]:
         with pytest.raises(urllib.error.HTTPError, match="401"):
             fetch_text(*arguments)
+
+
+def test_body_of_a_monitoring_request_is_not_read(cluster):
+    connection = http.client.HTTPConnection(cluster.get_controller_endpoint(), timeout=60)
+    headers = {"Authorization": f"Bearer {get_monitoring_token(cluster)}", "Content-Length": 10**8}
+    connection.request("GET", "/metrics", headers=headers)
+    with connection.getresponse() as response:
+        assert response.status == 200
 
 
 def test_only_the_leader_exports_the_cluster(start_cluster):
