@@ -46,6 +46,10 @@ A restarted controller replays the entries anyway. The events before the last sn
 store's copy of it as a Protocol Buffers field that cards never get. Routine events have their own limit, or a
 rolling restart of 100 cards would evict the failure that prompted it.
 
+A starting controller used to ask to join while it read the store. If the leader admitted it first, it fetched a
+snapshot from a member, skipped the stored entries, and had no earlier events when it later led. It now sends its
+first heartbeat after that read. If the read fails, it still joins, without those events.
+
 The page used to take a rebalance's total from the highest remainder that it had seen. The log now has the
 moved count and the total, so the page, `status` and a new leader agree.
 

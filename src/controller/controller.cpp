@@ -134,7 +134,7 @@ class Controller::Implementation {
     }
     // The channel is last, because the others may queue output.
     wake_time_ = std::max(
-        now, std::min({decision_time_, store_.process_timeouts(now), session_.process_timeouts(now),
+        now, std::min({decision_time_, store_.process_timeouts(now), process_session_timeouts(now),
                        replicator_.process_timeouts(now), status_poller_.process_timeouts(now),
                        chunk_keeper_.process_timeouts(get_chunk_role(), now),
                        chunk_replicator_.process_timeouts(now), channel_.process_timeouts(now)}));
@@ -146,6 +146,11 @@ class Controller::Implementation {
   CardId get_leader_card_id() const { return state_.find_member(state_.get_leader())->card_id; }
   void request_immediate_decision() { decision_time_ = TimePoint::min(); }
   void request_paced_decision() { decision_time_ = std::min(decision_time_, paced_entry_time_); }
+
+  /// A controller that joined before it had read the store would get a snapshot without events.
+  TimePoint process_session_timeouts(TimePoint now) {
+    return store_.is_first_read_pending() ? TimePoint::max() : session_.process_timeouts(now);
+  }
 
   ChunkKeeper::Role get_chunk_role() const {
     if (has_other_leader() || !store_.has_read_store()) {

@@ -28,6 +28,7 @@ class StoreSession {
   /// No read or append is outstanding or needed.
   bool is_ready() const { return !request_version_ && !needs_read_; }
   bool has_read_store() const { return has_read_store_; }
+  bool is_first_read_pending() const { return !has_read_store_ && !error_message_; }
   /// False once requests have failed, or gone unanswered, for several heartbeat intervals.
   bool is_available(TimePoint now) const;
   /// As is_available(), but it allows for a store that is known to be slow, since that one would be

@@ -55,6 +55,21 @@ TEST_F(EventHistoryTest, failure_outlasts_restarts_snapshots_and_routine_events)
   EXPECT_EQ(list_events(Kind::kChange).size(), EventHistory::kMaxEventCount);
 }
 
+TEST_F(EventHistoryTest, new_follower_with_a_slow_store_knows_earlier_failures) {
+  start_cluster(5);
+  get_card(2).crash_process(true);
+  measure_failover({2});
+  wait_until_balanced();
+  const ClusterEvent event = list_events(Kind::kFailure).at(0);
+
+  store_.read_duration = 600ms;
+  const Controller& follower = start_controller(kControllerId + 1).get_controller();
+  network_.run_for(1s);
+  get_controller().crash_process(true);
+  ASSERT_TRUE(network_.run_until([&] { return follower.is_leader(); }, 5s));
+  EXPECT_THAT(list_events(Kind::kFailure), testing::Contains(event));
+}
+
 TEST_F(EventHistoryTest, exit_of_a_drained_card_is_no_failure) {
   start_cluster(5);
   run_command(RemoveCardsCommand{{2}, "", RemoveCardsCommand::Mode::kRestart});

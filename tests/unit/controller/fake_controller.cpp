@@ -73,7 +73,7 @@ void FakeController::start_store_request(StoreRequest request) {
   if (is_store_reachable_) {
     result = store_.execute_request(request);
   }
-  post_action(request.kind == StoreRequest::Kind::kRead ? 2 * FakeNetwork::kLatency
+  post_action(request.kind == StoreRequest::Kind::kRead ? store_.read_duration
                                                         : kCommitDuration + store_.write_delay,
               [this, result] { controller_.handle_store_result(result, network_.get_time()); });
 }

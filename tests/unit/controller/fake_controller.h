@@ -19,6 +19,7 @@ struct FakeStore {
   std::deque<AppendFault> append_faults;
   /// Added to the duration of each write.
   Duration write_delay{};
+  Duration read_duration = 2 * FakeNetwork::kLatency;
 
   RingVersion get_last_version() const { return snapshot_version + entries.size(); }
   StoreResult execute_request(const StoreRequest& request);
