@@ -62,6 +62,12 @@ Each classifier selects one of eight instances of its search, so it pays for nei
 them. A small policy also omits the source port and the zone if no rule tests them, which pays for the default
 policy's device match. These two changes were not measured apart.
 
+## Named counters
+
+nftables counts at the statement, also for a packet that a later rule decides. The classifier finds only the deciding
+rule, and a steady packet runs no classifier, so exact counters would slow both. A named counter is therefore the sum
+of its rules' hits, which the controller already has, and a use that nftables counts differently gets a warning.
+
 ## Times
 
 `bench/policy_lookup`, three alternating runs. Each run draws new rules, which matters most with ten of them.

@@ -74,6 +74,10 @@ class ChainFlattener {
       return;
     }
     for (const RuleDeclaration& declaration : chain.declaration->rules) {
+      for (const Token& name : declaration.counter_names) {
+        ruleset_.counter_uses.push_back({chain.table_name, std::string(name.text),
+                                         static_cast<std::uint32_t>(ruleset_.sources.size())});
+      }
       ruleset_.sources.push_back(declaration.source);
     }
     for (const auto& [name, target] : chain.targets) {

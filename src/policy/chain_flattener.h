@@ -11,6 +11,8 @@ namespace flowring::policy {
 /// A valid chain, from which no sequence of jumps is longer than kMaxNestingDepth.
 struct ResolvedChain {
   const ChainDeclaration* declaration = nullptr;
+  /// CounterUse::table.
+  std::string table_name;
   IntervalSet families;
   /// Parallel to the declaration's.
   std::vector<ExpandedRule> rules;

@@ -84,7 +84,9 @@ struct Policy::Classifiers {
 };
 
 Policy::Policy(const Ruleset& ruleset)
-    : classifiers_(std::make_unique<const Classifiers>(ruleset)), warnings_(ruleset.warnings) {
+    : classifiers_(std::make_unique<const Classifiers>(ruleset)),
+      counter_uses_(ruleset.counter_uses),
+      warnings_(ruleset.warnings) {
   constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
   is_small_ =
       ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes &&

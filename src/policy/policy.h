@@ -43,6 +43,14 @@ struct PolicyMatch {
   bool operator==(const PolicyMatch&) const = default;
 };
 
+/// A `counter name` statement.
+struct CounterUse {
+  /// `FAMILY NAME`
+  std::string table;
+  std::string name;
+  std::uint32_t rule_index;
+};
+
 namespace policy {
 struct Ruleset;
 struct ParsedText;
@@ -64,6 +72,7 @@ class Policy {
   /// The path of an included file, or empty for the main file.
   std::string_view get_rule_file(std::uint32_t rule_index) const;
   std::string_view get_rule_text(std::uint32_t rule_index) const;
+  const std::vector<CounterUse>& get_counter_uses() const { return counter_uses_; }
 
   /// The first rule, or the default, that accepts every established packet that reaches it.
   std::optional<std::uint32_t> get_established_rule_index() const {
@@ -111,6 +120,7 @@ class Policy {
   std::vector<RuleSource> rule_sources_;
   std::string rule_texts_;
   std::vector<std::string> files_;
+  std::vector<CounterUse> counter_uses_;
   std::vector<PolicyMessage> warnings_;
 };
 

@@ -10,6 +10,8 @@ namespace flowring::policy {
 namespace {
 
 constexpr std::size_t kMaxWarningCount = 100;
+/// That of nftables.
+constexpr std::size_t kMaxNameLength = 255;
 constexpr std::array<std::string_view, kAddressFamilies.size()> kFamilyNames{"IPv4", "IPv6"};
 
 IntervalSet get_table_families(std::string_view table_family) {
@@ -32,7 +34,7 @@ class RulesetBuilder {
 
   Ruleset build_ruleset(const Script& script) && {
     for (const auto& [key, table] : script.tables) {
-      add_table(table, get_table_families(key.first));
+      add_table(key, table);
     }
     if (!errors_.is_empty()) {
       return {};
@@ -57,9 +59,9 @@ class RulesetBuilder {
   }
 
  private:
-  void add_table(const TableDeclaration& table, const IntervalSet& families) {
+  void add_table(const Script::TableKey& key, const TableDeclaration& table) {
     table_ = &table;
-    families_ = families;
+    table_key_ = key;
     evaluator_.load_sets(table);
     for (const auto& [name, chain] : table.chains) {
       has_forward_chain_ = has_forward_chain_ || chain.hook.text == "forward";
@@ -87,7 +89,8 @@ class RulesetBuilder {
       return chain;
     }
     chain.declaration = &declaration;
-    chain.families = families_;
+    chain.table_name = fmt::format("{} {:.{}}", table_key_.first, table_key_.second, kMaxNameLength);
+    chain.families = get_table_families(table_key_.first);
     for (const PolicyMessage& error : declaration.rule_errors) {
       errors_.add_error(error);
     }
@@ -108,7 +111,7 @@ class RulesetBuilder {
       }
     }
     const ExpandedRule& rule =
-        chain.rules.emplace_back(expand_rule(declaration, families_, evaluator_, warnings_));
+        chain.rules.emplace_back(expand_rule(declaration, chain.families, evaluator_, warnings_));
     expanded_rule_count_ += rule.exclusions.size() + rule.branches.size();
     check_limit(declaration.source, "expanded_rule_count", expanded_rule_count_, kMaxRuleCount);
     warnings_.insert(warnings_.end(), declaration.warnings.begin(), declaration.warnings.end());
@@ -172,7 +175,7 @@ class RulesetBuilder {
   std::size_t expanded_rule_count_ = 0;
   bool has_forward_chain_ = false;
   const TableDeclaration* table_ = nullptr;
-  IntervalSet families_;
+  Script::TableKey table_key_;
 };
 
 }  // namespace

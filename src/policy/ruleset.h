@@ -26,6 +26,7 @@ struct Ruleset {
   std::array<bool, kAddressFamilies.size()> is_accepted_by_default{true, true};
   /// The written rules that forwarded packets can reach.
   std::vector<Token> sources;
+  std::vector<CounterUse> counter_uses;
   LineMap line_map{""};
   std::vector<PolicyMessage> warnings;
 };

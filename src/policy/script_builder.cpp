@@ -40,6 +40,12 @@ auto* get_declaration(Map& declarations, const typename Map::key_type& key, cons
   return &entry->second;
 }
 
+/// Returns whether `rule` decides every packet that reaches its statement `token`.
+bool decides_all_packets(const RuleDeclaration& rule, const Token& token) {
+  return rule.verdict != nullptr && is_any_of(rule.verdict->source.text, {"accept", "drop"}) &&
+         (rule.matches.empty() || rule.matches.back().source.text.data() < token.text.data());
+}
+
 void clear_rules(ChainDeclaration& chain) {
   chain.rules.clear();
   chain.rule_errors.clear();
@@ -337,6 +343,12 @@ void ScriptBuilder::set_verdict(const Token& token) {
 void ScriptBuilder::add_rule(const Token& /*token*/) {
   if (!rule_.rate_limit.text.empty() && (rule_.verdict != nullptr || has_verdict_map())) {
     throw_error(rule_.rate_limit, "unsupported in a rule with a verdict");
+  }
+  for (const Token& name : rule_.counter_names) {
+    if (!decides_all_packets(rule_, name)) {
+      rule_.warnings.push_back(
+          make_message(name, "counts only the packets that this rule itself accepts or drops"));
+    }
   }
   check_limit(rule_.source, "rule_count", ++rule_count_, kMaxRuleCount);
   auto& rules = chain_->rules;

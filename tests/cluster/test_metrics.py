@@ -81,7 +81,7 @@ def test_metrics_agree_with_status(cluster):
         for name in ("owned_records", "replica_records", "replication_lag_seconds_sum"):
             assert select_values(text, name, card=str(card["id"]))[0] > 0
 
-    check_documented_names(text, r"flowring_(?!bridge_|health_problem\b)\w+")
+    check_documented_names(text, r"flowring_(?!bridge_|health_problem\b|counted_packets_)\w+")
 
 
 def test_rule_hits_outlast_a_card_and_restart_with_a_policy(cluster, tmp_path):
@@ -104,6 +104,24 @@ def test_rule_hits_outlast_a_card_and_restart_with_a_policy(cluster, tmp_path):
     assert select_values(text, "rule_hits_total") == [0] * 10001
     rule_text = 'tcp dport 7 accept comment "é {x}"'
     assert select_values(text, "rule_hits_total", line="8", rule=rule_text) == [0]
+
+
+def test_named_counter_sums_its_rules(cluster, tmp_path):
+    path = tmp_path / "counters.nft"
+    example = (REPOSITORY_DIRECTORY / "examples/mobile_core.nft").read_text()
+    path.write_text(
+        example.replace("counter accept", "counter name accepted accept")
+        + "add counter inet firewall accepted\n"
+    )
+    cluster.run("policy", "load", path)
+    finish_traffic(cluster.start_traffic(1))
+    wait_until(lambda: count_rule_hits(cluster) > 0)
+    text = fetch_metrics(cluster)
+    hit_counts = [float(count) for count in re.findall(r'name accepted accept"} (\S+)', text)]
+    assert sum(hit_counts) > max(hit_counts)
+    totals = select_values(text, "counted_packets_total", table="inet firewall", name="accepted")
+    assert totals == [sum(hit_counts)]
+    check_documented_names(text, r"flowring_counted_packets_\w+")
 
 
 def test_monitoring_token_reads_only_metrics_and_dashboard(cluster):

@@ -35,6 +35,9 @@ std::vector<RuleDescription> describe_rules(const PolicySource& source) {
         {policy->get_rule_line(index), replace_invalid_utf8(text.substr(0, kMaxRuleTextBytes)) +
                                            (text.size() > kMaxRuleTextBytes ? "..." : "")});
   }
+  for (const CounterUse& use : policy->get_counter_uses()) {
+    rules[use.rule_index].counter_uses.push_back(use);
+  }
   rules.push_back({0, "chain default"});
   return rules;
 }

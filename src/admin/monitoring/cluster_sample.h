@@ -15,6 +15,7 @@ namespace flowring {
 struct RuleDescription {
   std::size_t line = 0;  ///< 0 for the chain's default.
   std::string text;      ///< Valid UTF-8, and truncated.
+  std::vector<CounterUse> counter_uses = {};
 };
 
 /// Consecutive partitions, as the dashboard draws them.

@@ -232,6 +232,7 @@ void add_bridge_metrics(const bridge::BridgeReport& report, MetricSet& metrics) 
 }
 
 void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
+  std::map<Labels, std::uint64_t> counter_totals;
   for (std::size_t index = 0; index < sample.rules->size(); ++index) {
     const RuleDescription& rule = (*sample.rules)[index];
     metrics.add_counter("rule_hits_total", "Packets that a rule of the active policy decided.",
@@ -239,6 +240,13 @@ void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
                         {{"index", std::to_string(index)},
                          {"line", std::to_string(rule.line)},
                          {"rule", rule.text}});
+    for (const CounterUse& use : rule.counter_uses) {
+      counter_totals[{{"table", use.table}, {"name", use.name}}] += sample.get_hit_count(index);
+    }
+  }
+  for (const auto& [labels, total] : counter_totals) {
+    metrics.add_counter("counted_packets_total", "Hits of the rules that have a named counter.",
+                        total, labels);
   }
 }
 

@@ -200,6 +200,14 @@ TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
   EXPECT_EQ(policy->evaluate(PolicyQuery<Ipv4Address>{}), (PolicyMatch{false, 2}));
 }
 
+TEST(ParserTest, named_counter_that_misses_packets_gets_a_warning) {
+  for (const char* rule : {"counter name n", "counter name n ct zone 1 drop", "counter name n return"}) {
+    const auto policy = compile_policy(make_policy_text(rule) + "add counter inet t n");
+    EXPECT_THAT(policy->get_warnings(),
+                testing::ElementsAre(testing::FieldsAre("", 2, StartsWith("'n': counts only"))));
+  }
+}
+
 TEST(ParserTest, every_truncation_is_an_error) {
   for (std::size_t length = 0; length < kAnnotatedText.size(); ++length) {
     EXPECT_THAT(get_error_message(kAnnotatedText.substr(0, length)), StartsWith("line ")) << length;
