@@ -55,7 +55,7 @@ json format_most_hit_rules(const ClusterSample& sample) {
   for (const std::size_t index : indexes) {
     const RuleDescription& rule = (*sample.rules)[index];
     rules.push_back(
-        {{"line", rule.line}, {"text", rule.text}, {"hit_count", sample.get_hit_count(index)}});
+        {{"file", rule.file}, {"line", rule.line}, {"text", rule.text}, {"hit_count", sample.get_hit_count(index)}});
   }
   return rules;
 }

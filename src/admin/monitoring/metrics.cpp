@@ -238,7 +238,8 @@ void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
     metrics.add_counter("rule_hits_total", "Packets that a rule of the active policy decided.",
                         sample.get_hit_count(index),
                         {{"index", std::to_string(index)},
-                         {"line", std::to_string(rule.line)},
+                         {"file", rule.file},
+{"line", std::to_string(rule.line)},
                          {"rule", rule.text}});
     for (const CounterUse& use : rule.counter_uses) {
       counter_totals[{{"table", use.table}, {"name", use.name}}] += sample.get_hit_count(index);

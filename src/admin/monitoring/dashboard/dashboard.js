@@ -97,7 +97,8 @@ function showReasonsAndRules() {
     createHtml("tr", {}, createHtml("td", {}, verdict), createHtml("td", { class: "number" }, formatCount(rate)))));
   getElement("rules").replaceChildren(...cluster.rules.map((rule) =>
     createHtml("tr", {},
-      createHtml("td", { class: "number muted" }, rule.line || ""),
+      createHtml("td", { class: "number muted", title: rule.file },
+        rule.file ? `${rule.file.split("/").at(-1)}:${rule.line}` : rule.line || ""),
       createHtml("td", { class: "truncated", title: rule.text }, rule.text),
       createHtml("td", { class: "number" }, formatCount(rule.hit_count)))));
 }
