@@ -45,8 +45,6 @@ class RuleProgram {
     }
   }
 
-  void list_memory(MemoryRanges& ranges) const { append_memory(ranges, steps_); }
-
  private:
   struct Step {
     PolicyMatch match;

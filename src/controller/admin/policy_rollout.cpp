@@ -29,7 +29,7 @@ bool is_version_enforced(RingVersion version, const ControllerContext& context) 
 
 bool OutageTimer::poll_expiry(const ClusterState& state, TimePoint now) {
   if (std::ranges::all_of(state.get_assignments().get_runs(), [&](const AssignmentRun& run) {
-        return run.assignment.owner.is_complete && state.is_reachable(run.assignment.owner.holder);
+        return is_usable_copy(state.get_member_table(), run.assignment.owner);
       })) {
     start_time_.reset();
     return false;

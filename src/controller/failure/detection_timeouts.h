@@ -51,11 +51,8 @@ class DetectionTimeouts {
   /// Call while no partition is degraded. The next failure is then a single one, whose failover
   /// must end before packets time out.
   void limit_backoff(bool is_settled) {
-    backoff_ = std::min(backoff_, is_settled ? Duration{} : get_max_extension());
+    backoff_ = std::min(backoff_, is_settled ? Duration{} : get_settings().max_stall);
   }
-
-  /// The detection of a single failure can take this much longer without a packet timing out.
-  Duration get_max_extension() const { return get_settings().max_stall; }
 
  private:
   const Settings& get_settings() const { return state_.get_settings(); }

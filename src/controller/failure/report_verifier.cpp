@@ -221,7 +221,7 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
       // ones. See journal/embedded-steering.md.
       const Duration timeout =
           timeouts_.get_link_timeout() + (members.find_member(nodes.first)->is_embedded()
-                                              ? timeouts_.get_max_extension()
+                                              ? state_.get_settings().max_stall
                                               : Duration{});
       failed_links.push_back({nodes.first, nodes.second,
                               !is_explained && link.answer_time &&

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "controller/placement/assignment_summary.h"
+
 namespace flowring {
 namespace {
 
@@ -23,8 +25,8 @@ bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards
   return std::ranges::any_of(state.get_assignments().get_runs(), [&](const AssignmentRun& run) {
     const auto has_copy = [&](bool is_in_part) {
       const auto matches = [&](const Copy& copy) {
-        return copy.is_complete && cards.contains(copy.holder) == is_in_part &&
-               state.is_reachable(copy.holder);
+        return is_usable_copy(state.get_member_table(), copy) &&
+               cards.contains(copy.holder) == is_in_part;
       };
       return matches(run.assignment.owner) || std::ranges::any_of(run.assignment.replicas, matches);
     };

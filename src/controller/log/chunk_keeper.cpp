@@ -81,10 +81,7 @@ TimePoint ChunkKeeper::process_timeouts(Role role, TimePoint now) {
     stored_ids_.reset();
     is_request_outdated_ = true;
   }
-  if (is_inactive) {
-    return TimePoint::max();
-  }
-  if (requested_id_) {
+  if (is_inactive || requested_id_) {
     return TimePoint::max();
   }
   if (now < retry_time_) {

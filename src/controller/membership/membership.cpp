@@ -34,12 +34,8 @@ bool Membership::is_awaiting_restart(const MemberTable& members, TimePoint now) 
     return !members.is_reachable(node) && !record.is_seeking_leader &&
            record.last_message_time > now - state_.get_settings().max_hold / 2;
   };
-  const auto can_hold_copy = [](const Member& member) {
-    return member.role == MemberRole::kServiceCard && member.is_reachable();
-  };
   return std::any_of(restarting_cards_.begin(), restarting_cards_.end(), has_just_stopped) &&
-         std::count_if(members.get_members().begin(), members.get_members().end(), can_hold_copy) <
-             2;
+         count_reachable_service_cards(members.get_members()) < 2;
 }
 
 void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {

@@ -4,13 +4,10 @@
 #include <functional>
 
 namespace flowring {
-namespace {
 
 bool is_usable_copy(const MemberTable& members, const Copy& copy) {
   return copy.is_complete && members.is_reachable(copy.holder);
 }
-
-}  // namespace
 
 void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t count) {
   if (assignment.term == 0) {

@@ -35,6 +35,9 @@ struct AssignmentSummary {
   std::uint32_t degraded_partition_count = 0;
 };
 
+/// Returns whether `copy` is complete and on a reachable card.
+bool is_usable_copy(const MemberTable& members, const Copy& copy);
+
 /// Returns true unless two complete copies are on reachable cards.
 bool is_degraded(const Assignment& assignment, const MemberTable& members);
 std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
