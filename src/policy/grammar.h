@@ -60,11 +60,11 @@ struct StatementRemainder : success {
 /// Finds the sets that an unsupported statement changes: `add @S { KEY }` or `set add KEY @S`.
 struct SetOperation : sor<ExactText<"add">, ExactText<"update">, ExactText<"delete">> {};
 struct SetUpdateStart
-    : sor<SetOperation,
-          seq<ExactText<"set">, Skip, SetOperation, rep_max<3 * kMaxNestingDepth, Skip, plus<WordCharacter>>>> {};
-struct SetUpdates : star<sor<seq<SetUpdateStart,
-                                 Punctuation<'@'>, Capture<&Builder::mark_dynamic_set, Word>>,
-                             OpaqueText>> {};
+    : sor<SetOperation, seq<ExactText<"set">, Skip, SetOperation,
+                            rep_max<3 * kMaxNestingDepth, Skip, plus<WordCharacter>>>> {};
+struct SetUpdates
+    : star<sor<seq<SetUpdateStart, Punctuation<'@'>, Capture<&Builder::mark_dynamic_set, Word>>,
+               OpaqueText>> {};
 
 /// Matches `Rules`. If they throw, matches the whole statement instead, and passes the error and
 /// the statement to the ScriptBuilder member function `kHandler`.
@@ -301,7 +301,9 @@ struct IgnoredObject
 /// `Parent` names the table in a command.
 template <typename Parent>
 struct TableObject : sor<seq<Keyword<"chain">, Parent, Chain>, seq<SetKeyword, Parent, NamedSet>,
-                         seq<Keyword<"counter">, not_at<sor<SimpleVerdict, Keyword<"reject">>>, Parent, CounterObject>, IgnoredObject> {
+                         seq<Keyword<"counter">, not_at<sor<SimpleVerdict, Keyword<"reject">>>,
+                             Parent, CounterObject>,
+                         IgnoredObject> {
   static constexpr auto kError = "unsupported in a table: expected chain, set, map, counter or '}'";
 };
 struct Family : sor<Keyword<"inet">, Keyword<"ip">, Keyword<"ip6">, Keyword<"arp">,

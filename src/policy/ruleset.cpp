@@ -89,7 +89,8 @@ class RulesetBuilder {
       return chain;
     }
     chain.declaration = &declaration;
-    chain.table_name = fmt::format("{} {:.{}}", table_key_.first, table_key_.second, kMaxNameLength);
+    chain.table_name =
+        fmt::format("{} {:.{}}", table_key_.first, table_key_.second, kMaxNameLength);
     chain.families = get_table_families(table_key_.first);
     for (const PolicyMessage& error : declaration.rule_errors) {
       errors_.add_error(error);

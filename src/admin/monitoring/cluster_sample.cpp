@@ -31,9 +31,10 @@ std::vector<RuleDescription> describe_rules(const PolicySource& source) {
   std::vector<RuleDescription> rules;
   for (std::uint32_t index = 0; index < policy->get_rule_count(); ++index) {
     const std::string_view text = policy->get_rule_text(index);
-    rules.push_back(
-        {policy->get_rule_line(index), replace_invalid_utf8(text.substr(0, kMaxRuleTextBytes)) +
-                                           (text.size() > kMaxRuleTextBytes ? "..." : ""), std::string(policy->get_rule_file(index))});
+    rules.push_back({policy->get_rule_line(index),
+                     replace_invalid_utf8(text.substr(0, kMaxRuleTextBytes)) +
+                         (text.size() > kMaxRuleTextBytes ? "..." : ""),
+                     std::string(policy->get_rule_file(index))});
   }
   for (const CounterUse& use : policy->get_counter_uses()) {
     rules[use.rule_index].counter_uses.push_back(use);

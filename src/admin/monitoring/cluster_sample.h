@@ -13,8 +13,8 @@
 namespace flowring {
 
 struct RuleDescription {
-  std::size_t line = 0;  ///< 0 for the chain's default.
-  std::string text;      ///< Valid UTF-8, and truncated.
+  std::size_t line = 0;   ///< 0 for the chain's default.
+  std::string text;       ///< Valid UTF-8, and truncated.
   std::string file = {};  ///< Empty unless it is an included one.
   std::vector<CounterUse> counter_uses = {};
 };

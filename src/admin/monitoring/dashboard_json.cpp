@@ -54,8 +54,10 @@ json format_most_hit_rules(const ClusterSample& sample) {
   json rules = json::array();
   for (const std::size_t index : indexes) {
     const RuleDescription& rule = (*sample.rules)[index];
-    rules.push_back(
-        {{"file", rule.file}, {"line", rule.line}, {"text", rule.text}, {"hit_count", sample.get_hit_count(index)}});
+    rules.push_back({{"file", rule.file},
+                     {"line", rule.line},
+                     {"text", rule.text},
+                     {"hit_count", sample.get_hit_count(index)}});
   }
   return rules;
 }

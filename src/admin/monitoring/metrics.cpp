@@ -239,7 +239,7 @@ void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
                         sample.get_hit_count(index),
                         {{"index", std::to_string(index)},
                          {"file", rule.file},
-{"line", std::to_string(rule.line)},
+                         {"line", std::to_string(rule.line)},
                          {"rule", rule.text}});
     for (const CounterUse& use : rule.counter_uses) {
       counter_totals[{{"table", use.table}, {"name", use.name}}] += sample.get_hit_count(index);

@@ -201,7 +201,8 @@ TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
 }
 
 TEST(ParserTest, named_counter_that_misses_packets_gets_a_warning) {
-  for (const char* rule : {"counter name n", "counter name n ct zone 1 drop", "counter name n return"}) {
+  for (const char* rule :
+       {"counter name n", "counter name n ct zone 1 drop", "counter name n return"}) {
     const auto policy = compile_policy(make_policy_text(rule) + "add counter inet t n");
     EXPECT_THAT(policy->get_warnings(),
                 testing::ElementsAre(testing::FieldsAre("", 2, StartsWith("'n': counts only"))));
