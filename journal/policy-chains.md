@@ -68,6 +68,11 @@ nftables counts at the statement, also for a packet that a later rule decides. T
 rule, and a steady packet runs no classifier, so exact counters would slow both. A named counter is therefore the sum
 of its rules' hits, which the controller already has, and a use that nftables counts differently gets a warning.
 
+## Overlapping keys of a verdict map
+
+The check swept along the last field, so it compared all pairs if every key had the same port. `policy check` of 20,000 keys
+of `ip saddr . ip daddr . tcp dport` took 6.8 s of CPU time. Along the field with the most distinct values, it takes 0.2 s.
+
 ## Times
 
 `bench/policy_lookup`, three alternating runs. Each run draws new rules, which matters most with ten of them.
