@@ -119,8 +119,8 @@ def test_named_counter_sums_its_rules(cluster, tmp_path):
     text = fetch_metrics(cluster)
     hit_counts = [float(count) for count in re.findall(r'name accepted accept"} (\S+)', text)]
     assert sum(hit_counts) > max(hit_counts)
-    totals = select_values(text, "counted_packets_total", table="inet firewall", name="accepted")
-    assert totals == [sum(hit_counts)]
+    labels = {"table": "inet firewall", "counter": "accepted"}
+    assert select_values(text, "counted_packets_total", **labels) == [sum(hit_counts)]
     check_documented_names(text, r"flowring_counted_packets_\w+")
 
 

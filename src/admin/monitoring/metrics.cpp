@@ -242,7 +242,7 @@ void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
                          {"line", std::to_string(rule.line)},
                          {"rule", rule.text}});
     for (const CounterUse& use : rule.counter_uses) {
-      counter_totals[{{"table", use.table}, {"name", use.name}}] += sample.get_hit_count(index);
+      counter_totals[{{"table", use.table}, {"counter", use.name}}] += sample.get_hit_count(index);
     }
   }
   for (const auto& [labels, total] : counter_totals) {
