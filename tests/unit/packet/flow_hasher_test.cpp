@@ -117,7 +117,9 @@ TYPED_TEST(FlowHasherTest, batches_of_every_length_equal_single_requests) {
     for (std::size_t index = 0; index < count; ++index) {
       StoredRequest<TypeParam> expected;
       this->hasher_.template make_requests<TypeParam>({&descriptors[index], 1}, &expected);
-      ASSERT_EQ(std::memcmp(&requests[index], &expected, sizeof expected), 0) << "index=" << index;
+      using Bytes = std::array<std::uint8_t, sizeof expected>;
+      ASSERT_EQ(std::bit_cast<Bytes>(requests[index]), std::bit_cast<Bytes>(expected))
+          << "index=" << index;
     }
   }
 }
