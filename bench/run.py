@@ -70,7 +70,8 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--transport", choices=("auto", "udp"), default="auto")
     add_argument("--hosts", dest="host_count", type=int,
                  help="run in this many network namespaces, and add network faults; requires root")
-    add_argument("--only", dest="event_pattern", type=lambda text: re.compile(text), default="", metavar="REGEX",
+    add_argument("--only", dest="event_pattern", type=lambda text: re.compile(text),
+                 default="", metavar="REGEX",
                  help="of single-faults and T13: selects the runs by their printed names")
     add_argument = parser.add_argument_group("T6 and T7").add_argument
     add_argument("--layout", dest="layout_name", choices=LAYOUTS,
