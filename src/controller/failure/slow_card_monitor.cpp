@@ -29,6 +29,24 @@ constexpr Duration kRecurrenceInterval = 1s;
 
 }  // namespace
 
+bool is_below_share(const ClusterState& state, const Member& card) {
+  constexpr double kMinShareFraction = 0.85;
+  if (card.role != MemberRole::kServiceCard) {
+    return false;
+  }
+  double total_weight = 0;
+  for (const Member& member : state.get_members()) {
+    total_weight += member.role == card.role && member.is_reachable() ? member.weight : 0;
+  }
+  std::uint32_t owned_count = 0;
+  for (const AssignmentRun& run : state.get_assignments().get_runs()) {
+    if (run.assignment.owner.holder == card.node_id) {
+      owned_count += run.range.end - run.range.begin;
+    }
+  }
+  return owned_count < kMinShareFraction * state.get_partition_count() * card.weight / total_weight;
+}
+
 SlowCardMonitor::LoadSample SlowCardMonitor::make_sample(const proto::CardStatistics& statistics,
                                                          TimePoint now) {
   return {now, statistics.clock_seconds(), statistics.busy_seconds(),
@@ -262,10 +280,13 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
       find_healthy_median(&CardRecord::busy_rate, card.role, now));
   const Duration slow_delay = state_.get_settings().slow_delay;
   const double min_seconds = to_seconds(kMinLostTimeFactor * slow_delay);
+  const bool is_severe = record.severe_report_time > now - slow_delay;
+  // A card that is filling or draining gets few packets, and its copies can make those wait.
   const bool is_far_behind =
-      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds);
+      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds) &&
+      (is_severe || was_recently_slow(node, now) || !is_below_share(state_, card));
   const bool is_failing =
-      record.severe_report_time > now - slow_delay && seconds >= 2 * min_seconds &&
+      is_severe && seconds >= 2 * min_seconds &&
       rate < kMinSevereRateFraction * find_healthy_median(&CardRecord::rate, card.role, now);
   if (!is_far_behind && !is_failing) {
     return {};

@@ -9,6 +9,9 @@
 
 namespace flowring {
 
+/// Returns whether `card` owns fewer partitions than a balanced ring can give its weight.
+bool is_below_share(const ClusterState& state, const Member& card);
+
 /// Tells a slow card from an overloaded one. Not thread-safe.
 ///
 /// A card is **backlogged** while some card reports that packets wait `slow_delay` for it.

@@ -57,10 +57,12 @@ Suspicions list_part(const ClusterState& state, const Member& slow_card, const s
     return member.address.host == slow_card.address.host;
   };
   const bool is_host = count_majority(state, MemberRole::kServiceCard, shares_host) < 0;
+  // The low rate of a card that is filling or draining says nothing about its host.
+  const bool implicates_host = !is_below_share(state, slow_card);
   Suspicions part{{slow_card.node_id, reason}};
   for (const Member& member : state.get_members()) {
     if (is_host && shares_host(member)) {
-      if (std::ranges::binary_search(backlogged_nodes, member.node_id)) {
+      if (implicates_host && std::ranges::binary_search(backlogged_nodes, member.node_id)) {
         part.emplace(member.node_id,
                      fmt::format("{} on its host is slow", format_member_name(slow_card)));
       }

@@ -15,6 +15,24 @@ class SlowPartTest : public LoadedScenario {
     return loaded_->cluster.get_state().find_card(card_id)->is_suspected;
   }
 
+  using SenderFilter = std::function<bool(const Process&)>;
+
+  static Network::CutId cut_data(Cluster& cluster, const SenderFilter& is_cut) {
+    return cluster.network.add_cut([=](const Process& sender, const Process&, Channel channel) {
+      return is_cut(sender) && channel == Channel::kData;
+    });
+  }
+
+  /// Lets the senders' data pass only after each 120 ms, `round_count` times.
+  void delay_data(Cluster& cluster, int round_count, const SenderFilter& is_delayed) {
+    for (int index = 0; index < round_count; ++index) {
+      const Network::CutId cut_id = cut_data(cluster, is_delayed);
+      environment_.run_for(120ms);
+      cluster.network.remove_cut(cut_id);
+      environment_.run_for(10ms);
+    }
+  }
+
   /// Returns the time until the card's suspicion starts or ends.
   Duration wait_for_suspicion(CardId card_id, bool is_expected = true, Duration timeout = 1s) {
     const TimePoint start_time = environment_.get_time();
@@ -120,14 +138,34 @@ TEST_F(SlowPartTest, slow_card_that_is_only_a_replica_is_failed_over) {
   Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.1);
   const MemberProcess& card = cluster.add_member(MemberRole::kServiceCard);
   // Its acknowledgements queue, while it grants leases and answers probes.
-  cluster.network.add_cut([&](const Process& sender, const Process&, Channel channel) {
-    return &sender == &card && channel == Channel::kData;
-  });
+  cut_data(cluster, [&](const Process& sender) { return &sender == &card; });
   environment_.run_for(100ms);
   wait_for_suspicion(card.get_config().card_id);
   EXPECT_TRUE(is_suspected_for_slowness(*cluster.get_state().find_member(card.node_id)));
   environment_.run_for(300ms);
   check_saved_packets(500ms);
+}
+
+TEST_F(SlowPartTest, new_card_behind_a_short_queue_is_not_slow_for_its_few_packets) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.1);
+  const MemberProcess& card = cluster.add_member(MemberRole::kServiceCard);
+  // As behind its backfills on a busy network. No packet waits long enough for a severe backlog.
+  const Network::CutId cut_id =
+      cut_data(cluster, [&](const Process& sender) { return &sender == &card; });
+  environment_.run_for(300ms);
+  cluster.network.remove_cut(cut_id);
+  environment_.run_for(500ms);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(SlowPartTest, slow_new_card_is_failed_over_without_its_host) {
+  // No card has shown a higher rate, so the host's other cards are backlogged but not slow.
+  loaded_.emplace(environment_, LoadedCluster::make_config(6)).set_packet_rate(100'000);
+  Cluster& cluster = loaded_->cluster;
+  const MemberProcess& card = cluster.add_member(MemberRole::kServiceCard);
+  cut_data(cluster, [&](const Process& sender) { return &sender == &card; });
+  delay_data(cluster, 6, [&](const Process& sender) { return &sender.host == &card.host; });
+  EXPECT_THAT(get_suspected_ids(), ElementsAre(card.get_config().card_id));
 }
 
 TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {
