@@ -1,5 +1,56 @@
 # Independent audit of the promises
 
+## Sixth audit
+
+The audit was independent of the implementation. Six 8-vCPU guests ran 3 + 1 cards each at b3eb6a8, with etcd on three, default settings and MTU 9,000.
+Every host had a recorder with a new seed, at 70% of the hosts' mean peak. The peak was measured once per configuration, without the recorders.
+The default idle timeouts leave only the short ones exercised, and the scripted client is always standalone.
+
+**In five recordings with 14 G packets, no verdict was wrong, no record was lost or duplicated, and no process exited unexpectedly.** The goals for
+availability and delay were missed. A cell has the healthy hosts' worst delay from a packet's due time, and the echo's, in ms.
+
+| Event | Direct links, 4.56 M packets/s per host | Embedded, 3.99 M | Relays, 6.55 M |
+|---|---|---|---|
+| Undisturbed: hosts whose p99 was within twice the echo's | 5 of 6 | 5 of 6 | 3 of 6 |
+| Undisturbed | 249; 152 | 366; 154 | 867; 67 |
+| A card added. The limit is 50 plus twice the echo | 347; 169 | **1,047**; 177 | **3,664**; 215 |
+| That card removed | **2,264**; 157 | **2,726**; 179 | **8,618**; 85 |
+| A service card killed | 1,849; 139 | 2,751; 182 | 14,324; 211 |
+| One paused for 3 s | 338; 132 | 2,187; 166 | 19,164; 154 |
+| The leader killed | 349; 152 | 2,080; 125 | 21,741; 175 |
+| A host delayed by 100 ms for 8 s | 1,046; 178 | 1,181; 147 | 33,957; 182 |
+| A host cut off for 5 s | 404; 143 | 1,455; 158 | 37,512; 225 |
+| A host destroyed, in a separate recording | 501; 141 | 693; 216 | Not run |
+| Healthy hosts: the generator's saved packets refused; timeouts | 0; 0 | 0; 0 | **849,082; 654,266** |
+| Healthy hosts: repeated SYNs of saved connections refused | **56** | **1** | **1,366** |
+| Healthy hosts: the generator's new connections refused | 926 | 767 | 22,245 |
+| The delayed and cut host: saved packets refused; timeouts | 140,232; 294,936 | 21,293; 240,262 | 128,548; 219,011 |
+
+Delays of seconds are clients that fell behind their schedule, and they carry over into later events. The relay run also had
+`experiments/remote_write_pacing.patch`. Beside the recorders its rate was an overload: hosts delivered 76 to 96% of it, and with
+`slow_delay_ms=5000` and without the patch one still fell 11 s behind.
+
+### Defect fixed
+
+A card that is filling or draining owns few partitions, so any lasting wait made it slow: "in 166 ms it decided 0% of the packets that a healthy card does".
+Its host's three healthy service cards were failed over with it, and the operation moved up to 26% of the records in place of 5%. That hit 3 of 8
+additions and removals. Such a card now needs a severe backlog, and implicates no other. It then hit 0 of 4, which is few; the rest of the audit was not repeated.
+The tests are `slow_new_card_is_failed_over_without_its_host` and `new_card_behind_a_short_queue_is_not_slow_for_its_few_packets`. A new card whose
+data passes only every 120 ms for over a second is still failed over, alone.
+
+### Still open
+
+1. **Failing over a host's only interface card can harm its client.** Without an injected fault, one decided 46% of the healthy rate for 301 ms. Its client then
+   crossed the network twice, and got 60 to 80% of its rate until the card rejoined after 5 s. That caused the 2,264 ms, and it recurred after the fix. On the delayed
+   host the standalone client got at most 0.7 M packets/s, and the embedded one 2.2 M.
+2. **Near saturation, slower guests are failed over repeatedly.** The relay run had five further such failovers in 55 s. The last was still being repaired when another host was
+   delayed, and that host was never failed over as slow. The refusals of saved packets fall in that interval. The guard against two slow parts is the likely cause.
+3. **An interface card refuses every SYN for a congested link,** [also those of saved connections](../docs/overload.md). Short queues caused that at 70% of the peak, even undisturbed.
+4. **`join` chooses 150 ms, which is short for these guests.** At the peak with 4 + 1 cards, 6 of 13 runs suspected healthy cards for silence, and so did one recording.
+5. With `--gtest_random_seed=1`, `only_one_of_two_slow_cards_is_failed_over` and `card_with_a_slow_cpu_loses_its_load/0` fail, with and without the fix.
+
+The checker also reported the processes that the audit had killed, and no convergence while a destroyed host had not been removed by force.
+
 ## Fifth audit
 
 The audit was independent of the implementation. It reviewed the tests that changed since 1f1bd9e, read the new tracker, parser, client
@@ -72,7 +123,7 @@ and 200 ms, 382 of 1,152,000 were refused, and none with the former threshold. T
 ### Runs
 
 The machines had 6 vCPUs, of which 5 were used, with relays, etcd on three, and three recorders. One recorder used the interface
-cards of all hosts, and one was on a host that failed. `docs/deployment.md` has the figures of each fault. The last three rows
+cards of all hosts, and one was on a host that failed. [scale-out.md](scale-out.md#faults) has the figures of each fault. The last three rows
 used 16 vCPUs of one machine, beside other heavy work.
 
 | Cards | Packets/s + flood | Events | Worst delay | Findings |

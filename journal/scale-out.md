@@ -1,6 +1,6 @@
 # Scale-out
 
-[docs/deployment.md](../docs/deployment.md) has the hardware, the method and the final figures. A
+[The last part](#figures-of-version-010) has the hardware, the method and the final figures. A
 figure here is one run unless it is a range. Runs that were compared in parallel used different
 guests, which differ by up to a factor of two. The sections up to "Other findings" describe the first
 round, whose relay carried whole frames. "Second round" replaces it.
@@ -234,7 +234,7 @@ The first run, at 079858f and 21.6 M packets/s, failed in two ways. No verdict o
   still degraded 50 s later.
 
 The pacer now measures the delay while it is at the minimum rate, and adds up to 12 ms of it to the target.
-Repairs get a target of 15 ms. The second run, in [docs/deployment.md](../docs/deployment.md), added the card in 34 s.
+Repairs get a target of 15 ms. The second run, [below](#48--12-cards-on-12-hosts), added the card in 34 s.
 It had other guests and two thirds of the packet rate, so it does not measure the change alone, and it had no repair.
 
 The 774 ms at the start of the growth to 1,024 cards was not reproduced. It coincided with the snapshots
@@ -264,3 +264,138 @@ round trip of 10 ms and a window of two messages. A snapshot had 173 KB. The fig
 
 The simulator has no bandwidth limit and no host relay, and showed neither a leader change nor a suspicion. **So these
 changes are not shown to remove the 774 ms**; the growth has not been repeated on real hosts.
+
+# Figures of version 0.1.0
+
+The hosts were 8-vCPU AMD EPYC guests with 32 GiB, joined by software tunnels that use the guests'
+cores. The idle round trip was 2.2 ms. Guests differed by a factor of two or more, and the slowest
+lost over a core to other tenants. **These figures show how the design scales, not what a real
+network gives.** Every verdict of the `mobile` profile was checked: in the runs below none was wrong
+and no connection was lost. They set `max_load_shift_percent=0`, and use relays unless stated.
+
+`build/release/bench/transport_network --address IP --peers IP,IP,...`, run on every host, gives the
+echo beside a load. With `--datagram-bytes 8972 --burst 4 --window-bytes 3000000` it gives the
+bandwidth of plain all-to-all UDP.
+
+The scaling and 1,024-card figures are from one build: commit ebc5a68 without c4422bd. Figures marked
+† are from slightly earlier builds with the same relay design. All of these predate the present pacing of copies,
+the relays' congestion notices, and snapshots from a new card's own host.
+
+## Scaling
+
+Each host ran 14 service cards on two cores, 2 interface cards on one, a relay and a generator, at
+MTU 9,000. The peak is 10 s of `generate --local-cards --workers 1 --connections 200k --packet-rate max
+--window W`. The 8, 32 and 64 host rows divide the same 64 guests into clusters that run at the same
+time. A range covers three runs.
+
+| Hosts | Cards | W | Peak, M packets/s per host | Sent, MB/s per host | Plain UDP, MB/s | Refused at the peak | p50, p99 at 0.5 M/s per host, ms | Echo beside it, ms |
+|---|---|---|---|---|---|---|---|---|
+| 4 | 64 | 32k | 3.07 | 119 | 128 | 0 | 5, 14 | 3, 9 |
+| 8 | 128 | 48k | 4.18–4.32 | 186–192 | 206 | 0 | 4, 13 | 2, 9 |
+| 16 | 256 | 64k | 3.91 | 186 | 198 | 0 | 7, 21 | 4, 13 |
+| 32 | 512 | 80k | 3.72 | 193 | 201 | 16 of 2.7 G | 9, 26 | 3, 16 |
+| 64 | 1,024 | 96k | 2.75–3.10 | 158–176 | 173 | 2–917 of 2 G | 16, 41 | 5, 21 |
+| 8, no relays | 128 | 48k | 2.31 | 108 | 228 | 0 | 15, 36 | 7, 26 |
+| 8, MTU 1,500, 4 s † | 128 | 48k | 1.58 | 76 | 72 | 104 of 99 M | 5, 24 | 3, 16 |
+
+Latencies are those of the median host. At 64 hosts a host carries **70% of what it does at 8, and
+the goal is 85%**. The network allows about 75%: plain UDP falls to 84%, and 63 of 64 packets leave
+their host in place of 7 of 8. The suspicion timeout was 709 ms at 64 hosts. With 234 ms, a further
+run at the peak had four wrong suspicions, and the run at MTU 1,500 had one.
+
+## 1,024 cards on 64 hosts
+
+| Measure | Result |
+|---|---|
+| From `up` and `join` to serving | 2.8 s and 3.6 s |
+| Largest empty card | 29.0 MiB resident |
+| Time for a ring version to reach 99% of the cards, at 16 M packets/s | **Median 19–27 ms** in each 10 s, worst 70 ms; the goal is 20 ms. Half of the cards have it in 7–10 ms. The echo's p99 was 19 ms. |
+| The same while 512 cards are admitted | Median 226 ms at first, worst 757 ms |
+| Adding one service card to about 900, with 153 M records | Moves 0.11% of them in 3 s, three times out of three |
+| Growing from 512 to 1,024 cards, with 150 M connections at 16 M packets/s | 51 s; moves 49.7%; nothing refused or timed out; fullest card 2.2% above the mean. The leader changed twice, and one new card was wrongly suspected. |
+| Worst delay | 145 ms before the growth, **774 ms** in its first 8 s and 219 ms in the rest. The echo's worst was 91 ms. |
+| One host paused for 3 s | One entry for its 16 cards; worst delay 0.70 s; two copies again in 1 s; nothing refused |
+
+1,000 cards on a single 8-vCPU guest serve after 33 s, and use one core and 14 GB when idle. †
+
+## 48 + 12 cards on 12 hosts
+
+The cluster is that of [Start](../docs/deployment.md#start), near commit 400b8c6. Each host ran `generate --local-cards --workers 1
+--connections 12500k --connection-rate 167k --packet-rate 1.2M`: 150 M open connections, 2 M new a second
+and 14.4 M packets/s, or 116 MB/s per host. Plain UDP gave 175 to 323 MB/s. In this one run **nothing was
+refused or timed out, and no card was suspected**.
+
+| Interval | Duration | Records moved | Worst delay | Worst echo | Median of each second's worst delay and echo |
+|---|---|---|---|---|---|
+| Undisturbed | 25 s | | 226 ms | 68 ms | 106 ms, 36 ms |
+| A card added | 34 s | 2.03% | 340 ms | 153 ms | 141 ms, 50 ms |
+| That card removed | 8 s | 2.01% | 223 ms | 146 ms | 148 ms, 51 ms |
+| Undisturbed | 20 s | | 267 ms | 212 ms | 134 ms, 41 ms |
+| A host drained, after its generator had ended | 12 s | 8.18% | 247 ms | 66 ms | 116 ms, 34 ms |
+
+The hosts' p50 was 10 to 15 ms and their p99 37 to 58 ms. The fullest card was at most 1.9% above the
+mean. On these hosts **the 50 ms limit on delay is missed even without rebalancing**; the plain echo exceeds it too.
+
+21.6 M packets/s is more than some of these guests carry. One set of 12 had a worst delay of 213 ms at that
+rate. † In another, the slowest host fell seconds behind without any event, and 0.04% of all packets were
+refused or timed out.
+
+## Faults
+
+Six hosts of 3 + 1 cards and a relay, each on five cores, with etcd on three, at commit d6be129. Three clients sent
+2.1 M packets/s in all. `suspicion_timeout_ms` was 150 and `max_hold_ms` 3,000. Each row is one event. The cluster
+repaired itself each time, no saved connection got a wrong verdict, and none was lost.
+
+| Fault of one host, unless stated | Worst delay on the others | Timed out, refused there |
+|---|---|---|
+| None | 0.06 s | 0, 0 |
+| Paused for 5 s | 0.29 s | 0, 0 |
+| Cut off for 5 s both ways; outbound; inbound | 0.24 s; 0.25 s; 0.24 s | 0, 0 |
+| Cut off for 1 s | 0.25 s | 0, 0 |
+| Relay killed | 0.27 s | 0, 0 |
+| Power loss of the leading controller and an etcd member | 1.2 s | 0, 0 |
+| Destroyed, at 0.9 M packets/s | 0.22 s | 0, 0 |
+| 1% loss on every host | 0.10 s | 0, 0 |
+| The controllers' wall clocks stepped by ±3 h | 0.12 s | 0, 0 |
+| Split into halves for 8 s | 4.8 s in the half with etcd's quorum, 7.8 s in the other | Up to 93,000 and 487,000 for each client |
+
+A client on the host that was cut off for 5 s had 23,000 to 149,000 timeouts and 113,000 to 238,000 refusals. After
+cuts of up to 2 s it had none.
+
+| Further run | Worst delay | Timed out, refused |
+|---|---|---|
+| 17 cuts and pauses of up to 2 s, mostly of controllers' hosts, during rebalancing and policy loads. 2.6 M packets/s and a flood of 0.3 M | 1.4 s | 0, only the flood |
+| Five hosts growing from 15 to 95 service cards, then to 135, at 0.9 M packets/s | 0.52 s with one wrong suspicion; 0.93 s | 0, 0 |
+| Two loads of 8,000 rules on those 135 | **1.9 s**, with 12 wrong suspicions and 2 changes of leader | 0, 0 |
+| The same growth during such loads | **1.8 s**, with many wrong suspicions | 0, 0 |
+
+The last three rows have up to 28 cards on five cores, with the timeouts that were chosen for four. `card add` now raises
+them, and the rows have not been measured since.
+
+With the bandwidth of one of eight hosts cut to 64% of its load for 8 s, the worst delay was 4.7 s, and 4.0 s with that of
+every host. The excess was refused or timed out, and no card was suspected. †
+
+## Projection for real network cards
+
+**This is a model, not a measurement.** It assumes MTU 9,000 and:
+
+- 175 ns of CPU per packet at best: the one-machine budget of 100 ns, 26 ns of authentication at
+  4.2 GB/s, 26 ns in the kernel at 4.3 GB/s, and 23 ns of copies.
+- 400 ns at worst. One interface card on one core sent 6.7 M packets/s between these guests, or 150 ns each. The
+  model takes the same for the service card, and 100 ns for two relays.
+- Cores at 70% and links at 50%.
+
+| | 300 M packets/s | 3,000 M packets/s |
+|---|---|---|
+| Cores | 75–170 | 750–1,700 |
+| Bytes per packet | 50 | 57 |
+| Traffic | 120 Gbit/s | 1,370 Gbit/s |
+| Example | 12 hosts of 16 cores, 25 Gbit/s each | 64 hosts of 32 cores, 100 Gbit/s each |
+| Traffic per host, each way | 1.3 GB/s | 2.7 GB/s |
+
+Two limits apply. A card has one thread, so at 3,000 M 1,000 cards need at most 230 ns per packet.
+A relay has one thread too, and by this model moves about 1 GB/s each way. So both examples need
+direct links. With 500
+cards of each role, a link carries 12,000 packets/s, so datagrams of 50 packets cost 4 ms of delay.
+
+[host-path.md](host-path.md) has since measured about 250 ns and 22 to 25 bytes per packet.

@@ -56,7 +56,7 @@ Simulator, 70% of the peak, 16 seeds; time until the suspicion. No saved packet 
 | 100 ms on a host; on the leader's host | 295-360; 235-280 |
 | 200 Mbit/s on a host; on the leader's host | 370-380; 240-260 |
 
-Six guests of 4 vCPUs, single runs at about two thirds of the peak. `docs/deployment.md` has four more, beside version 0.1.0.
+Six guests of 4 vCPUs, single runs at about two thirds of the peak. [The last section](#against-version-010) has four more, beside version 0.1.0.
 
 | Slow host | Healthy hosts' failed packets | Worst delay, ms |
 |---|---|---|
@@ -80,3 +80,16 @@ The last row had two causes. Each run below kept 200 Mbit/s for 13 s, so it incl
 | The second failover came up to 3 s late, presumably because the slow host's client made its substitutes look overloaded. The guard no longer covers a card that was recently slow | Direct links 0, 0. Relays 0 |
 
 The run at 270 Mbit/s was not repeated.
+
+## Against version 0.1.0
+
+Six 4-vCPU guests each ran two
+service cards, an interface card and `generate --local-cards` at 1.15 M packets/s, two thirds of their peak. One was slowed
+for 7 s. Cells are single runs, and count the five healthy hosts.
+
+| Fault | Links | Saved packets refused or timed out | Worst delay | Version 0.1.0: refused or timed out |
+|---|---|---|---|---|
+| 100 ms of added delay | Direct | 0 | 647 ms | 5.4 M |
+| | Relays | 0 | 603 ms | 6.0 M |
+| 200 Mbit/s | Direct | 0 | 781 ms | 4.8 M |
+| | Relays | 0 | 810 ms | 2.8 M |

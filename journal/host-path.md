@@ -1,0 +1,114 @@
+# The path between hosts
+
+The goals are 1.8 times the packets per host of version 0.1.0, at most 28 bytes per packet on 8 hosts, and 120 ns of CPU per
+packet. With flow ids **the bytes are met (22 to 25), the ratio is missed (1.2 to 1.7), and so is the CPU time (about 250 ns)**.
+This file measures the path, and chooses between sharded relays and direct datagrams per host. Neither is built yet.
+
+## Method
+
+The same eight 8-vCPU AMD EPYC guests ran everything, on seven vCPUs each, at MTU 9,000. Software tunnels that use the guests' cores
+joined them. In five samples, plain all-to-all UDP averaged 198 to 273 MB/s per host, and single hosts had 100 to 344. The idle echo took 2.0 ms.
+
+Each run started a new cluster with `--service-cpus 0-1 --interface-cpus 2 --set max_load_shift_percent=0`, and on every host `generate
+--local-cards --connections 200k --packet-rate max` with a new seed and a core per worker. Rates, the tunnel device's transmit
+counters and CPU times cover the same 7 s. The device counts a segmented send once, so the bytes omit under 1% of headers. No verdict was wrong,
+no connection was lost and no packet timed out. The tables are small, so lookups cost less than with 150 M connections.
+
+## Version 0.1.0 against b3eb6a8
+
+The runs of each layout alternated. CPU time is that of the whole guest, with the generator, the tunnel and all polling. Latencies are the median host's.
+
+| Cards per host, packets in flight | Build | M packets/s per host | Bytes per packet | MB/s per host | Sends/s | CPU, ns per packet | p99; the echo's, ms | Refused |
+|---|---|---|---|---|---|---|---|---|
+| 14 + 2, 48k | 0.1.0, relays | 5.29, 5.08, 5.53 | 43.5–44.2 | 221–244 | 7k | 1,120–1,210 | 29–32; 19–25 | 0 |
+| | Relays | 7.40, 6.21, 6.78 | 24.9–25.0 | 155–184 | 6k | 830–970 | 18–24; 11–13 | 0 |
+| | Relays, one embedded worker | 6.39, 6.13, 6.50 | 24.2–24.6 | 151–158 | 6k | 800–850 | 14–19; 12–13 | 0 |
+| | Direct links | 2.43, 2.40, 2.33 | 27.6–27.8 | 65–67 | 20k | 2,170–2,230 | 57–61; 53–61 | 7–17 |
+| 4 + 1, 96k | 0.1.0, relays | 6.13, 5.93, 5.47 | 41.0–41.8 | 229–255 | 8k | 980–1,080 | 74–130; 40–56 | 294–5,618 |
+| | Relays | 9.54, 9.54, 9.22 | 22.1–22.3 | 206–212 | 7k | 630–650 | 36–49; 28–46 | 0–8 |
+| | Relays, two embedded workers | 9.21, 9.38, 9.76 | 22.4–22.7 | 209–218 | 7k | 620–650 | 40–52; 34–59 | 0–39 |
+
+The ratios are 1.40, 1.22 and 1.23, and 1.56, 1.61 and 1.69. Three earlier pairs of the first layout, at 84185fa, gave 1.34 to 1.36.
+Only version 0.1.0 refused saved packets: 1,295 in one run. Two of the runs with direct links had 16 wrong suspicions each.
+
+| Single runs | M packets/s per host |
+|---|---|
+| 14 + 2, relays, 96k in flight: 0.1.0; 84185fa | 5.71; 8.56 |
+| 4 + 1, 48k, at 84185fa: relays; direct links | 6.92; 4.51 at 19k sends/s. They had 4 and 5 wrong suspicions |
+| 4 + 1, direct links, one embedded worker, 96k | 5.49 at 18k sends/s, with 7 wrong suspicions |
+| 4 + 1, relays, two embedded workers, 192k | 10.88 at 244 MB/s, with 3 wrong suspicions |
+
+## Bytes per packet
+
+`experiments/relay_byte_counts.patch` counts what leaves a relay. This is one run of 14 + 2 cards at 84185fa and 7.4 M packets/s per host,
+in which 88% of the packets left their host.
+
+| Message | Messages per 1,000 packets | Content | Envelope, header and padding |
+|---|---|---|---|
+| Requests | 15.3 | 17.68 | 0.90 |
+| Replies | 15.3 | 0.93 | 0.91 |
+| Deferred replies on their own | 11.3 | 0.12 | 0.63 |
+| Key remainders | 1.0 | 0.04 | 0.04 |
+| Writes | 19.2 | 1.27 | 1.38 |
+| Acknowledgements of writes | 10.2 | 0 | 0.73 |
+| Leases | 1.4 | 0.02 | 0.05 |
+| Control messages, acknowledgements of envelopes | 0.1 | 0.00 | 0.00 |
+| Frames, their acknowledgements, UDP and IP, as the remainder | | | 0.6 |
+| Total: 25.3 | 74 | 20.1 | 5.2 |
+
+A request message holds 58 packets, but a write is nearly always alone. So connection changes cause 57% of the messages and 17% of the bytes.
+The flow id is 14.1 bytes of the 25.3. By extrapolation, 64 hosts need 22.4 bytes of content, which leaves 9.6 of their goal of 32. That
+takes at least 20 packets per request message, and 896 service cards at this window and round trip would give about 7.
+
+## What limits a host
+
+`perf record -a` on all hosts, with 4 + 1 cards and relays at 9.3 M packets/s:
+
+| Process | Cores | ns per packet | Largest parts |
+|---|---|---|---|
+| Service cards | 1.93 | 97 busy | 48% yielding to each other, 10% lookups, 5% copying envelopes into streams |
+| Interface card | 0.98 | 75 busy | 15% writing requests, 13% copies, 12% visiting paced links, 10% replies |
+| Relay | 0.82 | 86 with polling | 54% kernel, mostly yields and receive calls; 12% GMAC, 8% checksums, 6% copies, about 9% handling envelopes |
+| Generator | 0.98 | 106 with polling | |
+| Tunnel | 0.6, and kernel workers | 66 | |
+
+- **With relays and few cards, the limit is the network's bytes.** Both versions send as much as plain UDP does, so the ratio cannot exceed
+  41.4 / 22.2 = 1.87. The interface card is next, at 70% busy. Embedded steering saves a core at nearly the same rate, but cannot raise it.
+- **With 14 + 2 cards, the limit is the window.** Bandwidth is left, no core is saturated, and twice the window gave 10 to 25% more. A service card
+  costs 184 to 207 ns there, because its messages are a fraction of the size.
+- **With direct links, the limit is the number of sends:** 18k to 21k a second in every layout. The tunnel's CPU time per packet is up to 4.5 times that with relays.
+- GMAC, checksums, copies and envelopes cost the relay 30 ns per packet. By extrapolation one thread carries at most 33 M packets/s, and less
+  after its system calls. 300 M on 12 hosts needs 25 M.
+
+## Small changes tried
+
+| Change, 14 + 2 cards with relays | Bytes per packet | M packets/s per host; the adjacent run without it |
+|---|---|---|
+| Two request batches per round trip in place of three, paced up to 340 packets in place of 128 | 25.0 in place of 25.4 | 7.68; 7.54 |
+| Writes to another host wait up to a quarter of their round trip in place of 100 µs (`experiments/remote_write_pacing.patch`) | 24.2 in place of 25.0 | 7.46, 6.59, 7.25; 7.40, 6.21, 6.78 |
+
+Neither is kept. The second saves 3% of the bytes and adds 0.2 to 0.8 ms to a first packet's median. Its gain in rate is within the drift of these guests.
+
+## Recommended design: sharded relays
+
+| | Sharded relays | Steering processes send one datagram per host |
+|---|---|---|
+| Streams that leave one of H hosts | H − 1 | H − 1 for each card, because replies and writes, 78% of the messages, come from service cards |
+| With 14 + 2 cards on 8 hosts; on 64 | 7; 63 | 112; 1,008 |
+| Wait for a send at 20k sends/s, by calculation | 0.4 ms; 3 ms | 6 ms; 50 ms |
+| Receiving | The shard distributes | Some process must still distribute each datagram, which is half of a relay |
+| Saves | | One copy and one hop, about 10 ns |
+| Closest measurement, 4 + 1 cards | 6.9 to 9.5 M packets/s | 4.5 to 5.5 M with direct links, which have more streams |
+
+Direct datagrams save little, and multiply what these hosts are shortest of. On network cards that send millions of datagrams a
+second they may win on latency; that was not measured. In order of expected gain:
+
+1. **Make relays the default between hosts.** They won with as few as 56 remote links per host.
+2. **Run at least two relay processes per host,** and one more per 15 M packets/s. Rendezvous hashing of the host pair selects the shard, so a
+   pair keeps one link and full datagrams. A card sees a shard's exit on its shared memory link and moves that pair to the next shard.
+   `RelayedStream` already repeats unacknowledged envelopes and discards those out of order, so a takeover needs no further state.
+3. **Remove a layer of retransmission afterwards.** If a takeover resets the cards' links, the router and the write stream repeat what was lost,
+   as they do for any reset. `RelayedStream` then needs only its credit window, and loses a copy on each side: up to 13% of an interface card and 5% of a service card.
+4. **Shorten the envelope from 32 bytes to 8,** with a link index in place of two node ids and a generation, which step 3 permits. That saves 1.8 bytes per packet here and more
+   on 64 hosts. Letting deferred replies wait for the next reply saves 0.6.
+5. **Run few service cards per host,** at most two per core. Four in place of 14 saved 2.7 bytes per packet at the same window, and 40% of their CPU time.
