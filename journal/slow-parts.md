@@ -93,3 +93,12 @@ for 7 s. Cells are single runs, and count the five healthy hosts.
 | | Relays | 0 | 603 ms | 6.0 M |
 | 200 Mbit/s | Direct | 0 | 781 ms | 4.8 M |
 | | Relays | 0 | 810 ms | 2.8 M |
+
+## A distant host that reports everyone
+
+Once, a host with 100 ms of added delay was not failed over in 180 s. Its interface card waits for every remote service card, and reports them all. If
+those reports arrive before the failover, most cards count as backlogged, which the controller takes for overload. No card is then left as a reference for round
+trips either, so the state lasts.
+
+A backlogged card can now be the reference if there is no other, and a reporter that itself answers late is ignored. With all reports starting together, the host was
+failed over within 4 s in 19 of 40 runs before, and in 40 of 40 afterwards.

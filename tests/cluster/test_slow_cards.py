@@ -49,3 +49,15 @@ def test_distant_host_is_failed_over_until_its_delay_ends(tmp_path):
         with delay_host(deployment, host):
             wait_for_failover(deployment, cards)
             assert {card.id for card in cards} <= list_slow_cards(deployment)
+
+
+def test_distant_host_that_reports_every_other_card_is_failed_over(tmp_path):
+    settings = SETTINGS | {"slow_delay_ms": 5000, "slow_rejoin_delay_ms": 500}
+    with run_scenario(tmp_path, settings=settings, **THREE_HOSTS) as deployment:
+        host = deployment.hosts[1]
+        cards = [card for card in host.list_processes() if card.role == "service-card"]
+        with delay_host(deployment, host):
+            time.sleep(1)
+            # The reports from and about the host then start together.
+            deployment.client_host.run_command("settings", "set", "slow_delay_ms=50")
+            wait_for_failover(deployment, cards)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <tuple>
 #include <utility>
 
 #include <fmt/core.h>
@@ -92,6 +93,10 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   // The interface cards judge a replica that has its share of packets.
   if (state_.find_member(reporter)->role == MemberRole::kServiceCard &&
       record.rate >= kMinRateFraction * records_[reporter].rate) {
+    return;
+  }
+  // A distant card waits for all others, which would otherwise look like an overloaded cluster.
+  if (backlog.node() != reporter && is_backlogged(reporter, now) && answers_late(reporter)) {
     return;
   }
   const TimePoint start_time = now - backlog.duration_ms() * 1ms;
@@ -187,19 +192,20 @@ void SlowCardMonitor::send_probes(TimePoint now) {
   }
 }
 
-/// Prefers a card whose replies cross the network, but neither end of the reported link.
+/// Prefers a card without a backlog, and then one whose replies cross the network, but neither end
+/// of the reported link.
 NodeId SlowCardMonitor::select_reference(const Member& card, NodeId reporter, TimePoint now) const {
   const auto get_rank = [&](const Member& member) {
     const auto is_apart_from = [&](NodeId node) {
       const Member* other = state_.find_member(node);
       return other == nullptr || other->address.host != member.address.host;
     };
-    return std::pair(is_apart_from(card.node_id) && is_apart_from(reporter), is_apart_from(self_));
+    return std::tuple(!is_backlogged(member.node_id, now),
+                      is_apart_from(card.node_id) && is_apart_from(reporter), is_apart_from(self_));
   };
   const Member* best = &card;
   for (const Member& member : state_.get_members()) {
     if (member.role == MemberRole::kServiceCard && member.is_reachable() &&
-        !is_backlogged(member.node_id, now) &&
         (best == &card || get_rank(member) > get_rank(*best))) {
       best = &member;
     }
