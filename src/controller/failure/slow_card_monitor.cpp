@@ -233,7 +233,8 @@ void SlowCardMonitor::send_probe(NodeId node, TimePoint now) {
 
 Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
   const auto record = records_.find(node);
-  if (record == records_.end() || !records_.contains(record->second.reference)) {
+  if (record == records_.end() || !records_.contains(record->second.reference) ||
+      state_.is_confirmed_dead(record->second.reference) || state_.is_confirmed_dead(self_)) {
     return {};
   }
   const CardRecord& own = record->second;
