@@ -48,3 +48,9 @@ timeout ends it.
   record stays until another RST or its timeout.
 - Linux closes on an inexact RST only if it is at the end of its sender's last segment, which a descriptor does not have.
   With a third of all RSTs 3,000 ahead and no data, 142 of 44,000 packets differ (184 in the release).
+- After a crash, an RST that equals the replicated lower bound closes provisionally, even if the failed owner had a higher
+  number and would have dropped it. If neither side sends before the closed record expires, the connection is lost. This
+  and the first item violate issue 14, which requires that an unverifiable RST ends nothing and that a right one closes.
+  The second option above would separate a current number from an old one.
+- In the randomized comparison with the kernel, 40 of 190,000 TCP packets differ after failovers, and up to 312 of 400,000
+  with lossy tuple reuse.
