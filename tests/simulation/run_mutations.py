@@ -39,19 +39,19 @@ MUTATIONS = {
         "return decision.verdict; if (output_commit_.defer_verdict("),
     "rule_4_tombstone": Edit(
         "service/replication/stream_receiver.cpp",
-        "RecordState::kTombstone && partition->copy.is_complete()", "RecordState::kTombstone"),
+        "RecordState::kTombstone && partition->is_complete()", "RecordState::kTombstone"),
     "rule_6_tombstone": Edit(
         "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
     "write_term_check": Edit(
-        "service/replication/stream_receiver.cpp", "item.term == partition.term", "true"),
+        "service/replication/stream_receiver.cpp", "item.term == partition.get_term()", "true"),
     "request_term_check": Edit(
-        "service/partition/partition.h", "ring_version >= term", "ring_version > 0"),
+        "service/partition/partition.h", "ring_version >= term_", "ring_version > 0"),
     "previous_term_write": Edit(
         "service/replication/stream_receiver.cpp",
         "item.term == assignment.previous_term", "false"),
     "complete_miss": Edit(
         "service/datapath/request_executor.cpp",
-        "slot.is_empty() && !partition->copy.is_complete()", "false"),
+        "slot.is_empty() && !partition->is_complete()", "false"),
     "complete_backfill": Edit(
         "service/migration/copy_sender.cpp", "is_backfill && !copy->is_complete()", "false"),
     "dirty_after_repair": Edit(
@@ -68,8 +68,8 @@ MUTATIONS = {
         "service/replication/stream_receiver.cpp",
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
-        "service/partition/partition.h", "promoted_at = now;", "(void)now;"),
-    "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor = {};", ""),
+        "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
+    "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor_ = {};", ""),
     "inherited_steady_flag": Edit(
         "service/partition/partition.h", "is_unsent(table, slot) ?",
         "is_unsent(table, slot) && false ?"),
@@ -104,9 +104,10 @@ MUTATIONS = {
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
-        "service/replication/replicator.h", "] = partition.last_write_number;", "] = 0;"),
+        "service/replication/replicator.h", "] = partition.get_last_write_number();", "] = 0;"),
     "replica_timer_restart": Edit(
-        "service/replication/lease_fences.cpp", "partition->role == PartitionRole::kOwner", "true"),
+        "service/replication/lease_fences.cpp", "partition->get_role() == PartitionRole::kOwner",
+        "true"),
     "late_held_request": Edit(
         "service/datapath/request_executor.cpp",
         "target, make_verdict(Action::kTimeout, Reason::kUnavailable)", "target, kRedirectReply"),
@@ -142,7 +143,7 @@ MUTATIONS = {
     "policy_sweep": Edit(
         "controller/admin/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
     "policy_sweep_in_repair": Edit(
-        "service/policy/policy_sweeper.cpp", "return partition->is_repairing ||", "return"),
+        "service/policy/policy_sweeper.cpp", "return partition->is_repairing() ||", "return"),
 }
 
 

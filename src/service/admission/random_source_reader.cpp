@@ -32,9 +32,9 @@ std::optional<SketchKey> RandomSourceReader::operator()() {
       continue;
     }
     ++slot_count;
-    const auto& [ipv4, ipv6] = partition->copy.tables;
+    const auto& [ipv4, ipv6] = partition->get_copy().tables;
     const std::size_t ipv4_slot_count = ipv4.get_slots().size();
-    if (partition->copy.counts.live_count != 0) {
+    if (partition->get_copy().counts.live_count != 0) {
       const std::size_t index = random_() % (ipv4_slot_count + ipv6.get_slots().size());
       source = index < ipv4_slot_count ? read_source(ipv4, index)
                                        : read_source(ipv6, index - ipv4_slot_count);

@@ -176,7 +176,7 @@ void BatchProcessor::revalidate_lookups(TimePoint now) {
     prefetch_keys(index++);
     if (awaits_revalidation(lookup)) {
       Partition& partition = *store_.find_partition(store_.to_partition(*lookup.id));
-      revalidate_slot(partition.copy.get_table(lookup.is_ipv6), *lookup.slot, policy_.get_rules());
+      revalidate_slot(partition.get_table(lookup.is_ipv6), *lookup.slot, policy_.get_rules());
     }
   }
   lookups_.visit_lookups(make_steady_visitor(policy_.get_rules(), peers_, now));

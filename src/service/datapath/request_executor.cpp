@@ -53,8 +53,8 @@ Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
 
 bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
   // Leases are requested while awaiting a release too, which detects an old owner that has failed.
-  bool has_authority = partition.role == PartitionRole::kOwner && !partition.is_fenced;
-  for (const RemoteCopy& remote : partition.remote_copies) {
+  bool has_authority = partition.get_role() == PartitionRole::kOwner && !partition.is_fenced();
+  for (const RemoteCopy& remote : partition.get_remote_copies()) {
     has_authority &= peers_.acquire_lease(remote.peer, now);
   }
   return has_authority;
@@ -62,7 +62,7 @@ bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint no
 
 bool RequestExecutor::can_write_records(const Partition& partition, TimePoint now) {
   return acquire_authority(partition, now) &&
-         std::none_of(partition.remote_copies.begin(), partition.remote_copies.end(),
+         std::none_of(partition.get_remote_copies().begin(), partition.get_remote_copies().end(),
                       [&](const RemoteCopy& remote) {
                         return peers_.get_peer(remote.peer).stream.is_congested();
                       });
@@ -78,7 +78,7 @@ template <typename Address>
   if (partition == nullptr) [[unlikely]] {
     return kRedirectReply;
   }
-  if (partition->hold_state == HoldState::kAwaitingAuthority) [[unlikely]] {
+  if (partition->get_hold_state() == HoldState::kAwaitingAuthority) [[unlikely]] {
     execute_older_requests(*partition, now);
   }
   if constexpr (kIsIpv6<Address>) {
@@ -87,7 +87,7 @@ template <typename Address>
     }
   }
   // Only a write moves the entries of an owned partition while requests run.
-  if (partition->last_write_number > lookup_write_number) {
+  if (partition->get_last_write_number() > lookup_write_number) {
     slot = &store_.find_slot(request.id, kIsIpv6<Address>);
   }
   return run_request(partition, request, *slot, origin, now);
@@ -109,8 +109,8 @@ Verdict RequestExecutor::execute_unkeyed_request(Ipv6Request request, const Requ
   request.key =
       store_.get_table_context().get_hasher().restore_key<Ipv6Address>(request.id, remainder);
   request.key.flags = flags;
-  return execute_request(request, &store_.find_slot(request.id, true), partition->last_write_number,
-                         origin, now);
+  return execute_request(request, &store_.find_slot(request.id, true),
+                         partition->get_last_write_number(), origin, now);
 }
 
 bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
@@ -131,7 +131,7 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
                                                                  const FlowKey<Ipv6Address>& key,
                                                                  TimePoint now) {
   Partition* partition = store_.find_partition(store_.to_partition(id));
-  if (partition != nullptr && partition->hold_state == HoldState::kAwaitingAuthority) {
+  if (partition != nullptr && partition->get_hold_state() == HoldState::kAwaitingAuthority) {
     execute_older_requests(*partition, now);
   }
   execute_held_requests(unkeyed_.take_requests(id, key), now);
@@ -142,7 +142,7 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
                                                                TimePoint now) {
   if (acquire_authority(partition, now)) {
     std::vector<HeldRequest> older_requests;
-    held_.extract_group(partition.id, older_requests);
+    held_.extract_group(partition.get_id(), older_requests);
     set_hold_state(partition, HoldState::kNone);
     execute_held_requests(older_requests, now);
   }
@@ -159,7 +159,7 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   if (!acquire_authority(*partition, now)) {
     return hold_request(*partition, HoldState::kAwaitingAuthority, {origin, request});
   }
-  const RecordTable& table = partition->copy.get_table(kIsIpv6<Address>);
+  const RecordTable& table = partition->get_table(kIsIpv6<Address>);
   if constexpr (kIsIpv6<Address>) {
     if (!slot.is_empty() && !has_remainder(request.key, *table.get_view().get_remainder(slot)))
         [[unlikely]] {
@@ -169,13 +169,13 @@ Verdict RequestExecutor::run_request(Partition* partition, const Request<Address
   }
   // A miss waits for recovery (rule 10), and for any held request, which may create its record.
   if (needs_record && !is_live &&
-      ((slot.is_empty() && !partition->copy.is_complete()) ||
-       partition->hold_state != HoldState::kNone)) {
+      ((slot.is_empty() && !partition->is_complete()) ||
+       partition->get_hold_state() != HoldState::kNone)) {
     return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
   }
 
   const std::uint32_t now_ms = to_tick_ms(now);
-  const bool has_replica = !partition->remote_copies.empty();
+  const bool has_replica = !partition->get_remote_copies().empty();
   if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
     slot.value = partition->get_current_value(slot.value, now);
   }
@@ -223,7 +223,7 @@ template <typename Address>
 Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
                                          Slot& slot, const Decision& decision,
                                          const RequestOrigin& origin, TimePoint now) {
-  const RecordTable& table = partition.copy.get_table(kIsIpv6<Address>);
+  const RecordTable& table = partition.get_table(kIsIpv6<Address>);
   const bool has_entry = !slot.is_empty();
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
@@ -245,9 +245,9 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
     }
   } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
     written_value = &kTombstone;  // Rules 4 and 6.
-  } else if (has_entry && ((is_unsent && !partition.is_backfill_sent) ||
+  } else if (has_entry && ((is_unsent && !partition.is_backfill_sent()) ||
                            (request.is_resent() &&
-                            std::ranges::any_of(partition.remote_copies, may_lack_fence)))) {
+                            std::ranges::any_of(partition.get_remote_copies(), may_lack_fence)))) {
     written_value = &slot.value;  // Rules 9 and 15.
     device_path_id = table.get_device_path_id(slot);
   } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
@@ -263,11 +263,11 @@ Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Add
   }
   const WriteNumber write_number =
       written_value != nullptr || is_unsent
-          ? partition.last_write_number
+          ? partition.get_last_write_number()
           : replicator_.get_last_write_number(partition, request.id.get_hash());
-  if (output_commit_.defer_verdict(partition,
-                                   {origin.target, write_number, origin.ring_version,
-                                    static_cast<std::uint16_t>(partition.id), decision.verdict})) {
+  if (output_commit_.defer_verdict(
+          partition, {origin.target, write_number, origin.ring_version,
+                      static_cast<std::uint16_t>(partition.get_id()), decision.verdict})) {
     return kDeferredReply;
   }
   FLOWRING_CHECK(written_value ==
@@ -294,7 +294,7 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
                       .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
                       .free_record_count = store_.get_free_record_count(),
                       .owned_record_count = store_.get_owned_counts().live_count};
-  for (const RemoteCopy& remote : partition.remote_copies) {
+  for (const RemoteCopy& remote : partition.get_remote_copies()) {
     const ServicePeer& peer = peers_.get_peer(remote.peer);
     if (!peer.has_create_credit()) {
       return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
@@ -313,21 +313,21 @@ std::optional<Verdict> RequestExecutor::check_admission(const Partition& partiti
 
 [[gnu::noinline]] Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
                                                         const HeldRequest& request) {
-  held_.add_request(partition.id, request);
-  if (partition.hold_state != HoldState::kAwaitingAuthority) {
+  held_.add_request(partition.get_id(), request);
+  if (partition.get_hold_state() != HoldState::kAwaitingAuthority) {
     set_hold_state(partition, hold_state);
   }
   return kDeferredReply;
 }
 
 void RequestExecutor::set_hold_state(Partition& partition, HoldState hold_state) {
-  partition.hold_state = hold_state;
+  partition.set_hold_state(hold_state);
   store_.refresh_views(partition);
 }
 
 void RequestExecutor::handle_merge(Partition& partition) {
-  if (partition.hold_state == HoldState::kAwaitingEntry) {
-    partition.hold_state = HoldState::kAwaitingAuthority;
+  if (partition.get_hold_state() == HoldState::kAwaitingEntry) {
+    partition.set_hold_state(HoldState::kAwaitingAuthority);
     schedule_retry();
   }
 }
@@ -387,7 +387,7 @@ void RequestExecutor::retry_partitions(TimePoint now) {
       return true;
     }
     const bool awaits_merge =
-        partition->hold_state == HoldState::kAwaitingEntry && !partition->copy.is_complete();
+        partition->get_hold_state() == HoldState::kAwaitingEntry && !partition->is_complete();
     if (partition->accepts_requests(oldest.ring_version) &&
         now - oldest.arrival_time < settings.max_hold &&
         (!acquire_authority(*partition, now) || awaits_merge)) {

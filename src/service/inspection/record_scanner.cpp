@@ -61,12 +61,12 @@ void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
 const Partition* RecordScanner::find_owned_partition(RingPosition position) const {
   const Partition* partition =
       store_.find_partition(static_cast<PartitionId>(position / kPositionsPerPartition));
-  return partition != nullptr && is_assigned_owner(partition->role) ? partition : nullptr;
+  return partition != nullptr && is_assigned_owner(partition->get_role()) ? partition : nullptr;
 }
 
 /// A scan asserts that no other record exists, so it needs what a miss needs (rules 2, 3 and 6).
 bool RecordScanner::acquire_read_access(const Partition& partition, TimePoint now) {
-  return executor_.acquire_authority(partition, now) && partition.copy.is_complete();
+  return executor_.acquire_authority(partition, now) && partition.is_complete();
 }
 
 /// Fills `records_` from a prefix of the request's range, and returns the end of that prefix.
@@ -82,12 +82,12 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
       trace_packet(*partition, request.trace, now);
       return request.range.end;
     }
-    const std::uint64_t entry_count = std::max(partition->copy.get_entry_count(), 1U);
+    const std::uint64_t entry_count = std::max(partition->get_copy().get_entry_count(), 1U);
     const RingPosition end =
-        std::min({request.range.end, (partition->id + 1) * kPositionsPerPartition,
+        std::min({request.range.end, (partition->get_id() + 1) * kPositionsPerPartition,
                   position + 1 + entry_budget * kPositionsPerPartition / entry_count});
     const std::size_t previous_record_count = records_.size();
-    for (const RecordTable& table : partition->copy.tables) {
+    for (const RecordTable& table : partition->get_copy().tables) {
       scan_table(*partition, table, {position, end}, request, now);
     }
     if (records_.size() > kMaxRecordsPerMessage) {
@@ -114,7 +114,7 @@ void RecordScanner::scan_table(const Partition& partition, const RecordTable& ta
       return;
     }
     if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
-      details_ = make_details(partition.id);
+      details_ = make_details(partition.get_id());
       details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
     }
     records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
@@ -136,9 +136,9 @@ void RecordScanner::trace_packet(const Partition& partition, const TraceRequest&
                          Entry<Address>{request.key, slot.value, table.get_device_path_id(slot)},
                          policy_.get_rules(), now);
   };
-  details_ = make_details(partition.id);
-  trace_ = trace.is_ipv6 ? trace_in_table(trace.ipv6_request, partition.copy.tables[1])
-                         : trace_in_table(trace.ipv4_request, partition.copy.tables[0]);
+  details_ = make_details(partition.get_id());
+  trace_ = trace.is_ipv6 ? trace_in_table(trace.ipv6_request, partition.get_copy().tables[1])
+                         : trace_in_table(trace.ipv4_request, partition.get_copy().tables[0]);
 }
 
 RecordDetails RecordScanner::make_details(PartitionId id) const {

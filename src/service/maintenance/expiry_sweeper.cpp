@@ -81,10 +81,10 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   Budget budget{kStepSlotCount, write_limit};
   while (!budget.is_exhausted()) {
     Partition* partition = store_.find_partition(table_index_ / 2);
-    if (partition != nullptr && partition->role == PartitionRole::kOwner &&
-        !partition->remote_copies.empty()) {
+    if (partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
+        !partition->get_remote_copies().empty()) {
       const bool is_finished =
-          sweep_table(*partition, partition->copy.tables[table_index_ % 2], budget, now);
+          sweep_table(*partition, partition->get_copy().tables[table_index_ % 2], budget, now);
       // A replica that stays silent must not stop the expiry of the other partitions.
       if (!is_finished &&
           now - blocked_since_.value_or(now) < state_.get_settings().suspicion_timeout) {
@@ -161,7 +161,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
   }
   expiry_excess_ = std::clamp(expiry_excess_ - std::max(table.get_entry_count(), 1U),
                               -kMaxExpiryExcess, kMaxExpiryExcess);
-  if (partition.copy.is_complete()) {  // A merge needs the slots that it has reserved.
+  if (partition.is_complete()) {  // A merge needs the slots that it has reserved.
     store_.update_table(partition, table.is_ipv6(), [](auto& swept) { swept.shrink_if_sparse(); });
   }
   return true;
@@ -185,7 +185,7 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
     return PartitionStore::make_tombstone();
   }
   // Entries that precede a backfill in slot order would make the replica's inserts quadratic.
-  if (value.has_exact_age() || partition.is_repairing) {
+  if (value.has_exact_age() || partition.is_repairing()) {
     return std::nullopt;
   }
   if (idle_ms >= timeout_ms / kExactAgeDivisor ||

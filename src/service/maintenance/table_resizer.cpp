@@ -82,7 +82,7 @@ std::size_t TableResizer::resize_table(Partition& partition, PartitionId id, boo
   // The views are read in sequence, whereas each partition is a cache miss.
   if (store_.get_table_context().deviates_from_plan(
           store_.get_views()[get_table_index(id, is_ipv6)], is_ipv6) &&
-      partition.copy.is_complete()) {
+      partition.is_complete()) {
     store_.update_table(partition, is_ipv6, [&](RecordTable& table) {
       byte_count = table.resize_to_plan() ? table.get_slots().size() * get_slot_size(is_ipv6) : 0;
     });

@@ -8,24 +8,24 @@ namespace flowring {
 
 void CopyRequester::add_partition(const Partition& partition) {
   // A partition with one complete copy goes ahead of planned moves.
-  const bool is_degraded = state_.get_assignment(partition.id).replicas.size() < 2;
+  const bool is_degraded = state_.get_assignment(partition.get_id()).replicas.size() < 2;
   RequestQueue& queue = get_queue(partition);
   if (queue.unrequested.empty()) {
     queue.window = kMinWindow;
   }
   ++unrequested_count_;
   queue.unrequested.insert(is_degraded ? queue.unrequested.begin() : queue.unrequested.end(),
-                           {partition.id,
-                            partition.term,
-                            partition.copy.created_version,
-                            partition.copy.covers_from,
+                           {partition.get_id(),
+                            partition.get_term(),
+                            partition.get_copy().created_version,
+                            partition.get_copy().covers_from,
                             {}});
 }
 
 void CopyRequester::handle_complete_copy(const Partition& partition) {
   RequestQueue& queue = get_queue(partition);
   queue.has_progress = true;
-  queue.entry_count = partition.copy.get_entry_count();
+  queue.entry_count = partition.get_copy().get_entry_count();
   queue.window = std::clamp(window_entry_count_ / (queue.entry_count + 1), kMinWindow, kMaxWindow);
 }
 
@@ -73,8 +73,8 @@ StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   const auto entry_count =
       std::max<std::uint32_t>(queue.entry_count, store_.get_table_context().get_entry_count() /
                                                      store_.get_live_copy_count());
-  if (partition->role != PartitionRole::kOwner) {  // Packets wait for a merge.
-    const Assignment& assignment = state_.get_assignment(partition->id);
+  if (partition->get_role() != PartitionRole::kOwner) {  // Packets wait for a merge.
+    const Assignment& assignment = state_.get_assignment(partition->get_id());
     queue.network_pacer.record_copy(entry_count,
                                     peers_.find_queueing_delay(assignment.owner.holder),
                                     /*is_repair=*/assignment.replicas.size() < 2);
@@ -85,22 +85,23 @@ StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
 
 const Partition* CopyRequester::find_incomplete_partition(const PendingCopy& pending) const {
   const Partition* partition = store_.find_partition(pending.partition);
-  const bool is_current = partition != nullptr && partition->term == pending.term &&
-                          partition->copy.created_version == pending.created_version &&
-                          partition->copy.covers_from == pending.covers_from;
-  return is_current && !partition->copy.is_complete() ? partition : nullptr;
+  const bool is_current = partition != nullptr && partition->get_term() == pending.term &&
+                          partition->get_copy().created_version == pending.created_version &&
+                          partition->get_copy().covers_from == pending.covers_from;
+  return is_current && !partition->is_complete() ? partition : nullptr;
 }
 
 void CopyRequester::request_entries(const Partition& partition) {
-  const Assignment& assignment = state_.get_assignment(partition.id);
+  const Assignment& assignment = state_.get_assignment(partition.get_id());
   const auto send_request = [&](ItemType type, const Copy& source) {
     if (!state_.is_confirmed_dead(source.holder)) {
-      peers_.send_item(peers_.find_or_add_peer(source.holder),
-                       make_item_header(type, partition.id, partition.term,
-                                        partition.copy.created_version, source.created_version));
+      peers_.send_item(
+          peers_.find_or_add_peer(source.holder),
+          make_item_header(type, partition.get_id(), partition.get_term(),
+                           partition.get_copy().created_version, source.created_version));
     }
   };
-  if (partition.role != PartitionRole::kOwner) {
+  if (partition.get_role() != PartitionRole::kOwner) {
     send_request(ItemType::kBackfillRequest, assignment.owner);
     return;
   }

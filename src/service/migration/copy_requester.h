@@ -67,7 +67,7 @@ class CopyRequester final : public BackgroundTask {
   };
 
   RequestQueue& get_queue(const Partition& partition) {
-    return partition.role == PartitionRole::kOwner ? merges_ : backfills_;
+    return partition.get_role() == PartitionRole::kOwner ? merges_ : backfills_;
   }
   TimePoint advance_windows(TimePoint now);
   void advance_window(RequestQueue& queue, TimePoint now);

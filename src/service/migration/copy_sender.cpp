@@ -55,29 +55,29 @@ const PartitionCopy* CopySender::find_requested_copy(const CopyRequest& request)
   const Partition* partition = store_.find_partition(item.partition);
   const Copy requesting_copy{request.requester, item.copy_version, false};
   const bool is_needed =
-      partition != nullptr && partition->role == PartitionRole::kOwner &&
+      partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
       std::count(assignment.replicas.begin(), assignment.replicas.end(), requesting_copy) != 0;
-  return is_needed ? &partition->copy : nullptr;
+  return is_needed ? &partition->get_copy() : nullptr;
 }
 
 std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entry_limit,
                                         TimePoint now) {
   Partition& partition = *store_.find_partition(request.item.partition);
   const std::uint32_t entry_count = send_entries(
-      request, partition.copy, ItemType::kWrite, entry_limit, now,
+      request, partition.get_copy(), ItemType::kWrite, entry_limit, now,
       [&](const RecordValue& value) { return partition.get_current_value(value, now); });
   if (!request.cursor.is_at_end()) {
     return entry_count;
   }
   ServicePeer& peer = peers_.find_or_add_peer(request.requester);
   request.end_number =
-      peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.id, partition.term,
-                                              request.item.copy_version));
+      peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.get_id(),
+                                              partition.get_term(), request.item.copy_version));
   partition.record_sent_backfill(peer.index, request.start_time, request.end_number);
-  copied_record_count_ += partition.copy.counts.live_count;
+  copied_record_count_ += partition.get_copy().counts.live_count;
   unacknowledged_backfills_.push_back(request);
   network_ready_time_ =
-      now + compute_congestion_pause(partition.copy.get_entry_count(),
+      now + compute_congestion_pause(partition.get_copy().get_entry_count(),
                                      peers_.find_queueing_delay(request.requester));
   return entry_count;
 }
@@ -138,7 +138,8 @@ bool CopySender::finish_backfill(const CopyRequest& request) {
   }
   Partition& partition = *store_.find_partition(request.item.partition);
   partition.finish_repair();
-  reporter_.report_complete_copy({partition.id, request.requester, request.item.copy_version});
+  reporter_.report_complete_copy(
+      {partition.get_id(), request.requester, request.item.copy_version});
   return true;
 }
 

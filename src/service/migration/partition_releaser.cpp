@@ -4,14 +4,14 @@ namespace flowring {
 
 Partition* PartitionReleaser::find_releasing_partition(const Release& release) const {
   Partition* partition = store_.find_partition(release.partition);
-  return partition != nullptr && partition->term == release.term ? partition : nullptr;
+  return partition != nullptr && partition->get_term() == release.term ? partition : nullptr;
 }
 
 void PartitionReleaser::start_releases() {
   std::erase_if(unacknowledged_releases_, [&](const Release& release) {
     const Partition* partition = find_releasing_partition(release);
     if (partition != nullptr &&
-        replicator_.find_lagging_peer(*partition, partition->last_write_number) != kNoPeer) {
+        replicator_.find_lagging_peer(*partition, partition->get_last_write_number()) != kNoPeer) {
       return false;
     }
     started_releases_.push_back(release);
@@ -26,10 +26,11 @@ StepWork PartitionReleaser::run_step(std::uint32_t entry_limit, TimePoint now) {
     started_releases_.pop_front();
     return {};
   }
-  ServicePeer& peer = peers_.find_or_add_peer(state_.get_assignment(partition->id).owner.holder);
+  ServicePeer& peer =
+      peers_.find_or_add_peer(state_.get_assignment(partition->get_id()).owner.holder);
   const RemoteCopy new_owner = *partition->find_remote_copy(peer.index);
-  ItemHeader header =
-      make_item_header(ItemType::kWrite, partition->id, partition->term, new_owner.created_version);
+  ItemHeader header = make_item_header(ItemType::kWrite, partition->get_id(), partition->get_term(),
+                                       new_owner.created_version);
   if (release.cursor.is_at_start()) {
     store_.erase_tombstones(*partition);
   }
@@ -44,7 +45,7 @@ StepWork PartitionReleaser::run_step(std::uint32_t entry_limit, TimePoint now) {
   };
   const WriteNumber first_item_count = peers_.get_sent_item_count();
   const std::uint32_t read_count =
-      partition->copy.visit_next_entries(release.cursor, entry_limit, send_if_changed);
+      partition->get_copy().visit_next_entries(release.cursor, entry_limit, send_if_changed);
   const auto sent_count =
       static_cast<std::uint32_t>(peers_.get_sent_item_count() - first_item_count);
   network_pacer_.record_copy(sent_count, peers_.find_queueing_delay(peer.node_id));

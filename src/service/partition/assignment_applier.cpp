@@ -55,8 +55,9 @@ void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assig
   const RingVersion created_version = own_copy != copies.end() ? own_copy->created_version : 0;
 
   Partition* partition = store_.find_partition(id);
-  if (partition != nullptr && partition->copy.created_version != created_version) {
-    store_.remove_partition(*partition, is_retired(partition->copy.created_version, assignment));
+  if (partition != nullptr && partition->get_copy().created_version != created_version) {
+    store_.remove_partition(*partition,
+                            is_retired(partition->get_copy().created_version, assignment));
     partition = nullptr;
   }
   if (own_copy == copies.end()) {
@@ -67,9 +68,9 @@ void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assig
     partition = &store_.create_partition(id, created_version);
   }
   if (own_copy->is_complete) {
-    partition->copy.covers_from = 0;
+    partition->mark_complete();
   }
-  if (partition->term != assignment.term) {
+  if (partition->get_term() != assignment.term) {
     begin_term(*partition, assignment, now);
   }
   update_remote_copies(*partition, assignment);
@@ -89,19 +90,15 @@ void AssignmentApplier::update_retired_copies(PartitionId id, const Assignment& 
 }
 
 void AssignmentApplier::update_remote_copies(Partition& partition, const Assignment& assignment) {
-  decltype(partition.remote_copies) remote_copies;
+  RemoteCopies remote_copies;
   for (const Copy& copy : get_live_copies(assignment)) {
     if (copy.holder != node_id_) {
-      const PeerIndex peer = peers_.find_or_add_peer(copy.holder).index;
-      const RemoteCopy* known = partition.find_remote_copy(peer);
-      const bool is_unchanged = known != nullptr && known->created_version == copy.created_version;
-      remote_copies.push_back(
-          is_unchanged ? *known
-                       : RemoteCopy{.peer = peer, .created_version = copy.created_version});
-      remote_copies.back().is_complete = copy.is_complete;
+      remote_copies.push_back({.peer = peers_.find_or_add_peer(copy.holder).index,
+                               .is_complete = copy.is_complete,
+                               .created_version = copy.created_version});
     }
   }
-  partition.remote_copies = remote_copies;
+  partition.set_remote_copies(remote_copies);
 }
 
 /// Rule 9. `partition` still describes the term that this card applied last.
@@ -110,15 +107,16 @@ bool AssignmentApplier::may_lack_writes(const Partition& partition,
   if (!assignment.owner.is_complete) {
     return true;  // Rule 10: merged entries are dirty.
   }
-  if (partition.role == PartitionRole::kOwner && partition.term == assignment.previous_term) {
-    return partition.is_repairing && partition.may_lack_writes;
+  if (partition.get_role() == PartitionRole::kOwner &&
+      partition.get_term() == assignment.previous_term) {
+    return partition.is_repairing() && partition.may_lack_writes();
   }
   return !std::ranges::all_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
     return state_.is_confirmed_dead(retired.copy.holder);
   });
 }
 
-/// `partition.remote_copies` still describes the previous term.
+/// The remote copies of `partition` are still those of the previous term.
 void AssignmentApplier::begin_term(Partition& partition, const Assignment& assignment,
                                    TimePoint now) {
   PartitionRole role = PartitionRole::kReplica;
@@ -128,21 +126,21 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
     latest_term_ = std::max(latest_term_, assignment.term);
   } else if (assignment.transfer_source == node_id_) {
     role = PartitionRole::kReleasing;
-    releaser_.add_partition(partition.id, assignment.term);
+    releaser_.add_partition(partition.get_id(), assignment.term);
   }
 
-  if (role == PartitionRole::kOwner && partition.role != PartitionRole::kOwner) {
+  if (role == PartitionRole::kOwner && partition.get_role() != PartitionRole::kOwner) {
     promotion_sweeper_.add_partition(partition, now);
   }
   if (role != PartitionRole::kReleasing) {
-    partition.remote_copies.clear();
+    partition.set_remote_copies({});
   }
   const bool lacks_replica = role == PartitionRole::kOwner &&
                              (assignment.replicas.empty() || !assignment.replicas[0].is_complete);
   partition.begin_term(assignment.term, lacks_replica, may_lack_writes(partition, assignment), now);
   store_.set_role(partition, role);
 
-  if (!partition.copy.is_complete()) {
+  if (!partition.is_complete()) {
     requester_.add_partition(partition);
     if (role == PartitionRole::kOwner) {
       reporter_.report_recovery(partition);

@@ -116,33 +116,82 @@ struct RemoteCopy {
   TimePoint synchronized_at = TimePoint::min();
 };
 
-/// A partition of which this card holds a live copy. Only its methods change the state of rule 9.
-struct alignas(kCacheLineSize) Partition {
+using RemoteCopies = boost::container::static_vector<RemoteCopy, 2>;
+
+/// A partition of which this card holds a live copy. Only its methods change its state.
+class alignas(kCacheLineSize) Partition {
+ public:
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
-      : copy(context, created_version), id(id) {}
+      : copy_(context, created_version), id_(id) {}
+
+  PartitionId get_id() const { return id_; }
+  RingVersion get_term() const { return term_; }
+  TimePoint get_term_start_time() const { return term_start_time_; }
+  PartitionRole get_role() const { return role_; }
+  HoldState get_hold_state() const { return hold_state_; }
+  bool is_fenced() const { return is_fenced_; }
+  bool is_repairing() const { return is_repairing_; }
+  bool may_lack_writes() const { return may_lack_writes_; }
+  bool is_backfill_sent() const { return is_backfill_sent_; }
+  WriteNumber get_last_write_number() const { return last_write_number_; }
+  const RemoteCopies& get_remote_copies() const { return remote_copies_; }
+  const PartitionCopy& get_copy() const { return copy_; }
+  bool is_complete() const { return copy_.is_complete(); }
+  RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
+
+  void set_role(PartitionRole role) { role_ = role; }
+  void set_hold_state(HoldState hold_state) { hold_state_ = hold_state; }
+  void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
+  void record_write(WriteNumber write_number) { last_write_number_ = write_number; }
+  void add_record_counts(const RecordCounts& change) { copy_.counts.add_counts(change); }
+  /// Call only before the partition is destroyed.
+  PartitionCopy extract_copy() { return std::move(copy_); }
+
+  /// A copy that is already known keeps its `synchronized_at`.
+  void set_remote_copies(RemoteCopies copies) {
+    for (RemoteCopy& remote : copies) {
+      const RemoteCopy* known = find_remote_copy(remote.peer);
+      if (known != nullptr && known->created_version == remote.created_version) {
+        remote.synchronized_at = known->synchronized_at;
+      }
+    }
+    remote_copies_ = copies;
+  }
+
+  void mark_complete() { copy_.covers_from = 0; }
+  bool has_merged(const Copy& source) const {
+    return std::ranges::count(merged_sources_, source) != 0;
+  }
+  /// Rule 10. Returns true if `source` has lowered the copy's `covers_from`.
+  bool record_merge(const Copy& source, RingVersion source_covers_from) {
+    merged_sources_.push_back(source);
+    const bool is_older = source_covers_from < copy_.covers_from;
+    copy_.covers_from = std::min(copy_.covers_from, source_covers_from);
+    return is_older;
+  }
 
   /// Rule 9: returns true if a verdict from `slot` waits for the new replica, to which no write has
   /// sent it. Such a write marks the entry.
   bool is_unsent(const RecordTable& table, const Slot& slot) const {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
-    return is_repairing && !table.is_marked(slot) &&
-           (may_lack_writes ||
+    return is_repairing_ && !table.is_marked(slot) &&
+           (may_lack_writes_ ||
             (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
 
-  /// The arguments after `new_term` become `is_repairing` and `may_lack_writes`.
+  /// The arguments after `new_term` become `is_repairing_` and `may_lack_writes_`.
   void begin_term(RingVersion new_term, bool lacks_replica, bool has_unknown_writes,
                   TimePoint now) {
     finish_repair();
-    term = new_term;
-    term_start_time = now;
-    is_repairing = lacks_replica;
-    may_lack_writes = has_unknown_writes;
-    is_backfill_sent = false;
+    term_ = new_term;
+    term_start_time_ = now;
+    is_repairing_ = lacks_replica;
+    may_lack_writes_ = has_unknown_writes;
+    is_backfill_sent_ = false;
   }
   void finish_repair() {
-    if (std::exchange(is_repairing, false)) {
-      for (RecordTable& table : copy.tables) {
+    if (std::exchange(is_repairing_, false)) {
+      for (RecordTable& table : copy_.tables) {
         table.clear_marks();
       }
     }
@@ -151,27 +200,27 @@ struct alignas(kCacheLineSize) Partition {
   /// Records that the backfill of `peer` began at `start_time` and ends with item `end_number`.
   void record_sent_backfill(PeerIndex peer, TimePoint start_time, WriteNumber end_number) {
     find_remote_copy(peer)->synchronized_at = start_time;
-    if (is_repairing) {
-      is_backfill_sent = true;
-      last_write_number = end_number;
+    if (is_repairing_) {
+      is_backfill_sent_ = true;
+      last_write_number_ = end_number;
     }
   }
 
   /// Rule 12: returns false if a request built under `ring_version` must be redirected.
   bool accepts_requests(RingVersion ring_version) const {
-    return is_assigned_owner(role) && ring_version >= term;
+    return is_assigned_owner(role_) && ring_version >= term_;
   }
 
   RemoteCopy* find_remote_copy(PeerIndex peer) {
-    const auto found = std::find_if(remote_copies.begin(), remote_copies.end(),
+    const auto found = std::find_if(remote_copies_.begin(), remote_copies_.end(),
                                     [&](const RemoteCopy& remote) { return remote.peer == peer; });
-    return found == remote_copies.end() ? nullptr : &*found;
+    return found == remote_copies_.end() ? nullptr : &*found;
   }
 
-  /// Returns the idle time from which a record has had no packet since `promoted_at`.
+  /// Returns the idle time from which a record has had no packet since `promoted_at_`.
   std::uint32_t get_promotion_age_ms(TimePoint now) const {
-    return promoted_at > now - std::chrono::milliseconds(INT32_MAX)
-               ? to_tick_ms(now) - to_tick_ms(promoted_at)
+    return promoted_at_ > now - std::chrono::milliseconds(INT32_MAX)
+               ? to_tick_ms(now) - to_tick_ms(promoted_at_)
                : UINT32_MAX;
   }
   /// Returns true if a failed owner may have applied packets to the record that `value` lacks.
@@ -182,21 +231,21 @@ struct alignas(kCacheLineSize) Partition {
   /// Rule 9. Each reader applies the last promotion to the stored value.
   RecordValue get_current_value(RecordValue value, TimePoint now) const {
     if (may_lack_packets(value, now)) {
-      value.assume_lost_packets(to_tick_ms(promoted_at));
+      value.assume_lost_packets(to_tick_ms(promoted_at_));
     }
     return value;
   }
 
   void record_promotion(TimePoint now) {
-    promoted_at = now;
-    promotion_cursor = {};
+    promoted_at_ = now;
+    promotion_cursor_ = {};
   }
   /// Returns true if the steady path may answer each clean record that has kSteadyFlag.
-  bool is_promotion_applied() const { return promotion_cursor.is_at_end(); }
+  bool is_promotion_applied() const { return promotion_cursor_.is_at_end(); }
   /// Makes that true for about `entry_limit` more entries, and returns their number.
   std::uint32_t apply_promotion(std::uint32_t entry_limit, TimePoint now) {
-    return copy.visit_next_entries(
-        promotion_cursor, entry_limit, [&](const RecordTable& table, Slot& slot) {
+    return copy_.visit_next_entries(
+        promotion_cursor_, entry_limit, [&](const RecordTable& table, Slot& slot) {
           if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
               may_lack_packets(slot.value, now)) {
             slot.value.local_flags &= ~(RecordValue::kVolatileFlags |
@@ -205,29 +254,30 @@ struct alignas(kCacheLineSize) Partition {
         });
   }
 
-  PartitionCopy copy;
-  PartitionId id;
-  RingVersion term = 0;
-  PartitionRole role = PartitionRole::kReplica;
-  HoldState hold_state = HoldState::kNone;
+ private:
+  PartitionCopy copy_;
+  PartitionId id_;
+  RingVersion term_ = 0;
+  PartitionRole role_ = PartitionRole::kReplica;
+  HoldState hold_state_ = HoldState::kNone;
   /// Mirrors PartitionStore::is_fenced(), which saves a write one cache miss.
-  bool is_fenced = false;
+  bool is_fenced_ = false;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
-  bool is_repairing = false;
-  /// While `is_repairing`: a running card's retired copy may have writes that this copy lacks, so a
-  /// record that becomes steady must reach the new replica too.
-  bool may_lack_writes = false;
+  bool is_repairing_ = false;
+  /// While `is_repairing_`: a running card's retired copy may have writes that this copy lacks, so
+  /// a record that becomes steady must reach the new replica too.
+  bool may_lack_writes_ = false;
   /// The backfill of that replica is in its stream.
-  bool is_backfill_sent = false;
+  bool is_backfill_sent_ = false;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
-  WriteNumber last_write_number = 0;
+  WriteNumber last_write_number_ = 0;
   /// When this card last became the owner without a release, or the wait of rule 3 then ended.
-  TimePoint promoted_at = TimePoint::min();
-  boost::container::static_vector<RemoteCopy, 2> remote_copies;
+  TimePoint promoted_at_ = TimePoint::min();
+  RemoteCopies remote_copies_;
   /// Rule 10: the retired copies merged so far.
-  std::vector<Copy> merged_sources;
-  TimePoint term_start_time;
-  EntryCursor promotion_cursor{EntryCursor::kEndPosition};
+  std::vector<Copy> merged_sources_;
+  TimePoint term_start_time_;
+  EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
 };
 
 }  // namespace flowring

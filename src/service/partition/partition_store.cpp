@@ -27,20 +27,20 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
 
 Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_version) {
   Partition& partition = partitions_.emplace_value(id, id, context_, created_version);
-  partition.is_fenced = is_fenced(id);
+  partition.set_fenced(is_fenced(id));
   ++live_copy_count_;
   return partition;
 }
 
 void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
-  const PartitionId id = partition.id;
-  get_role_counts(partition.role).add_counts(partition.copy.counts, -1);
-  owned_partition_count_ -= is_assigned_owner(partition.role) ? 1 : 0;
+  const PartitionId id = partition.get_id();
+  get_role_counts(partition.get_role()).add_counts(partition.get_copy().counts, -1);
+  owned_partition_count_ -= is_assigned_owner(partition.get_role()) ? 1 : 0;
   views_[get_table_index(id, false)] = {};
   views_[get_table_index(id, true)] = {};
   if (is_retired) {
-    const std::pair name(id, partition.copy.created_version);
-    retired_copies_.emplace(name, std::move(partition.copy));
+    const std::pair name(id, partition.get_copy().created_version);
+    retired_copies_.emplace(name, partition.extract_copy());
   }
   partitions_.erase_value(id);
   --live_copy_count_;
@@ -53,38 +53,41 @@ const PartitionCopy* PartitionStore::find_retired_copy(PartitionId id,
 }
 
 void PartitionStore::set_role(Partition& partition, PartitionRole role) {
-  get_role_counts(partition.role).add_counts(partition.copy.counts, -1);
-  get_role_counts(role).add_counts(partition.copy.counts);
-  owned_partition_count_ += int{is_assigned_owner(role)} - int{is_assigned_owner(partition.role)};
-  partition.role = role;
-  terms_[partition.id] = partition.term;
+  get_role_counts(partition.get_role()).add_counts(partition.get_copy().counts, -1);
+  get_role_counts(role).add_counts(partition.get_copy().counts);
+  owned_partition_count_ +=
+      int{is_assigned_owner(role)} - int{is_assigned_owner(partition.get_role())};
+  partition.set_role(role);
+  terms_[partition.get_id()] = partition.get_term();
   refresh_views(partition);
 }
 
 void PartitionStore::add_fence_count(PartitionId id, int count) {
   fence_counts_[id] += count;
   if (Partition* partition = find_partition(id)) {
-    partition->is_fenced = is_fenced(id);
+    partition->set_fenced(is_fenced(id));
     refresh_views(*partition);
   }
 }
 
 void PartitionStore::refresh_views(Partition& partition) {
   std::array<PeerIndex, 2> leases{kNoPeer, kNoPeer};
-  if (partition.role == PartitionRole::kOwner && partition.hold_state == HoldState::kNone &&
-      partition.copy.is_complete() && !is_fenced(partition.id) &&
-      !partition.remote_copies.empty() && partition.is_promotion_applied()) {
-    leases = {partition.remote_copies.front().peer, partition.remote_copies.back().peer};
+  if (partition.get_role() == PartitionRole::kOwner &&
+      partition.get_hold_state() == HoldState::kNone && partition.is_complete() &&
+      !is_fenced(partition.get_id()) && !partition.get_remote_copies().empty() &&
+      partition.is_promotion_applied()) {
+    leases = {partition.get_remote_copies().front().peer,
+              partition.get_remote_copies().back().peer};
   }
-  views_[get_table_index(partition.id, false)].tags = leases;
-  views_[get_table_index(partition.id, true)].tags = leases;
+  views_[get_table_index(partition.get_id(), false)].tags = leases;
+  views_[get_table_index(partition.get_id(), true)].tags = leases;
 }
 
 void PartitionStore::erase_tombstones(Partition& partition) {
-  if (partition.copy.get_entry_count() == partition.copy.counts.live_count) {
+  if (partition.get_copy().get_entry_count() == partition.get_copy().counts.live_count) {
     return;
   }
-  for (const RecordTable& table : partition.copy.tables) {
+  for (const RecordTable& table : partition.get_copy().tables) {
     for (Slot& slot : table.get_slots()) {
       while (slot.value.state == RecordState::kTombstone) {
         erase_entry(partition, table.is_ipv6(), slot);

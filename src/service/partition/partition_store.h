@@ -60,7 +60,7 @@ class PartitionStore {
     }
   }
 
-  /// Returns Partition::term as of the last set_role(), without loading the partition.
+  /// Returns Partition::get_term() as of the last set_role(), without loading the partition.
   RingVersion get_term(PartitionId id) const { return terms_[id]; }
   void set_role(Partition& partition, PartitionRole role);
 
@@ -74,7 +74,7 @@ class PartitionStore {
   const TableView& get_view(const FlowId& id, bool is_ipv6) const {
     return views_[get_table_index(to_partition(id), is_ipv6)];
   }
-  /// Call after changing `hold_state` or `remote_copies`.
+  /// Call after changing the hold state or the remote copies.
   void refresh_views(Partition& partition);
 
   /// See TableView::find_slot().
@@ -98,7 +98,7 @@ class PartitionStore {
       view.prefetch_remainder(*home);
     }
   }
-  /// Omits the members from `merged_sources` on, which no write uses.
+  /// Omits the members from `merged_sources_` on, which no write uses.
   void prefetch_partition(PartitionId id) const {
     prefetch_bytes(reinterpret_cast<const std::byte*>(partitions_.get_address(id)),
                    sizeof(Partition) - kCacheLineSize);
@@ -111,8 +111,8 @@ class PartitionStore {
     const RecordCounts change{
         int{value.is_live()} - int{slot.value.is_live()},
         int{is_unconfirmed(value.state)} - int{is_unconfirmed(slot.value.state)}};
-    partition.copy.counts.add_counts(change);
-    get_role_counts(partition.role).add_counts(change);
+    partition.add_record_counts(change);
+    get_role_counts(partition.get_role()).add_counts(change);
     if (!slot.is_empty()) {
       slot.value = value;
       return slot;
@@ -126,13 +126,13 @@ class PartitionStore {
 
   void erase_entry(Partition& partition, bool is_ipv6, Slot& slot) {
     store_entry(partition, is_ipv6, slot, slot.id, nullptr, make_tombstone());
-    partition.copy.get_table(is_ipv6).erase_entry(slot);
+    partition.get_table(is_ipv6).erase_entry(slot);
   }
 
   /// Calls `update(RecordTable&)`, which may resize the table.
   template <typename Updater>
   void update_table(Partition& partition, bool is_ipv6, Updater&& update) {
-    RecordTable& table = partition.copy.get_table(is_ipv6);
+    RecordTable& table = partition.get_table(is_ipv6);
     const Slot* const previous_slots = table.get_view().slots;
     const std::uint32_t previous_bucket_count = table.get_view().bucket_count;
     update(table);
@@ -140,7 +140,7 @@ class PartitionStore {
         table.get_view().bucket_count == previous_bucket_count) [[likely]] {
       return;  // Saves a cache miss.
     }
-    TableView& view = views_[get_table_index(partition.id, is_ipv6)];
+    TableView& view = views_[get_table_index(partition.get_id(), is_ipv6)];
     view.slots = table.get_view().slots;
     view.bucket_count = table.get_view().bucket_count;
   }

@@ -20,8 +20,8 @@ std::vector<Copy> find_merge_sources(const Partition& partition, const Assignmen
   std::vector<Copy> sources;
   for (const RetiredCopy& retired : assignment.retired_copies) {
     const Copy name{retired.copy.holder, retired.copy.created_version};
-    if (retired.retired_version >= partition.copy.covers_from &&
-        std::ranges::count(partition.merged_sources, name) == 0) {
+    if (retired.retired_version >= partition.get_copy().covers_from &&
+        !partition.has_merged(name)) {
       sources.push_back(retired.copy);
     }
   }
@@ -30,12 +30,13 @@ std::vector<Copy> find_merge_sources(const Partition& partition, const Assignmen
 
 void ProgressReporter::report_active_transfer(const Partition& partition, TimePoint now) {
   unsent_.active_transfers.push_back(
-      {partition.id, partition.term, static_cast<std::uint32_t>(partition.copy.counts.live_count)});
+      {partition.get_id(), partition.get_term(),
+       static_cast<std::uint32_t>(partition.get_copy().counts.live_count)});
   measure_transfer_pauses(now);
   if (now - release_time_ > kTransferSeriesGap) {
     max_pause_ = {};
   }
-  pause_start_times_.push_back(partition.term_start_time);
+  pause_start_times_.push_back(partition.get_term_start_time());
   release_time_ = now;
 }
 
@@ -100,7 +101,8 @@ void ProgressReporter::repeat_unanswered_reports() {
     PartitionReport::Recovery recovery = std::move(recoveries_.front());
     recoveries_.pop_front();
     const Partition* partition = store_.find_partition(recovery.partition);
-    if (partition == nullptr || partition->term != recovery.term || partition->copy.is_complete()) {
+    if (partition == nullptr || partition->get_term() != recovery.term ||
+        partition->is_complete()) {
       continue;
     }
     recovery.sources = find_merge_sources(*partition, state.get_assignment(recovery.partition));

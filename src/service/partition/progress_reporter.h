@@ -24,7 +24,7 @@ class ProgressReporter {
   void report_active_transfer(const Partition& partition, TimePoint now);
   /// Reports the sources of an incomplete owner whenever all of them are confirmed dead.
   void report_recovery(const Partition& partition) {
-    recoveries_.push_back({partition.id, partition.term, {}});
+    recoveries_.push_back({partition.get_id(), partition.get_term(), {}});
   }
 
   /// Returns the latest time for the next call.

@@ -18,7 +18,7 @@ class PromotionSweeper final : public BackgroundTask {
   void add_partition(Partition& partition, TimePoint now) {
     partition.record_promotion(now);
     store_.refresh_views(partition);
-    promoted_partitions_.push_back(partition.id);
+    promoted_partitions_.push_back(partition.get_id());
   }
 
   TaskDemand get_demand(TimePoint now) const override {

@@ -156,7 +156,7 @@ std::uint8_t ActivePolicy::allocate_generation() {
   for (auto id = static_cast<PartitionId>(generation_count_ % kClearingPeriod);
        id < store_.get_partition_count(); id += kClearingPeriod) {
     if (const Partition* partition = store_.find_partition(id)) {
-      partition->copy.visit_entries(
+      partition->get_copy().visit_entries(
           [](const auto& /*table*/, auto& slot) { slot.value.policy_generation = 0; });
     }
   }

@@ -99,12 +99,12 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
                                                          TimePoint now) {
   Partition* partition = store_.find_partition(pending.id);
   // A later term belongs to a later pass. The last reachable card changes no record.
-  if (partition == nullptr || !is_assigned_owner(partition->role) ||
-      partition->term > pass_version_ || partition->remote_copies.empty()) {
+  if (partition == nullptr || !is_assigned_owner(partition->get_role()) ||
+      partition->get_term() > pass_version_ || partition->get_remote_copies().empty()) {
     return Progress::kFinished;
   }
   // A release or a merge can still add records.
-  if (partition->role != PartitionRole::kOwner || !partition->copy.is_complete()) {
+  if (partition->get_role() != PartitionRole::kOwner || !partition->is_complete()) {
     return Progress::kDeferred;
   }
   if (!pending.write_number) {
@@ -114,10 +114,10 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
     if (!pending.cursor.is_at_end()) {
       return Progress::kPartlyRead;
     }
-    pending.write_number = partition->last_write_number;
+    pending.write_number = partition->get_last_write_number();
   }
   // Rule 9: until the end of a repair, a deletion of an earlier term may be on this card alone.
-  return partition->is_repairing ||
+  return partition->is_repairing() ||
                  replicator_.find_lagging_peer(*partition, *pending.write_number) != kNoPeer
              ? Progress::kDeferred
              : Progress::kFinished;
@@ -127,7 +127,7 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
 bool PolicySweeper::sweep_records(Partition& partition, EntryCursor& cursor,
                                   std::int64_t& entry_budget, TimePoint now) {
   const TrackerRules* const staged_rules = policy_.find_prevalidation_rules();
-  if (staged_rules != nullptr && partition.copy.get_entry_count() != 0 &&
+  if (staged_rules != nullptr && partition.get_copy().get_entry_count() != 0 &&
       !std::exchange(has_prefetched_classifier_, true)) {
     staged_rules->policy->prefetch_classifier();
   }
@@ -149,8 +149,8 @@ bool PolicySweeper::sweep_records(Partition& partition, EntryCursor& cursor,
     }
   };
   EntryCursor next_cursor = cursor;
-  const std::uint32_t entry_count =
-      partition.copy.visit_next_entries(next_cursor, entry_budget, sweep_slot, /*reads_keys=*/true);
+  const std::uint32_t entry_count = partition.get_copy().visit_next_entries(
+      next_cursor, entry_budget, sweep_slot, /*reads_keys=*/true);
   if (can_write == false) {
     return false;
   }

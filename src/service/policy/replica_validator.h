@@ -30,15 +30,16 @@ class ReplicaValidator final : public BackgroundTask {
     constexpr std::uint32_t kLargePolicyFactor = 8;
     for (; unvisited_count_ != 0; --unvisited_count_, cursor_ = {}) {
       const Partition* partition = store_.find_partition(unvisited_count_ - 1);
-      if (partition != nullptr && !is_assigned_owner(partition->role) && !cursor_.is_at_end()) {
+      if (partition != nullptr && !is_assigned_owner(partition->get_role()) &&
+          !cursor_.is_at_end()) {
         const auto validate_slot = [&](const RecordTable& table, Slot& slot) {
           if (slot.value.is_live() && !rules_.is_validated(slot.value)) {
             revalidate_slot(table, slot, rules_);
           }
         };
         const std::uint32_t divisor = rules_.policy->is_small() ? 1 : kLargePolicyFactor;
-        return {partition->copy.visit_next_entries(cursor_, 1 + entry_limit / divisor,
-                                                   validate_slot, /*reads_keys=*/true)};
+        return {partition->get_copy().visit_next_entries(cursor_, 1 + entry_limit / divisor,
+                                                         validate_slot, /*reads_keys=*/true)};
       }
     }
     return {};

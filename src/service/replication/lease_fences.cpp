@@ -51,8 +51,8 @@ void LeaseFences::repeat_promotion(PartitionRange range, TimePoint now) {
   for (PartitionId id = range.begin; id < range.end; ++id) {
     Partition* partition = store_.find_partition(id);
     // A transfer brings idle ages from an owner whose own fence has ended.
-    if (partition != nullptr && partition->role == PartitionRole::kOwner &&
-        partition->term == state_.get_assignment(id).repair_version) {
+    if (partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
+        partition->get_term() == state_.get_assignment(id).repair_version) {
       promotion_sweeper_.add_partition(*partition, now);
     }
   }

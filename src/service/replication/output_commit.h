@@ -37,7 +37,7 @@ class OutputCommit {
     if (peer >= queues_.size()) [[unlikely]] {
       queues_.resize(peer + 1);
     }
-    waiting.has_second_replica = partition.remote_copies.size() > 1;
+    waiting.has_second_replica = partition.get_remote_copies().size() > 1;
     queues_[peer].push_back(waiting);
     return true;
   }

@@ -48,7 +48,7 @@ class Replicator {
   void write_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
                    const KeyRemainder* remainder, RecordValue value, DevicePathId device_path_id,
                    TimePoint now) {
-    RecordTable& table = partition.copy.get_table(is_ipv6);
+    RecordTable& table = partition.get_table(is_ipv6);
     const RecordValue previous_value = slot.value;
     Slot& stored = store_.store_entry(partition, is_ipv6, slot, id, remainder, value);
     if (observer_ != nullptr) [[unlikely]] {
@@ -57,26 +57,26 @@ class Replicator {
     has_written_ = true;
     stored.value.local_flags = value.local_flags | RecordValue::kDirtyFlag;
     table.set_device_path_id(stored, device_path_id);
-    if (partition.is_repairing) [[unlikely]] {
+    if (partition.is_repairing()) [[unlikely]] {
       table.mark_entry(stored);
     }
 
     const bool is_creation = value.is_live() && !previous_value.is_live();
     const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
-    for (const RemoteCopy& remote : partition.remote_copies) {
+    for (const RemoteCopy& remote : partition.get_remote_copies()) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += is_creation ? 1 : 0;
-      partition.last_write_number =
-          send_entry(peers_, peer,
-                     make_item_header(type, partition.id, partition.term, remote.created_version),
-                     table, stored, value, rules_, is_creation || !remote.is_complete, now);
+      partition.record_write(send_entry(
+          peers_, peer,
+          make_item_header(type, partition.get_id(), partition.get_term(), remote.created_version),
+          table, stored, value, rules_, is_creation || !remote.is_complete, now));
     }
     last_write_numbers_[stored.id.get_hash() % last_write_numbers_.size()] =
-        partition.last_write_number;
+        partition.get_last_write_number();
 
     if (!value.is_live()) {
-      stored.value.max_ack = to_tombstone_stamp(partition.last_write_number);
-      tombstones_.push_back({stored.id, partition.last_write_number, is_ipv6});
+      stored.value.max_ack = to_tombstone_stamp(partition.get_last_write_number());
+      tombstones_.push_back({stored.id, partition.get_last_write_number(), is_ipv6});
     }
   }
 
@@ -93,16 +93,16 @@ class Replicator {
 
   /// Returns an upper bound on the number of this card's last write of the key that has `hash`.
   WriteNumber get_last_write_number(const Partition& partition, FlowHash hash) const {
-    if (find_lagging_peer(partition, partition.last_write_number) == kNoPeer) [[likely]] {
-      return partition.last_write_number;  // Saves a cache miss.
+    if (find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer) [[likely]] {
+      return partition.get_last_write_number();  // Saves a cache miss.
     }
-    return std::min(partition.last_write_number,
+    return std::min(partition.get_last_write_number(),
                     last_write_numbers_[hash % last_write_numbers_.size()]);
   }
 
   /// Returns the first remote copy that has not acknowledged `write_number`, or kNoPeer.
   PeerIndex find_lagging_peer(const Partition& partition, WriteNumber write_number) const {
-    for (const RemoteCopy& remote : partition.remote_copies) {
+    for (const RemoteCopy& remote : partition.get_remote_copies()) {
       if (!peers_.get_peer(remote.peer).stream.is_acknowledged(write_number)) {
         return remote.peer;
       }
@@ -132,8 +132,8 @@ class Replicator {
     return std::bit_cast<std::array<std::uint32_t, 2>>(write_number);
   }
   static bool is_dropping_tombstones(const Partition& partition) {
-    return partition.role == PartitionRole::kOwner && partition.copy.is_complete() &&
-           !partition.is_repairing;
+    return partition.get_role() == PartitionRole::kOwner && partition.is_complete() &&
+           !partition.is_repairing();
   }
   void notify_observer(const Partition& partition, const RecordTable& table, const Slot& slot,
                        RecordValue previous_value, TimePoint now);

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kGroupSize = 48;
 
 bool is_recovering(const Partition& partition) {
-  return partition.role == PartitionRole::kOwner && !partition.copy.is_complete();
+  return partition.get_role() == PartitionRole::kOwner && !partition.is_complete();
 }
 
 }  // namespace
@@ -79,16 +79,17 @@ bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items, TimePoint no
 /// Returns nullptr if the copy that `item` names is no longer live.
 Partition* StreamReceiver::find_addressed_partition(const ItemHeader& item) const {
   Partition* partition = store_.find_partition(item.partition);
-  return partition != nullptr && partition->copy.created_version == item.copy_version ? partition
-                                                                                      : nullptr;
+  return partition != nullptr && partition->get_copy().created_version == item.copy_version
+             ? partition
+             : nullptr;
 }
 
 /// Rule 4.
 bool StreamReceiver::is_current_write(const Partition& partition, const ItemHeader& item) const {
-  if (item.term == partition.term) [[likely]] {
+  if (item.term == partition.get_term()) [[likely]] {
     return true;
   }
-  const Assignment& assignment = state_.get_assignment(partition.id);
+  const Assignment& assignment = state_.get_assignment(partition.get_id());
   return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
 }
 
@@ -121,7 +122,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePo
   const bool is_ipv6 = header.is_ipv6 != 0;
   Slot& slot = store_.find_slot(item.id, is_ipv6);
   const bool has_entry = !slot.is_empty();
-  if (item.state == RecordState::kTombstone && partition->copy.is_complete()) {
+  if (item.state == RecordState::kTombstone && partition->is_complete()) {
     if (has_entry) {
       store_.erase_entry(*partition, is_ipv6, slot);
     }
@@ -132,7 +133,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePo
     const Slot& stored =
         store_.store_entry(*partition, is_ipv6, slot, item.id,
                            reinterpret_cast<const KeyRemainder*>(&item + 1), value);
-    partition->copy.get_table(is_ipv6).set_device_path_id(stored, item.device_path_id);
+    partition->get_table(is_ipv6).set_device_path_id(stored, item.device_path_id);
   }
   if (is_merge) {
     executor_.handle_merge(*partition);
@@ -149,20 +150,20 @@ void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimeP
     return;
   }
   const auto reserve_entries = [&](auto& table) { table.reserve_entries(item.argument); };
-  const bool is_current_term = item.term == partition->term;
+  const bool is_current_term = item.term == partition->get_term();
 
-  if (item.type == ItemType::kReserveIpv4 && !partition->copy.is_complete()) {
+  if (item.type == ItemType::kReserveIpv4 && !partition->is_complete()) {
     store_.update_table(*partition, false, reserve_entries);
-  } else if (item.type == ItemType::kReserveIpv6 && !partition->copy.is_complete()) {
+  } else if (item.type == ItemType::kReserveIpv6 && !partition->is_complete()) {
     store_.update_table(*partition, true, reserve_entries);
   } else if (item.type == ItemType::kBackfillEnd && is_current_term) {
-    partition->copy.covers_from = 0;
+    partition->mark_complete();
     store_.erase_tombstones(*partition);
     requester_.handle_complete_copy(*partition);
   } else if (item.type == ItemType::kMergeEnd && is_recovering(*partition)) {
     finish_merge(*partition, {peer.node_id, item.argument}, item.term);
   } else if (item.type == ItemType::kRelease && is_current_term &&
-             partition->role == PartitionRole::kAwaitingRelease) {
+             partition->get_role() == PartitionRole::kAwaitingRelease) {
     store_.set_role(*partition, PartitionRole::kOwner);
     reporter_.report_active_transfer(*partition, now);
     executor_.schedule_retry();
@@ -171,12 +172,10 @@ void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimeP
 
 void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
                                   RingVersion source_covers_from) {
-  partition.merged_sources.push_back(source);
-  if (source_covers_from >= partition.copy.covers_from) {
+  if (!partition.record_merge(source, source_covers_from)) {
     return;
   }
-  partition.copy.covers_from = source_covers_from;
-  if (partition.copy.is_complete()) {
+  if (partition.is_complete()) {
     store_.refresh_views(partition);
     requester_.handle_complete_copy(partition);
     executor_.handle_merge(partition);

@@ -45,10 +45,10 @@ std::string format_any_entry(const PartitionStore& store) {
   std::string text;
   for (PartitionId id = 0; id < store.get_partition_count() && text.empty(); ++id) {
     if (const Partition* partition = store.find_partition(id)) {
-      partition->copy.visit_entries([&](const auto& table, const auto& slot) {
+      partition->get_copy().visit_entries([&](const auto& table, const auto& slot) {
         text = fmt::format("flow {} with state={} in partition {} with role={}",
                            read_flow_index(table, slot), static_cast<int>(slot.value.state), id,
-                           static_cast<int>(partition->role));
+                           static_cast<int>(partition->get_role()));
       });
     }
   }
@@ -60,8 +60,8 @@ std::string format_live_copies(const Cluster& cluster, PartitionId id) {
   for (const MemberProcess* card : cluster.list_live_members(MemberRole::kServiceCard)) {
     if (const Partition* partition = get_store(*card).find_partition(id)) {
       text += fmt::format(" [{}: role={} covers_from={} is_fenced={}]", card->name,
-                          static_cast<int>(partition->role), partition->copy.covers_from,
-                          get_store(*card).is_fenced(id));
+                          static_cast<int>(partition->get_role()),
+                          partition->get_copy().covers_from, get_store(*card).is_fenced(id));
     }
   }
   return text;
@@ -78,21 +78,21 @@ std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess&
     return {};
   }
   const bool is_owner = assignment.owner.holder == card.node_id;
-  if (partition->role != (is_owner ? PartitionRole::kOwner : PartitionRole::kReplica) ||
-      !partition->copy.is_complete() || partition->is_repairing) {
+  if (partition->get_role() != (is_owner ? PartitionRole::kOwner : PartitionRole::kReplica) ||
+      !partition->is_complete() || partition->is_repairing()) {
     return "an unfinished handoff";
   }
-  const auto records = list_records(partition->copy);
+  const auto records = list_records(partition->get_copy());
   const auto has_same_key = [](const auto& left, const auto& right) {
     return left.first == right.first;
   };
-  if (std::ssize(records) != partition->copy.counts.live_count ||
+  if (std::ssize(records) != partition->get_copy().counts.live_count ||
       std::adjacent_find(records.begin(), records.end(), has_same_key) != records.end()) {
     return "a duplicate or uncounted record";
   }
   const Partition* owned =
       get_store(cluster.get_process(assignment.owner.holder)).find_partition(id);
-  return owned != nullptr && list_records(owned->copy) == records ? "" : "a diverged copy";
+  return owned != nullptr && list_records(owned->get_copy()) == records ? "" : "a diverged copy";
 }
 
 }  // namespace
@@ -109,7 +109,7 @@ bool is_record_on_two_cards(const Cluster& cluster, const Clients& clients, cons
     const PartitionStore& store = get_store(*card);
     const Partition* partition = store.find_partition(flow.partition);
     const auto& retired_copies = card->get_state().get_assignment(flow.partition).retired_copies;
-    return (partition != nullptr && is_in_copy(&partition->copy)) ||
+    return (partition != nullptr && is_in_copy(&partition->get_copy())) ||
            std::any_of(retired_copies.begin(), retired_copies.end(), [&](const auto& retired) {
              return is_in_copy(
                  store.find_retired_copy(flow.partition, retired.copy.created_version));

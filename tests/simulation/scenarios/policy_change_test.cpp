@@ -46,7 +46,7 @@ class PolicyChangeTest : public Scenario {
   std::uint8_t get_record_generation() const {
     std::uint8_t generation = 0;
     const Partition& partition = *a_.get_card().get_store().find_partition(flow_.partition);
-    partition.copy.visit_entries([&](const auto& /*table*/, const auto& slot) {
+    partition.get_copy().visit_entries([&](const auto& /*table*/, const auto& slot) {
       generation = slot.value.policy_generation;
     });
     return generation;

@@ -146,7 +146,7 @@ Network::CutId Scenario::isolate_with_ingress(const std::vector<const Process*>&
 
 bool Scenario::has_complete_copy(const ServiceProcess& card) const {
   const Partition* partition = card.get_card().get_store().find_partition(flow_.partition);
-  return partition != nullptr && partition->copy.is_complete();
+  return partition != nullptr && partition->is_complete();
 }
 
 std::uint64_t Scenario::count_records(const ServiceProcess& card) {

@@ -18,7 +18,7 @@ class TableResizerTest : public testing::Test {
 
   void create_partitions(std::uint32_t total_count) {
     for (PartitionId id = store_.get_live_copy_count(); id < total_count; ++id) {
-      store_.create_partition(id, 1).copy.covers_from = 0;
+      store_.create_partition(id, 1).mark_complete();
     }
   }
 
