@@ -12,6 +12,7 @@ namespace flowring {
 inline constexpr std::size_t kMinMtu = 1280;
 inline constexpr std::size_t kMaxMtu = 65535;
 inline constexpr std::uint32_t kDefaultRelayDatagramRate = 10'000;
+inline constexpr std::uint32_t kMaxRelayCount = 8;
 
 struct TransportConfig {
   NodeId node_id = kNoNode;
@@ -22,10 +23,10 @@ struct TransportConfig {
   bool uses_shared_memory = true;
   /// The size of the largest IP packet to send.
   std::size_t mtu = 1500;
-  /// If not 0, messages for members on other hosts pass through the HostRelay at this port of each
-  /// host. That keeps datagrams large when a host has thousands of links, but costs a core and two
-  /// more hops, so it is off by default. See journal/scale-out.md for where it wins.
+  /// If not 0, messages for members on other hosts pass through relays, which keeps datagrams
+  /// large. Every host has `relay_count` of them, at consecutive ports from this one.
   std::uint16_t relay_port = 0;
+  std::uint32_t relay_count = 1;
   /// If true, the relay sends this node's messages at once, without combining them with later ones.
   bool sends_urgent_messages = false;
   /// If true, the node answers probe_local_peer() for the id of its address, with any transport.
