@@ -38,6 +38,7 @@ TransportConfig make_transport_config(const std::filesystem::path& cluster_direc
   TransportConfig transport_config = make_client_transport_config(cluster_directory, config);
   if (steering == Steering::kEmbedded) {
     transport_config.relay_port = config.relay_port;
+    transport_config.relay_count = config.relay_count;
     transport_config.has_long_cycles = true;
   }
   return transport_config;

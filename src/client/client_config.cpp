@@ -56,8 +56,8 @@ std::vector<NodeAddress> read_interface_cards(const toml::table& root) {
 }
 
 ClientConfig read_config(const toml::table& root) {
-  check_keys(root, {"host", "ip_address", "transport", "mtu", "relay_port", "client_cpus",
-                    "interface_cards"});
+  check_keys(root, {"host", "ip_address", "transport", "mtu", "relay_port", "relay_count",
+                    "client_cpus", "interface_cards"});
   ClientConfig config;
   config.host = read_string(root, "host");
   if (root.contains("ip_address")) {
@@ -75,6 +75,9 @@ ClientConfig read_config(const toml::table& root) {
   }
   if (root.contains("relay_port")) {
     config.relay_port = read_integer(root.get("relay_port"), "relay_port", 0, 65535);
+  }
+  if (root.contains("relay_count")) {
+    config.relay_count = read_integer(root.get("relay_count"), "relay_count", 1, kMaxRelayCount);
   }
   if (const toml::array* cpus = root["client_cpus"].as_array()) {
     for (const toml::node& cpu : *cpus) {
@@ -100,6 +103,7 @@ toml::table make_table(const ClientConfig& config) {
                      {"transport", config.uses_shared_memory ? "auto" : "udp"},
                      {"mtu", config.mtu},
                      {"relay_port", config.relay_port},
+                     {"relay_count", config.relay_count},
                      {"client_cpus", cpus},
                      {"interface_cards", cards}};
 }

@@ -23,8 +23,9 @@ struct ClientConfig {
   std::vector<int> client_cpus;
   /// Seed addresses. One that answers is enough: it names all other interface cards.
   std::vector<NodeAddress> interface_cards;
-  /// The port of this host's relay, or 0. Only an embedded interface card uses it.
+  /// The port of this host's first relay, or 0. Only an embedded interface card uses the relays.
   std::uint16_t relay_port = 0;
+  std::uint32_t relay_count = 1;
 
   bool operator==(const ClientConfig&) const = default;
 };
