@@ -70,6 +70,7 @@ void visit_config(Table& table, DaemonConfig& config) {
   table.visit_value("transport", config.transport, Choices{"auto", "udp"});
   table.visit_value("mtu", config.mtu, kMinMtu, kMaxMtu);
   table.visit_value("relay_port", config.relay_port, 0, kMaxPort);
+  table.visit_value("relay_count", config.relay_count, 1, kMaxRelayCount);
   table.visit_value("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("dedicated_cpu", config.dedicated_cpu);
   table.visit_value("polling_interval_factor", config.polling_interval_factor, 1,

@@ -47,6 +47,7 @@ struct DaemonConfig {
   std::string transport = "auto";
   std::uint32_t mtu = 1500;
   std::uint16_t relay_port = 0;
+  std::uint32_t relay_count = 1;
   std::vector<int> cpus;
   bool dedicated_cpu = false;
   std::uint32_t polling_interval_factor = 1;

@@ -44,6 +44,7 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .uses_shared_memory = config.transport == "auto",
                   .mtu = config.mtu,
                   .relay_port = config.relay_port,
+                  .relay_count = config.relay_count,
                   .sends_urgent_messages = config.role == MemberRole::kController,
                   .answers_probes = config.role == MemberRole::kController,
                   .has_long_cycles = config.role == MemberRole::kInterfaceCard,
