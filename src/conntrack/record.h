@@ -50,6 +50,8 @@ struct RecordValue {
   /// Bits of `local_flags`. Bits 0 to 4 belong to the protocol's state machine.
   /// kVolatileFlags: those that a packet may change without a write.
   static constexpr std::uint8_t kVolatileFlags = 0x0F;
+  /// kFixedAckFlag: each change of `max_ack` is a write.
+  static constexpr std::uint8_t kFixedAckFlag = 0x10;
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.
   static constexpr std::uint8_t kRestartedTimerFlag = 0x20;
   /// kCarriedFlags: those that travel with the record to other cards.
@@ -72,7 +74,7 @@ struct RecordValue {
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
-  /// carries it, but most changes cause none: see is_same_sequence_range().
+  /// carries it, but most changes cause none: see get_ack_range_size().
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
@@ -94,6 +96,12 @@ struct RecordValue {
     last_seen_ms = end_ms;
     shared_flags &= ~kExactAgeFlag;
     local_flags = (local_flags & ~(kVolatileFlags | kSteadyFlag)) | kRestartedTimerFlag;
+  }
+
+  /// As assume_lost_packets(), for an owner that had no replica and therefore sent no write.
+  void assume_lost_writes(std::uint32_t end_ms) {
+    assume_lost_packets(end_ms);
+    local_flags &= ~(state == RecordState::kEstablished ? kFixedAckFlag : 0);
   }
 };
 

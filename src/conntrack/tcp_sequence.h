@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "conntrack/record.h"
@@ -29,8 +30,12 @@ inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 inline constexpr std::uint8_t kAckCurrentPair = 0x03;
 /// The last packet was a kData segment in this direction.
 inline constexpr std::uint8_t kLastWasDataPair = 0x0C;
-/// An RST that is probably right closed the connection. Another segment of either side undoes that.
-inline constexpr std::uint8_t kProvisionalReset = 0x10;
+/// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
+/// current after a failover. The first advance is a write that clears the flag.
+inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
+/// Only in kClosed: an RST that is probably right closed the connection. Another segment of either
+/// side undoes that.
+inline constexpr std::uint8_t kProvisionalReset = RecordValue::kFixedAckFlag;
 
 static_assert((kAckCurrentPair | kLastWasDataPair) == RecordValue::kVolatileFlags);
 
@@ -39,6 +44,17 @@ static_assert((kAckCurrentPair | kLastWasDataPair) == RecordValue::kVolatileFlag
 /// Returns the bit of `pair`, two adjacent bits, that belongs to a direction.
 constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed) {
   return static_cast<std::uint8_t>((pair & pair >> 1U) << static_cast<unsigned>(is_reversed));
+}
+
+inline bool has_saved_acks(const RecordValue& value) {
+  return value.state == RecordState::kEstablished &&
+         (value.local_flags & tcp_flags::kAcksSaved) != 0;
+}
+
+/// Returns true if the next write may set kAcksSaved.
+inline bool can_save_acks(const RecordValue& value) {
+  return value.state == RecordState::kEstablished &&
+         (value.local_flags & tcp_flags::kAckCurrentPair) == tcp_flags::kAckCurrentPair;
 }
 
 inline bool has_unverified_reset(const RecordValue& value) {
@@ -54,13 +70,30 @@ inline bool is_fully_closed(const RecordValue& value) {
          (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
 }
 
-/// The sequence space has 8 ranges of 512 MiB. `max_ack` is replicated when it enters another, so a
-/// replica's is never so far behind that a comparison with it wraps around.
-constexpr bool is_same_sequence_range(std::uint32_t left, std::uint32_t right) {
-  return (left ^ right) < 1U << 29U;
+/// Returns the size of the aligned range within which `max_ack` advances without a write. With 512
+/// MiB, a replica's number is never so far behind that a comparison with it wraps around.
+constexpr std::uint32_t get_ack_range_size(std::uint8_t local_flags) {
+  return (local_flags & RecordValue::kFixedAckFlag) != 0 ? 1U : 1U << 29U;
 }
 
-/// Applies a kData segment whose `acknowledgement` is in the range of `max_ack`. Branch-free.
+/// Returns true if the record has kSteadyFlag but not kDirtyFlag, and `sequence` can replace a
+/// direction's `max_ack` without a write. One comparison checks all three.
+inline bool is_steady_sequence(const RecordValue& value, bool is_reversed, std::uint32_t sequence) {
+  static constexpr auto kRangeSizes = [] {
+    constexpr unsigned kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+    std::array<std::uint32_t, 256> sizes{};
+    for (unsigned flags = 0; flags < sizes.size(); ++flags) {
+      if ((flags & kCheckedFlags) == RecordValue::kSteadyFlag) {
+        sizes[flags] = get_ack_range_size(static_cast<std::uint8_t>(flags));
+      }
+    }
+    return sizes;
+  }();
+  return (value.max_ack[static_cast<std::size_t>(is_reversed)] ^ sequence) <
+         kRangeSizes[value.local_flags];
+}
+
+/// Applies a kData segment whose `acknowledgement` satisfies is_steady_sequence(). Branch-free.
 inline void record_steady_segment(RecordValue& value, bool is_reversed,
                                   std::uint32_t acknowledgement) {
   static_assert(select_direction_bit(tcp_flags::kAckCurrentPair, false) == 1);

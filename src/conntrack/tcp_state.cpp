@@ -165,8 +165,7 @@ TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
 /// How an RST's sequence number relates to the acknowledgements of its receiver.
 enum class ResetClass : std::uint8_t {
   kExact,
-  /// It answers a SYN, is ahead by no more than its sender may just have sent, or equals a number
-  /// that may have advanced on a failed owner.
+  /// It answers a SYN, or is ahead by no more than its sender may just have sent.
   kPlausible,
   kUnverified,
   kStale,  ///< Behind data that the receiver has acknowledged.
@@ -180,19 +179,21 @@ ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
   if (!is_ack_known(value, !event.is_reversed)) {
     return ResetClass::kUnverified;
   }
-  const bool is_ack_current = has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed);
   const std::uint32_t distance =
       event.sequence - value.max_ack[static_cast<std::size_t>(!event.is_reversed)];
   if (distance > INT32_MAX) {
     return ResetClass::kStale;
   }
+  if (!has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed)) {
+    return ResetClass::kUnverified;  // The number may have advanced on a failed owner.
+  }
   if (distance == 0) {
-    return is_ack_current ? ResetClass::kExact : ResetClass::kPlausible;
+    return ResetClass::kExact;
   }
   const bool may_have_unacknowledged_bytes =
       has_local_flag(value, tcp_flags::kLastWasDataPair, event.is_reversed) ||
       has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed));
-  return is_ack_current && may_have_unacknowledged_bytes && distance <= kMaxUnacknowledgedBytes
+  return may_have_unacknowledged_bytes && distance <= kMaxUnacknowledgedBytes
              ? ResetClass::kPlausible
              : ResetClass::kUnverified;
 }
@@ -270,11 +271,22 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
     return apply_packet_after_pickup(value, event);
   }
   const bool was_open = is_open(value);
+  const bool had_saved_acks = has_saved_acks(value);
+  const auto previous_acks = value.max_ack;
+  if (had_saved_acks) {
+    value.local_flags = (value.local_flags & ~tcp_flags::kAcksSaved) | tcp_flags::kAckCurrentPair;
+  }
   if (value.state == RecordState::kEstablished && has_shared_flag(value, tcp_flags::kRestarted)) {
     value.state = RecordState::kSynReceived;
     value.shared_flags &= ~tcp_flags::kRestarted;
   }
+  const bool was_in_handshake = value.state == RecordState::kSynReceived;
   const TransitionResult result = apply_linux_transition(value, event, was_open);
+  // The end of a handshake is a write anyway.
+  if (can_save_acks(value) &&
+      (was_in_handshake || (had_saved_acks && value.max_ack == previous_acks))) {
+    value.local_flags |= tcp_flags::kAcksSaved;
+  }
   if (was_open && value.state == RecordState::kSynReceived) {
     value.state = RecordState::kEstablished;
     value.shared_flags |= tcp_flags::kRestarted;

@@ -399,9 +399,9 @@ class PacketDecider {
   Decision& decision_;
 };
 
-bool has_ack_range_change(const RecordValue& before, const RecordValue& after) {
-  return !is_same_sequence_range(before.max_ack[0], after.max_ack[0]) ||
-         !is_same_sequence_range(before.max_ack[1], after.max_ack[1]);
+bool needs_ack_write(const RecordValue& before, const RecordValue& after) {
+  return ((before.max_ack[0] ^ after.max_ack[0]) | (before.max_ack[1] ^ after.max_ack[1])) >=
+         get_ack_range_size(before.local_flags);
 }
 
 /// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
@@ -422,7 +422,8 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
 bool has_state_change(const RecordValue& before, const RecordValue& after) {
   static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset);
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
-         ((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 ||
+         (((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 &&
+          after.state != RecordState::kEstablished) ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);
 }
@@ -445,7 +446,7 @@ template <typename Address>
     }
     // This write clears the flag, so the next packets need none.
     decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
-  } else if (has_ack_range_change(*existing, decision.value)) {
+  } else if (needs_ack_write(*existing, decision.value)) {
     decision.change = RecordChange::kWrite;
   }
   return decision;

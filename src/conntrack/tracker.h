@@ -88,15 +88,9 @@ Decision decide_packet(const Request<Address>& request, const RecordValue* exist
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);
 
-/// Returns false if a kData packet's `sequence` may have to be replicated.
-inline bool is_steady_sequence(const RecordValue& value, bool is_reversed, std::uint32_t sequence) {
-  return is_same_sequence_range(value.max_ack[static_cast<std::size_t>(is_reversed)], sequence);
-}
-
-/// Equivalent to decide_packet() for a kData packet with is_steady_sequence(), whose record has
-/// kSteadyFlag and the current policy generation, and has been idle for less than
-/// get_min_steady_timeout_ms(). The verdict is (accept, established), by the policy's established
-/// rule. Branch-free.
+/// Equivalent to decide_packet() for a kData packet with is_steady_sequence(), whose record has the
+/// current policy generation, and has been idle for less than get_min_steady_timeout_ms(). The
+/// verdict is (accept, established), by the policy's established rule. Branch-free.
 inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint32_t sequence,
                                  std::uint32_t now_ms) {
   record_steady_segment(value, is_reversed, sequence);

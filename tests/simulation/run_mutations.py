@@ -87,9 +87,9 @@ MUTATIONS = {
     "restarted_timer_write": Edit(
         "conntrack/record.h", "| kRestartedTimerFlag;", ";"),
     "merged_idle_age": Edit(
-        "service/migration/copy_sender.cpp", "|| !value.has_exact_age()", "|| true"),
+        "service/migration/copy_sender.cpp", "if (!value.has_exact_age())", "if (true)"),
     "merged_timer_restart": Edit(
-        "service/migration/copy_sender.cpp", "|| !value.has_exact_age()", ""),
+        "service/migration/copy_sender.cpp", "if (!value.has_exact_age())", "if (false)"),
     "rollback_timer_restart": Edit(
         "service/migration/copy_sender.cpp", ").is_rolled_back;", ").term == 0;"),
     "carried_acknowledgements": Edit(
@@ -99,8 +99,18 @@ MUTATIONS = {
     "stale_acknowledgements": Edit(
         "conntrack/record.h", "~(kVolatileFlags | kSteadyFlag)", "~kSteadyFlag"),
     "sequence_range_write": Edit(
-        "conntrack/tracker.cpp", "else if (has_ack_range_change(",
-        "else if (false && has_ack_range_change("),
+        "conntrack/tcp_sequence.h", "1U << 29U;", "1U << 31U;"),
+    "first_advance_write": Edit(
+        "conntrack/tcp_sequence.h", "!= 0 ? 1U :", "!= 0 ? 1U << 29U :"),
+    "saved_handshake_numbers": Edit(
+        "conntrack/tcp_state.cpp", "(was_in_handshake ||", "((was_in_handshake && false) ||"),
+    "outdated_exact_reset": Edit(
+        "conntrack/tcp_state.cpp", "if (!has_local_flag(value, tcp_flags::kAckCurrentPair,",
+        "if (distance != 0 && !has_local_flag(value, tcp_flags::kAckCurrentPair,"),
+    "rollback_saved_numbers": Edit("conntrack/record.h", "? kFixedAckFlag : 0", "? 0 : 0"),
+    "idle_half_closed_numbers": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "is_idle_tcp && !has_saved_acks(value)",
+        "is_idle_tcp && !has_saved_acks(value) && can_save_acks(value)"),
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(

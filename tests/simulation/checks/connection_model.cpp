@@ -9,12 +9,13 @@ std::uint64_t ConnectionModel::encode_state() const {
   std::uint64_t state = 0;
   for (const unsigned byte :
        {static_cast<unsigned>(phase_), static_cast<unsigned>(reset_certainty_),
-        static_cast<unsigned>(fragment_verdict_), unsigned{server_ack_index_}}) {
+        static_cast<unsigned>(fragment_verdict_),
+        unsigned{server_ack_index_} << 4U | client_ack_index_}) {
     state = state << 8U | byte;
   }
   for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
                           follows_ignored_syn_, follows_reset_, follows_client_data_, is_restarted_,
-                          is_reset_in_linux_, is_server_ack_current_}) {
+                          is_reset_in_linux_, is_server_ack_current_, has_initial_acks_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -23,12 +24,17 @@ std::uint64_t ConnectionModel::encode_state() const {
   return state;
 }
 
-std::array<ConnectionModel, 2> ConnectionModel::list_failover_states() const {
-  ConnectionModel newest = *this;
-  newest.is_server_ack_current_ = newest.follows_client_data_ = false;
+std::array<ConnectionModel, 3> ConnectionModel::list_failover_states(bool is_rollback) const {
+  ConnectionModel saved = *this;
+  saved.follows_client_data_ = false;
+  if (has_initial_acks_ && !is_rollback) {
+    return {saved, saved, saved};
+  }
+  ConnectionModel newest = saved;
+  newest.is_server_ack_current_ = newest.has_initial_acks_ = false;
   ConnectionModel oldest = newest;
   oldest.server_ack_index_ -= server_ack_index_ % 2;
-  return {newest, oldest};
+  return {saved, newest, oldest};
 }
 
 ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet,
@@ -126,6 +132,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
     apply_data(packet);
   }
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
+  has_initial_acks_ = has_initial_acks_ && phase_ == Phase::kEstablished && !is_restarted_;
   follows_ignored_syn_ = packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent;
   follows_reset_ = packet.kind == PacketKind::kTcpRst && phase_ == Phase::kReset;
   follows_client_data_ = packet.kind == PacketKind::kData && !packet.is_from_server;
@@ -134,7 +141,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
 ConnectionModel::Certainty ConnectionModel::get_reset_certainty(std::uint32_t sequence) const {
   const std::uint32_t distance = sequence - kAckNumbers[server_ack_index_];
   if (!is_server_ack_current_) {
-    return distance == 0 ? Certainty::kProvisional : Certainty::kNone;
+    return Certainty::kNone;
   }
   if (distance == 0) {
     return Certainty::kCertain;
@@ -164,7 +171,7 @@ void ConnectionModel::apply_syn_ack(const Packet& packet) {
   phase_ = is_restarted_ ? Phase::kEstablished : Phase::kSynReceived;
   has_client_fin_ = has_server_fin_ = false;
   reset_certainty_ = Certainty::kCertain;
-  server_ack_index_ = 0;
+  server_ack_index_ = client_ack_index_ = 0;
   apply_acknowledgement(packet);
 }
 
@@ -184,6 +191,7 @@ void ConnectionModel::apply_data(const Packet& packet) {
   is_restarted_ = is_restarted_ && packet.is_from_server;
   if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
     phase_ = Phase::kEstablished;
+    has_initial_acks_ = is_server_ack_current_;
   } else if (phase_ == Phase::kLastAck && !(packet.is_from_server && follows_ignored_syn_)) {
     phase_ = Phase::kTimeWait;
   }
@@ -194,10 +202,12 @@ void ConnectionModel::apply_acknowledgement(const Packet& packet) {
     reset_certainty_ = is_reset_in_linux_ ? Certainty::kNone : Certainty::kCertain;
     phase_ = is_reset_in_linux_ ? Phase::kReset : Phase::kEstablished;
   }
-  if (packet.is_from_server && packet.sequence >= kAckNumbers[server_ack_index_]) {
-    server_ack_index_ = static_cast<std::uint8_t>(std::ranges::find(kAckNumbers, packet.sequence) -
-                                                  kAckNumbers.begin());
-    is_server_ack_current_ = true;
+  std::uint8_t& ack_index = packet.is_from_server ? server_ack_index_ : client_ack_index_;
+  if (packet.sequence >= kAckNumbers[ack_index]) {
+    has_initial_acks_ = has_initial_acks_ && packet.sequence == kAckNumbers[ack_index];
+    ack_index = static_cast<std::uint8_t>(std::ranges::find(kAckNumbers, packet.sequence) -
+                                          kAckNumbers.begin());
+    is_server_ack_current_ = is_server_ack_current_ || packet.is_from_server;
   }
 }
 

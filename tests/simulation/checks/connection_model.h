@@ -16,8 +16,8 @@ class ConnectionModel {
 
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
-  /// Returns the states that a failover can leave.
-  std::array<ConnectionModel, 2> list_failover_states() const;
+  /// Returns the states that a failover can leave, which may be equal.
+  std::array<ConnectionModel, 3> list_failover_states(bool is_rollback) const;
   bool has_record() const { return phase_ != Phase::kAbsent; }
   bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;
@@ -80,8 +80,11 @@ class ConnectionModel {
   /// The connection stays in kReset even if the RST proves wrong.
   bool is_reset_in_linux_ = false;
   bool is_server_ack_current_ = false;
-  /// An index into kAckNumbers.
+  /// No acknowledgement number has advanced since the handshake, so a failover loses none.
+  bool has_initial_acks_ = false;
+  /// Indexes into kAckNumbers.
   std::uint8_t server_ack_index_ = 0;
+  std::uint8_t client_ack_index_ = 0;
 };
 
 }  // namespace flowring::simulation

@@ -217,7 +217,9 @@ class Checker {
     // A promotion also applies to the packets of its own millisecond.
     if (flow_.type == FlowType::kTcp &&
         context_.partition.repairs.has_overlap(candidate.activity_time - 1ms, now_)) {
-      for (const ConnectionModel& model : candidate.model.list_failover_states()) {
+      const bool is_rollback =
+          context_.partition.rollbacks.has_overlap(candidate.activity_time - 1ms, now_);
+      for (const ConnectionModel& model : candidate.model.list_failover_states(is_rollback)) {
         add_candidate({model, candidate.applied_mask, candidate.activity_time});
       }
     }

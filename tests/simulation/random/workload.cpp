@@ -125,6 +125,10 @@ std::uint32_t Workload::draw_sequence(Source& source, PacketKind kind) {
   if (kind != PacketKind::kTcpRst || source.life_cycle_index == 0) {
     return sequence;
   }
+  // It equals the number that a replica has if the last advance was local.
+  if (source.ack_index % 2 == 1 && random_.draw_boolean(0.5)) {
+    return kAckNumbers.at(source.ack_index - 1);
+  }
   return sequence + random_.draw_element(std::array{-500, -500, 500, 1'000'000, 1'000'000});
 }
 

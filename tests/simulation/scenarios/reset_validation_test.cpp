@@ -7,9 +7,20 @@ namespace {
 
 class ResetValidationTest : public Scenario {
  protected:
-  ResetValidationTest() : Scenario(make_long_timeout_config()) {
-    open_connection();
-    decide_packet({PacketKind::kData, true, kAckNumbers[1]});
+  static constexpr Packet kAdvance{PacketKind::kData, true, kAckNumbers[1]};
+
+  ResetValidationTest() : Scenario(make_reset_config()) { open_connection(); }
+
+  static ClusterConfig make_reset_config() {
+    ClusterConfig config = make_long_timeout_config();
+    config.settings.timeouts.tcp_half_closed_ms = kLongTimeout.count();
+    return config;
+  }
+
+  /// The replica keeps the server's initial number, which the client's advance has written.
+  void advance_locally() {
+    decide_packet({PacketKind::kData, false, kAckNumbers[1]});
+    decide_packet(kAdvance);
     decide_packet(kData);
   }
 
@@ -29,6 +40,7 @@ class ResetValidationTest : public Scenario {
 };
 
 TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
+  advance_locally();
   add_complete_replica(c_);
   for (const ServiceProcess* card : {&c_, &b_}) {
     commit_step(StepKind::kTransfer, *card);
@@ -40,21 +52,26 @@ TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
 }
 
 TEST_F(ResetValidationTest, wrong_reset_after_a_crash_ends_nothing) {
+  advance_locally();
   crash_owner();
   EXPECT_EQ(decide_reset(kAckNumbers[0] - 1), kDropInvalid);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
   EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
   EXPECT_TRUE(stays_open());
 }
 
 TEST_F(ResetValidationTest, wrong_reset_after_a_merge_of_the_old_replica_ends_nothing) {
+  advance_locally();
   a_.crash_process(false);
   commit_repair(b_, c_);
   commit_repair(a_, d_);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
   EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
   EXPECT_TRUE(stays_open());
 }
 
 TEST_F(ResetValidationTest, replica_has_the_numbers_of_an_idle_connection) {
+  advance_locally();
   environment_.run_for(12s);
   crash_owner();
   EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
@@ -62,7 +79,35 @@ TEST_F(ResetValidationTest, replica_has_the_numbers_of_an_idle_connection) {
   EXPECT_FALSE(stays_open());
 }
 
+TEST_F(ResetValidationTest, right_reset_closes_after_a_crash_if_no_number_has_advanced) {
+  decide_packet({PacketKind::kData, true});
+  crash_owner();
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(ResetValidationTest, first_advance_of_a_saved_number_waits_for_the_replica) {
+  decide_packet({PacketKind::kData, false, kAckNumbers[1]});
+  environment_.run_for(12s);
+  const auto cut = cut_data(a_, b_);
+  EXPECT_EQ(decide_packet({PacketKind::kData, true}), kAcceptEstablished);
+  const auto advance = submit_packet(kAdvance);
+  EXPECT_TRUE(stays_pending(advance));
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(advance), kAcceptEstablished);
+}
+
+TEST_F(ResetValidationTest, right_reset_closes_after_a_crash_of_an_idle_half_closed_connection) {
+  decide_packet(kFin);
+  decide_packet(kAdvance);
+  environment_.run_for(12s);
+  crash_owner();
+  EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
 TEST_F(ResetValidationTest, steady_packet_that_enters_another_sequence_range_is_replicated) {
+  advance_locally();
   for (const std::uint32_t sequence : {kAckNumbers[1], kAckNumbers[2]}) {
     simulation_.clients.submit_packet(flow_, {PacketKind::kData, true, sequence}, kFirstIngress);
     simulation_.wait_for_results();

@@ -42,7 +42,7 @@ TEST_F(TcpStateTest, only_a_permitted_syn_creates_a_record) {
   EXPECT_TRUE(tracker_.records.empty());
 }
 
-TEST_F(TcpStateTest, whole_connection_replicates_six_changes) {
+TEST_F(TcpStateTest, whole_connection_replicates_seven_changes) {
   complete_handshake();
   for (std::uint32_t offset = 0; offset < 100; ++offset) {
     send_from_client(kData, kServerSequence + offset / 8);
@@ -50,7 +50,7 @@ TEST_F(TcpStateTest, whole_connection_replicates_six_changes) {
   }
   close_connection();
   EXPECT_EQ(get_record().state, RecordState::kTimeWait);
-  EXPECT_EQ(tracker_.replicated_change_count, 6);
+  EXPECT_EQ(tracker_.replicated_change_count, 7);
   advance_time(10);
   EXPECT_EQ(send_from_server(), "drop unknown");
   EXPECT_TRUE(tracker_.records.empty());
@@ -172,6 +172,7 @@ TEST_F(TcpStateTest, exact_reset_confirms_an_inexact_one) {
 
 TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
   complete_handshake();
+  send_from_client(kData, kServerSequence + 1);
   send_from_server(kData, kClientSequence + 5000);
   tracker_.fail_over();
   EXPECT_EQ(send_from_client(kTcpRst, kClientSequence - 1), "drop invalid");
@@ -186,12 +187,23 @@ TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
   EXPECT_FALSE(stays_open());
 }
 
-TEST_F(TcpStateTest, reset_that_equals_the_replicated_number_closes_provisionally) {
+TEST_F(TcpStateTest, reset_that_equals_an_outdated_replicated_number_ends_nothing) {
   complete_handshake();
+  send_from_server(kData, kClientSequence + 100);
+  send_from_server(kData, kClientSequence + 200);
   tracker_.fail_over();
-  send_from_client(kTcpRst, kClientSequence);
-  send_from_client();
+  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "accept established");
   EXPECT_TRUE(stays_open());
+}
+
+TEST_F(TcpStateTest, numbers_that_have_not_advanced_stay_current_without_a_write) {
+  complete_handshake();
+  for (int count = 0; count < 2; ++count) {
+    tracker_.fail_over();
+    send_from_client();
+    send_from_server(kData, kClientSequence - 1);
+  }
+  EXPECT_EQ(tracker_.replicated_change_count, 3);
   send_from_client(kTcpRst, kClientSequence);
   EXPECT_FALSE(stays_open());
 }
@@ -211,7 +223,7 @@ TEST_F(TcpStateTest, replica_follows_acknowledgements_around_the_sequence_space)
   for (int count = 0; count < 7000; ++count) {
     send_from_server(kData, sequence += 1U << 20U);
   }
-  EXPECT_EQ(tracker_.replicated_change_count, 3 + 7000 / 512);
+  EXPECT_EQ(tracker_.replicated_change_count, 4 + 7000 / 512);
   tracker_.fail_over();
   EXPECT_EQ(send_from_client(kTcpRst, sequence), "accept established");
   send_from_server(kData, sequence);
@@ -301,14 +313,13 @@ TEST_F(TcpStateTest, resent_packet_repeats_its_verdict_and_timeout) {
 
 TEST_F(TcpStateTest, steady_update_equals_decide_packet) {
   int steady_count = 0;
-  for (int iteration = 0; iteration < 100000; ++iteration) {
+  for (int iteration = 0; iteration < 200000; ++iteration) {
     const Ipv4Descriptor packet = make_random_packet();
     RecordValue expected = tracker_.records.empty() ? RecordValue{} : get_record();
     ++tracker_.now_ms;
     const std::string verdict = send_packet(packet);
     const bool is_reversed = tracker_.hasher.make_request(packet).is_reversed();
-    if (packet.kind == kData && (expected.local_flags & RecordValue::kSteadyFlag) != 0 &&
-        is_steady_sequence(expected, is_reversed, packet.sequence)) {
+    if (packet.kind == kData && is_steady_sequence(expected, is_reversed, packet.sequence)) {
       update_steady_record(expected, is_reversed, packet.sequence, tracker_.now_ms);
       ASSERT_EQ(verdict, "accept established");
       ASSERT_EQ(std::memcmp(&expected, &get_record(), sizeof expected), 0);
