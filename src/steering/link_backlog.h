@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -24,12 +25,27 @@ class LinkBacklog {
   Congestion record_draining_tick(const QueueState& queue, Duration max_hold, TimePoint now);
   void end_backlog() { start_time_ = TimePoint::max(); }
 
+  /// Call for each arriving packet during kRefuseOpening. An opening packet may belong to a saved
+  /// connection, and refusing a few shortens no queue, so only those of a flood are refused.
+  bool admit_packet(bool is_opening) {
+    const int credit = opening_credit_ + (is_opening ? -kPacketsPerOpening : 1);
+    if (credit >= 0) {
+      opening_credit_ = std::min(credit, kMaxOpeningCredit);
+    }
+    return credit >= 0;
+  }
+
  private:
-  Duration predict_queueing_delay(const QueueState& queue, Duration max_hold, TimePoint now);
+  /// One opening packet is admitted for this many others, after an initial burst.
+  static constexpr int kPacketsPerOpening = 32;
+  static constexpr int kMaxOpeningCredit = 256 * kPacketsPerOpening;
+
+  Duration predict_queueing_delay(const QueueState& queue, TimePoint now);
 
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint start_time_ = TimePoint::max();
   std::uint32_t start_batch_id_ = 0;
+  int opening_credit_ = 0;
   /// The last tick that found the backlog draining, and the backlog's duration without stalls.
   TimePoint tick_time_;
   Duration draining_duration_{};

@@ -112,7 +112,7 @@ void PacketRouter::admit_each_packet(std::span<const StoredRequest<Address>> req
                                      PendingPacket first_packet) {
   for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
     const PendingPacket packet = first_packet.select_packet(offset, requests[offset].id.get_hash());
-    if (has_room(get_packet_partition(packet), requests[offset].get_kind())) {
+    if (admit_packet(get_packet_partition(packet), requests[offset].get_kind())) {
       context_.pool.admit_packets(1);
       steer_packet(packet);
     } else {
@@ -127,7 +127,7 @@ template void PacketRouter::route_packets(std::span<const Ipv4Descriptor>, std::
 template void PacketRouter::route_packets(std::span<const Ipv6Descriptor>, std::uint32_t,
                                           const ClientHeader&, TimePoint);
 
-/// Returns whether has_room() would hold for every packet of a batch, whatever their links.
+/// Returns whether admit_packet() would hold for every packet of a batch, whatever their links.
 bool PacketRouter::has_room_for_batch() const {
   const RequestPool& pool = context_.pool;
   return !has_congestion_ &&
@@ -135,17 +135,15 @@ bool PacketRouter::has_room_for_batch() const {
              pool.get_free_count();
 }
 
-bool PacketRouter::has_room(PartitionId partition, PacketKind kind) const {
+bool PacketRouter::admit_packet(PartitionId partition, PacketKind kind) {
   const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
   const std::size_t limit =
       context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
   if (steering_table_.get_link(partition) == kNoLink) {
     return held_count_ < limit && holds_.contains(partition);
   }
-  const ServiceLink& link = links_[steering_table_.get_link(partition)];
-  const auto refusing_level =
-      is_opening ? ServiceLink::Congestion::kRefuseOpening : ServiceLink::Congestion::kRefuseAll;
-  return link.get_pending_count() < limit && link.get_congestion() < refusing_level;
+  ServiceLink& link = links_[steering_table_.get_link(partition)];
+  return link.get_pending_count() < limit && link.admit_packet(is_opening);
 }
 
 void PacketRouter::steer_packet(PendingPacket packet) {

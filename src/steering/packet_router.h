@@ -113,7 +113,7 @@ class PacketRouter {
   template <typename Address>
   void admit_all_packets(std::span<const StoredRequest<Address>> requests,
                          PendingPacket first_packet, const LinkIndex* link_indexes);
-  bool has_room(PartitionId partition, PacketKind kind) const;
+  bool admit_packet(PartitionId partition, PacketKind kind);
   bool has_room_for_batch() const;
   void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);
   void refuse_unsent_packets(ServiceLink& link, TimePoint max_arrival_time);

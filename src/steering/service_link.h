@@ -45,6 +45,11 @@ class alignas(64) ServiceLink {
     return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
   }
   Congestion get_congestion() const { return congestion_; }
+  /// Returns false if the congestion refuses an arriving packet.
+  bool admit_packet(bool is_opening) {
+    return congestion_ == Congestion::kNone ||
+           (congestion_ == Congestion::kRefuseOpening && backlog_.admit_packet(is_opening));
+  }
   /// Returns the arrival time of the packet that the next kReplies message answers first.
   std::optional<TimePoint> get_first_arrival_time(const RequestPool& pool) {
     if (sent_count_ == 0 || packets_.get_values().front().is_cancelled()) {

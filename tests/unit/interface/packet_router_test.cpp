@@ -186,26 +186,6 @@ TEST_F(RouterTest, stalled_card_refuses_syn_first_and_leaves_room_for_other_card
   EXPECT_EQ(verdicts.size() + router.get_pending_count(), packet_count);
 }
 
-TEST_F(RouterTest, growing_queue_refuses_syn_only_if_the_card_is_not_silent) {
-  sink.blocked_peers = {kCardA, kCardB};
-  for (int tick = 0; tick < 30; ++tick) {
-    submit_packet(0);
-    submit_packet(2);
-    now += 3ms;
-    router.record_activity(kCardA);
-    router.process_tick(now);
-    run_duty_cycle();
-  }
-  const std::uint32_t syn_number = submit_packet(0, PacketKind::kTcpSyn);
-  submit_packet(0);
-  submit_packet(2, PacketKind::kTcpSyn);
-  sink.blocked_peers.clear();
-  run_duty_cycle();
-  submit_packet(0, PacketKind::kTcpSyn);
-  run_duty_cycle();
-  EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
-}
-
 TEST_F(RouterTest, closed_loop_behind_a_slow_card_refuses_nothing) {
   // The card answers one full batch of 340 packets in 100 ms, and the client has two in flight.
   sink.blocked_peers = {kCardA};
@@ -228,7 +208,46 @@ TEST_F(RouterTest, closed_loop_behind_a_slow_card_refuses_nothing) {
 class LargeBufferRouterTest : public RouterTest {
  protected:
   LargeBufferRouterTest() : RouterTest(100 * kPacketCapacity) {}
+
+  /// Both cards get growing queues. kCardA replies, and kCardB is silent.
+  void grow_queues() {
+    sink.blocked_peers = {kCardA, kCardB};
+    for (int tick = 0; tick < 30; ++tick) {
+      submit_packet(0);
+      submit_packet(2);
+      now += 3ms;
+      router.record_activity(kCardA);
+      router.process_tick(now);
+      run_duty_cycle();
+    }
+  }
 };
+
+TEST_F(LargeBufferRouterTest, growing_queue_refuses_a_syn_flood_only_if_the_card_is_not_silent) {
+  grow_queues();
+  for (int index = 0; index < 256; ++index) {
+    submit_packet(0, PacketKind::kTcpSyn);
+    submit_packet(2, PacketKind::kTcpSyn);
+  }
+  const std::uint32_t syn_number = submit_packet(0, PacketKind::kTcpSyn);
+  submit_packet(0);
+  submit_packet(2, PacketKind::kTcpSyn);
+  sink.blocked_peers.clear();
+  run_duty_cycle();
+  submit_packet(0, PacketKind::kTcpSyn);
+  run_duty_cycle();
+  EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
+}
+
+// Such a SYN may repeat that of a saved connection.
+TEST_F(LargeBufferRouterTest, growing_queue_refuses_no_syn_of_ordinary_traffic) {
+  grow_queues();
+  for (int index = 0; index < 20'000; ++index) {
+    submit_packet(0, index % 40 == 0 ? PacketKind::kTcpSyn : PacketKind::kData);
+  }
+  run_duty_cycle();
+  EXPECT_THAT(verdicts, IsEmpty());
+}
 
 TEST_F(LargeBufferRouterTest, flood_behind_the_backlog_of_a_stall_is_refused_before_other_packets) {
   // The card answers 4 packets in 1 ms, in batches of 340. The backlog is that of 400 ms.
