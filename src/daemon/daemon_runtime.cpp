@@ -48,7 +48,6 @@ DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
                   .sends_urgent_messages = config.role == MemberRole::kController,
                   .answers_probes = config.role == MemberRole::kController,
                   .has_long_cycles = config.role == MemberRole::kInterfaceCard,
-                  .polling_interval_factor = config.polling_interval_factor,
                   .log_warning = [](const std::string& message) { spdlog::warn(message); }}) {
   if (!config.background_cpus.empty()) {
     set_thread_cpus(config.background_cpus);

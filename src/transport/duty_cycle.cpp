@@ -60,6 +60,7 @@ void DutyCycle::yield_core() {
   ::sched_yield();
   now_ = Clock::now();
   yield_time_ = now_ - start_time;
+  transport_.record_yield(yield_time_);
   idle_strategy_.record_yield(start_time, now_);
 }
 

@@ -16,11 +16,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How often a node that does not sleep looks for new links and for input on idle ones.
-/// The system calls take over a microsecond, so long cycles get the longer interval.
-constexpr Duration kMinSocketPollInterval = 100us;
-constexpr Duration kMaxSocketPollInterval = 600us;
-constexpr int kCyclesPerSocketPoll = 8;
+/// How long a node that does not sleep runs before it looks for new and closed links, which takes
+/// two system calls. The time of its yields does not count, up to the second limit.
+constexpr Duration kSocketPollInterval = 200us;
+constexpr Duration kMaxSocketPollInterval = 10ms;
 /// A shared memory reader does not signal that it has made room, so a blocked sender polls.
 constexpr Duration kBlockedSendRetryInterval = 500us;
 
@@ -58,8 +57,8 @@ struct Transport::State {
   std::map<NodeId, NodeAddress> addresses;
   std::vector<InboundMessage> messages;
   std::vector<PeerEvent> events;
-  TimePoint socket_poll_time{};
-  int cycles_since_socket_poll = 0;
+  TimePoint next_socket_poll_time{};
+  TimePoint max_socket_poll_time{};
   bool has_blocked_send = false;
   std::atomic<bool> is_interrupted = false;
   std::unique_ptr<RelayedEndpoint> relay;
@@ -97,13 +96,10 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
 }
 
 void Transport::State::poll_sockets() {
-  const Duration interval = ++cycles_since_socket_poll < kCyclesPerSocketPoll
-                                ? kMaxSocketPollInterval * context.config.polling_interval_factor
-                                : kMinSocketPollInterval;
-  const bool is_due = context.now >= socket_poll_time + interval;
+  const bool is_due = context.now >= next_socket_poll_time;
   if (is_due) {
-    socket_poll_time = context.now;
-    cycles_since_socket_poll = 0;
+    next_socket_poll_time = context.now + kSocketPollInterval;
+    max_socket_poll_time = context.now + kMaxSocketPollInterval;
     shared_memory.poll_sockets(messages);
     if (relay) {
       relay->consume_relay_events();
@@ -149,7 +145,7 @@ void Transport::State::sleep_until(TimePoint deadline) {
     wait_until_readable({shared_memory.get_descriptor(), udp.get_descriptor()},
                         std::min<Duration>(deadline - now, 1h));
     ++context.counters.sleeps;
-    socket_poll_time = {};
+    next_socket_poll_time = {};
   }
   shared_memory.end_sleep();
 }
@@ -274,6 +270,11 @@ void Transport::wait_until(TimePoint deadline) {
         std::min({deadline, state.udp.get_deadline(), state.shared_memory.get_deadline(),
                   state.relay ? state.relay->get_deadline() : TimePoint::max()}));
   }
+}
+
+void Transport::record_yield(Duration duration) {
+  state_->next_socket_poll_time =
+      std::min(state_->next_socket_poll_time + duration, state_->max_socket_poll_time);
 }
 
 void Transport::interrupt_wait() {

@@ -53,6 +53,10 @@ class Transport final : public MessageSink {
   /// Sleeps until input arrives, a link timer is due, interrupt_wait() is called, or `deadline`.
   void wait_until(TimePoint deadline);
 
+  /// Records that other threads had the CPU for `duration`, so that the periodic system calls take
+  /// a fixed share of this thread's time.
+  void record_yield(Duration duration);
+
   /// Ends the current or the next wait_until(). Thread-safe and async-signal-safe. It makes a
   /// system call only if the transport's thread is sleeping.
   void interrupt_wait();

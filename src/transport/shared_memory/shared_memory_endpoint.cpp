@@ -12,13 +12,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How often the polled links are checked for an exited peer and for idleness.
-constexpr Duration kReviewInterval = 1ms;
-/// How long a link stays polled after its last message on the data channel.
-constexpr Duration kPollingTimeout = 40ms;
-/// With more polled links than this, polling a rarely used one costs more than its notifications.
-constexpr std::size_t kPreferredPolledLinkCount = 96;
-constexpr Duration kShortPollingTimeout = 2ms;
+/// A node with recent data traffic checks up to kExitCheckLinkCount peers in each interval. Any
+/// other node learns of an exit from the link's socket, which closes tens of milliseconds later.
+constexpr Duration kExitCheckInterval = 1ms;
+constexpr std::size_t kExitCheckLinkCount = 256;
+constexpr Duration kDataTrafficTimeout = 40ms;
 /// After sending data, a sleeping node wakes at these times to see whether a peer has exited.
 constexpr std::array<Duration, 2> kExitCheckDelays{2ms, 10ms};
 constexpr Duration kMemoryReleaseInterval = 1s;
@@ -36,10 +34,11 @@ void reserve_descriptor_table(const FileDescriptor& any_descriptor) {
 
 SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
     : context_(context),
-      epoll_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      wakeup_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       status_file_(create_memory_file<NodeStatus>("flowring-status")),
-      status_(map_memory_file<NodeStatus>(status_file_)) {
+      status_(map_memory_file<NodeStatus>(status_file_)),
+      epoll_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      wakeup_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+  links_.reset_size(kMaxLinkCount);
   reserve_descriptor_table(epoll_);
   liveness_lock_.emplace(*status_);
   watch_descriptor(wakeup_event_, EPOLLIN | EPOLLET);  // Edge-triggered, so it needs no read().
@@ -56,8 +55,8 @@ SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
 }
 
 Link* SharedMemoryEndpoint::find_link(NodeId peer) const {
-  const auto entry = links_.find(peer);
-  return entry == links_.end() ? nullptr : entry->second.get();
+  const auto entry = links_by_peer_.find(peer);
+  return entry == links_by_peer_.end() ? nullptr : entry->second;
 }
 
 SharedMemoryLink* SharedMemoryEndpoint::open_link(NodeId peer) {
@@ -75,27 +74,25 @@ SharedMemoryLink* SharedMemoryEndpoint::open_link(NodeId peer) {
 }
 
 void SharedMemoryEndpoint::remove_peer(NodeId peer) {
-  publisher_.publish_messages();
-  while (auto entry = links_.extract(peer)) {
-    SharedMemoryLink* link = closed_links_.emplace_back(std::move(entry.mapped())).get();
+  output_.publisher.publish_messages();
+  while (const auto entry = links_by_peer_.extract(peer)) {
+    SharedMemoryLink* link = closed_links_.emplace_back(entry.mapped());
     const int descriptor = link->get_socket().get();
     ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
     ::shutdown(descriptor, SHUT_RDWR);
     links_by_socket_.erase(descriptor);
-    std::erase(polled_links_, link);
-    std::erase(written_links_, link);
-    poller_.remove_link(link);
+    std::erase(open_links_, link);
+    std::erase(output_.written_links, link);
+    poller_.remove_link(*link);
+    poller_.set_link_count(open_links_.size());
   }
 }
 
 void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
-  if (context_.now >= next_review_time_) {
-    next_review_time_ = context_.now + kReviewInterval * context_.config.polling_interval_factor;
-    review_polled_links(messages);
-  }
+  check_for_exits(messages);
   if (context_.now >= next_memory_release_time_) {
     next_memory_release_time_ = context_.now + kMemoryReleaseInterval;
-    for (const auto& [peer, link] : links_) {
+    for (SharedMemoryLink* link : open_links_) {
       link->release_control_memory();
     }
   }
@@ -113,29 +110,36 @@ void SharedMemoryEndpoint::poll_sockets(std::vector<InboundMessage>& messages) {
 }
 
 void SharedMemoryEndpoint::read_messages(std::vector<InboundMessage>& messages) {
-  poller_.read_messages(polled_links_, context_.now, messages);
+  if (poller_.read_messages(messages)) {
+    data_receive_time_ = context_.now;
+  }
 }
 
 void SharedMemoryEndpoint::notify_peers() {
-  if (written_links_.empty()) {
+  if (output_.written_links.empty()) {
     return;
   }
-  for (const SharedMemoryLink* link : written_links_) {
+  for (const SharedMemoryLink* link : output_.written_links) {
     link->prefetch_peer_flags();
   }
-  publisher_.publish_messages();
+  output_.publisher.publish_messages();
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (SharedMemoryLink* link : written_links_) {
-    if (link->was_ever_polled()) {
-      start_polling(*link);  // A reply is likely.
-    }
-    context_.counters.shared_memory_notifications += link->notify_peer() ? 1 : 0;
-    data_send_time_ = std::max(data_send_time_, link->update_data_traffic_time(context_.now));
+  for (SharedMemoryLink* link : output_.written_links) {
+    using enum SharedMemoryLink::Notification;
+    const SharedMemoryLink::Notification notification = link->notify_peer();
+    context_.counters.shared_memory_notifications += notification == kSystemCall ? 1 : 0;
+    has_exited_peer_ |= notification == kPeerExited;
   }
-  written_links_.clear();
+  output_.written_links.clear();
+  if (std::exchange(output_.has_data, false)) {
+    data_send_time_ = context_.now;
+  }
 }
 
 TimePoint SharedMemoryEndpoint::get_deadline() const {
+  if (has_exited_peer_) {
+    return context_.now;
+  }
   for (const Duration delay : kExitCheckDelays) {
     if (context_.now < data_send_time_ + delay) {
       return data_send_time_ + delay;
@@ -145,11 +149,10 @@ TimePoint SharedMemoryEndpoint::get_deadline() const {
 }
 
 bool SharedMemoryEndpoint::begin_sleep() {
-  poller_.schedule_control_poll();
+  poller_.stop_polling();
   status_->sleep_id.store(++last_sleep_id_, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Pairs with the one in notify_peers().
-  return std::none_of(polled_links_.begin(), polled_links_.end(),
-                      [](const SharedMemoryLink* link) { return link->has_input(); });
+  return !poller_.has_input();
 }
 
 void SharedMemoryEndpoint::watch_descriptor(const FileDescriptor& descriptor,
@@ -171,12 +174,12 @@ void SharedMemoryEndpoint::handle_socket_event(int descriptor, bool is_closed,
   } else if (const auto entry = links_by_socket_.find(descriptor);
              entry != links_by_socket_.end()) {
     SharedMemoryLink& link = *entry->second;
-    const bool is_notification = link.is_handshake_complete();
+    const bool is_first_read = !link.is_handshake_complete();
     if (!read_socket(link) || is_closed) {
       handle_link_end(link, messages);
-    } else if (is_notification &&
-               (link.was_ever_polled() || !end_closed_links(link.get_peer(), messages))) {
-      start_polling(link);
+    } else if (link.is_handshake_complete() &&
+               !(is_first_read && end_closed_links(link.get_peer(), messages))) {
+      poller_.schedule_read(link);
     }
   }
 }
@@ -217,14 +220,14 @@ void SharedMemoryEndpoint::accept_link(int descriptor, std::vector<InboundMessag
   SharedMemoryLink& link =
       add_link(peer, SharedMemoryLink::kAcceptor, std::move(socket), std::move(memory));
   link.complete_handshake(std::move(peer_status), std::move(received.wakeup_event));
-  start_polling(link);
+  poller_.schedule_read(link);
   end_closed_links(peer, messages);
 }
 
 /// Precedes the first read of every link, since the peer may have closed another link before it
 /// began to write to this one. Returns whether it ended the peer's links.
 bool SharedMemoryEndpoint::end_closed_links(NodeId peer, std::vector<InboundMessage>& messages) {
-  for (auto [entry, end] = links_.equal_range(peer); entry != end; ++entry) {
+  for (auto [entry, end] = links_by_peer_.equal_range(peer); entry != end; ++entry) {
     if (is_closed_by_peer(entry->second->get_socket())) {
       handle_link_end(*entry->second, messages);
       return true;
@@ -270,36 +273,41 @@ bool SharedMemoryEndpoint::read_socket(SharedMemoryLink& link) {
 SharedMemoryLink& SharedMemoryEndpoint::add_link(NodeId peer, SharedMemoryLink::Side side,
                                                  FileDescriptor socket,
                                                  SharedMapping<LinkMemory> memory) {
-  const auto entry = links_.emplace(
-      peer, std::make_unique<SharedMemoryLink>(peer, side, std::move(socket), std::move(memory),
-                                               publisher_, written_links_));
-  SharedMemoryLink& link = *entry->second;
+  std::uint32_t index = 0;
+  while (links_.find_value(index) != nullptr) {
+    if (++index == kMaxLinkCount) {
+      throw std::system_error(EMLINK, std::generic_category(),
+                              fmt::format("a process has at most {} links", kMaxLinkCount));
+    }
+  }
+  SharedMemoryLink& link =
+      links_.emplace_value(index, peer, index, side, std::move(socket), std::move(memory), output_);
+  open_links_.push_back(&link);
+  poller_.set_link_count(open_links_.size());
+  links_by_peer_.emplace(peer, &link);
   links_by_socket_.emplace(link.get_socket().get(), &link);
   return link;
 }
 
-void SharedMemoryEndpoint::start_polling(SharedMemoryLink& link) {
-  if (!link.is_polled()) {
-    link.start_polling();
-    polled_links_.push_back(&link);
-    poller_.schedule_control_poll();
+void SharedMemoryEndpoint::check_for_exits(std::vector<InboundMessage>& messages) {
+  std::size_t link_count = open_links_.size();
+  if (!std::exchange(has_exited_peer_, false)) {
+    const std::size_t interval_count = (context_.now - exit_check_time_) / kExitCheckInterval;
+    if (interval_count == 0 ||
+        context_.now - std::max(data_send_time_, data_receive_time_) > kDataTrafficTimeout) {
+      return;
+    }
+    link_count = std::min(link_count, interval_count * kExitCheckLinkCount);
   }
-}
-
-void SharedMemoryEndpoint::review_polled_links(std::vector<InboundMessage>& messages) {
-  for (std::size_t index = 0; index < polled_links_.size();) {
-    if (polled_links_[index]->has_peer_exited()) {
-      handle_link_end(*polled_links_[index], messages);  // Erases it from `polled_links_`.
+  exit_check_time_ = context_.now;
+  for (; link_count != 0 && !open_links_.empty(); --link_count) {
+    exit_check_index_ = exit_check_index_ < open_links_.size() ? exit_check_index_ : 0;
+    if (const SharedMemoryLink& link = *open_links_[exit_check_index_]; link.has_peer_exited()) {
+      handle_link_end(link, messages);  // Erases it from `open_links_`.
     } else {
-      ++index;
+      ++exit_check_index_;
     }
   }
-  const Duration timeout = polled_links_.size() > kPreferredPolledLinkCount
-                               ? kShortPollingTimeout * context_.config.polling_interval_factor
-                               : kPollingTimeout;
-  std::erase_if(polled_links_, [timeout, now = context_.now](SharedMemoryLink* link) {
-    return now - link->update_data_traffic_time(now) > timeout && link->try_stop_polling();
-  });
 }
 
 void SharedMemoryEndpoint::handle_link_end(const SharedMemoryLink& link,
@@ -310,7 +318,7 @@ void SharedMemoryEndpoint::handle_link_end(const SharedMemoryLink& link,
                               ? link.has_peer_exited()
                               : !connect_to_local_peer(context_.config.cluster_key, peer).is_open();
   if (has_exited && !context_.has_pending_event(peer)) {
-    for (auto [entry, end] = links_.equal_range(peer); entry != end; ++entry) {
+    for (auto [entry, end] = links_by_peer_.equal_range(peer); entry != end; ++entry) {
       for (const Channel channel : kChannels) {
         entry->second->read_messages(channel, std::numeric_limits<std::size_t>::max(), messages);
       }

@@ -13,25 +13,29 @@ namespace flowring {
 
 /// Opens, polls and closes a node's shared memory links, and owns its sleep state.
 ///
-/// Only links with recent data traffic are polled; the others announce input on their sockets.
 /// Two nodes that connect at the same time get two links: each sends on one of them.
 /// Not thread-safe, except for wake_if_sleeping().
 class SharedMemoryEndpoint {
  public:
   /// Listens only if `context.config.uses_shared_memory`. Throws std::system_error.
   explicit SharedMemoryEndpoint(LinkContext& context);
-  ~SharedMemoryEndpoint() { publisher_.publish_messages(); }
+  ~SharedMemoryEndpoint() { output_.publisher.publish_messages(); }
 
   /// A link stays valid until remove_peer() or a PeerEvent for its peer.
   Link* find_link(NodeId peer) const;
   /// Returns nullptr if `peer` cannot share memory with this node. Throws std::system_error.
   SharedMemoryLink* open_link(NodeId peer);
   void remove_peer(NodeId peer);
-  std::size_t get_link_count() const { return links_.size(); }
-  std::size_t get_polled_link_count() const { return polled_links_.size(); }
+  std::size_t get_link_count() const { return links_by_peer_.size(); }
+  std::size_t get_polled_link_count() const { return poller_.get_polled_link_count(); }
 
   /// Unmaps closed links, which invalidates the messages received from them.
-  void release_closed_links() { closed_links_.clear(); }
+  void release_closed_links() {
+    for (const SharedMemoryLink* link : closed_links_) {
+      links_.erase_value(link->get_index());
+    }
+    closed_links_.clear();
+  }
 
   /// Handles connections, notifications and exits. Appends the last messages of exited peers.
   void poll_sockets(std::vector<InboundMessage>& messages);
@@ -59,30 +63,35 @@ class SharedMemoryEndpoint {
   bool read_socket(SharedMemoryLink& link);
   SharedMemoryLink& add_link(NodeId peer, SharedMemoryLink::Side side, FileDescriptor socket,
                              SharedMapping<LinkMemory> memory);
-  void start_polling(SharedMemoryLink& link);
-  void review_polled_links(std::vector<InboundMessage>& messages);
+  void check_for_exits(std::vector<InboundMessage>& messages);
   void handle_link_end(const SharedMemoryLink& link, std::vector<InboundMessage>& messages);
 
-  QueuePublisher publisher_;
   LinkContext& context_;
-  std::vector<SharedMemoryLink*> polled_links_;
-  std::vector<SharedMemoryLink*> written_links_;
-  std::vector<std::unique_ptr<SharedMemoryLink>> closed_links_;
-  LinkPoller poller_{context_.config};
-  TimePoint next_review_time_{};
-  TimePoint next_memory_release_time_{};
+  FileDescriptor status_file_;
+  SharedMapping<NodeStatus> status_;
+  LinkArray links_;
+  /// They keep their indexes until release_closed_links().
+  std::vector<SharedMemoryLink*> closed_links_;
   TimePoint data_send_time_{};
+  TimePoint data_receive_time_{};
+  TimePoint exit_check_time_{};
+  /// The next check starts at this element of `open_links_`.
+  std::size_t exit_check_index_ = 0;
+  /// A peer that has exited was notified, so all links are due for a check.
+  bool has_exited_peer_ = false;
+  TimePoint next_memory_release_time_{};
   std::uint64_t last_sleep_id_ = 0;
+  LinkPoller poller_{context_.config, links_, *status_};
+  SharedMemoryLink::Output output_;
 
-  std::multimap<NodeId, std::unique_ptr<SharedMemoryLink>> links_;
+  std::vector<SharedMemoryLink*> open_links_;
+  std::multimap<NodeId, SharedMemoryLink*> links_by_peer_;
   std::map<int, SharedMemoryLink*> links_by_socket_;
   std::map<int, FileDescriptor> sockets_awaiting_hello_;
   FileDescriptor epoll_;
   FileDescriptor listener_;
   FileDescriptor probe_listener_;
   FileDescriptor wakeup_event_;
-  FileDescriptor status_file_;
-  SharedMapping<NodeStatus> status_;
   /// Last, so that peers see the exit before the sockets close.
   std::optional<LivenessLock> liveness_lock_;
 };

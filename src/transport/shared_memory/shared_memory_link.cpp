@@ -6,24 +6,25 @@ namespace flowring {
 namespace {
 
 template <typename QueueEnd>
-std::array<QueueEnd, 2> attach_queues(LinkMemory& memory, std::size_t reader_side) {
-  auto& queues = memory.queues[reader_side];
-  auto& release_counts = memory.release_counts[reader_side];
-  return {QueueEnd(queues[0], release_counts[0]), QueueEnd(queues[1], release_counts[1])};
+QueueEnd attach_queue(LinkMemory& memory, std::size_t reader_side, Channel channel) {
+  return {memory.queues[reader_side][to_index(channel)],
+          memory.release_counts[reader_side][to_index(channel)]};
 }
 
 }  // namespace
 
-SharedMemoryLink::SharedMemoryLink(NodeId peer, Side side, FileDescriptor socket,
-                                   SharedMapping<LinkMemory> memory, QueuePublisher& publisher,
-                                   std::vector<SharedMemoryLink*>& written_links)
-    : readers_(attach_queues<QueueReader>(*memory, side)),
+SharedMemoryLink::SharedMemoryLink(NodeId peer, std::uint32_t index, Side side,
+                                   FileDescriptor socket, SharedMapping<LinkMemory> memory,
+                                   Output& output)
+    : data_reader_(attach_queue<QueueReader>(*memory, side, Channel::kData)),
       peer_(peer),
+      index_(static_cast<std::uint16_t>(index)),
       side_(side),
-      writers_(attach_queues<QueueWriter>(*memory, 1 - side)),
       memory_(std::move(memory)),
-      publisher_(publisher),
-      written_links_(written_links),
+      output_(output),
+      data_writer_(attach_queue<QueueWriter>(*memory_, 1 - side, Channel::kData)),
+      control_reader_(attach_queue<QueueReader>(*memory_, side, Channel::kControl)),
+      control_writer_(attach_queue<QueueWriter>(*memory_, 1 - side, Channel::kControl)),
       socket_(std::move(socket)) {}
 
 void SharedMemoryLink::complete_handshake(SharedMapping<NodeStatus> peer_status,
@@ -33,49 +34,46 @@ void SharedMemoryLink::complete_handshake(SharedMapping<NodeStatus> peer_status,
 }
 
 bool SharedMemoryLink::send_message(Channel channel, MessageParts parts) {
-  if (!writers_[to_index(channel)].write_message(parts, publisher_)) {
+  QueueWriter& writer = channel == Channel::kData ? data_writer_ : control_writer_;
+  if (!writer.write_message(parts, output_.publisher)) {
     return false;
   }
-  has_new_data_traffic_ |= channel == Channel::kData;
-  if (!std::exchange(is_written_, true)) {
-    written_links_.push_back(this);
+  output_.has_data |= channel == Channel::kData;
+  if (!is_written_[0] && !is_written_[1]) {
+    output_.written_links.push_back(this);
   }
+  is_written_[to_index(channel)] = true;
   return true;
 }
 
-bool SharedMemoryLink::notify_peer() {
-  is_written_ = false;
-  // The peer stores `is_polled` or `sleep_id`, then fences, then looks for messages. So either it
-  // sees the message, or these loads see its store.
-  if (is_handshake_complete() && memory_->is_polled[1 - side_].load()) {
-    return peer_status_->wake_if_sleeping(peer_wakeup_event_);
+SharedMemoryLink::Notification SharedMemoryLink::notify_peer() {
+  auto needs_doorbell = std::exchange(is_written_, {});
+  // The peer clears `is_polled` and stores `sleep_id`, then fences, then looks for messages and
+  // doorbells. So either it sees them, or these loads see its stores.
+  was_polled_by_peer_ = memory_->is_polled[1 - side_].load();
+  needs_doorbell[to_index(Channel::kData)] &= !was_polled_by_peer_;
+  if (!needs_doorbell[0] && !needs_doorbell[1]) {
+    return Notification::kInMemory;
   }
-  // If the socket is full, the peer has unread notifications. If it is closed, epoll reports that.
-  ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
-  return true;
-}
-
-void SharedMemoryLink::start_polling() {
-  is_polled_ = true;
-  was_ever_polled_ = true;
-  memory_->is_polled[side_].store(true, std::memory_order_relaxed);
-}
-
-bool SharedMemoryLink::try_stop_polling() {
-  is_polled_ = false;
-  memory_->is_polled[side_].store(false, std::memory_order_relaxed);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (has_input()) {
-    start_polling();
+  if (peer_link_index_ >= kMaxLinkCount && is_handshake_complete()) {
+    peer_link_index_ = static_cast<std::uint16_t>(memory_->link_numbers[1 - side_].load() - 1);
   }
-  return !is_polled_;
-}
-
-TimePoint SharedMemoryLink::update_data_traffic_time(TimePoint now) {
-  if (std::exchange(has_new_data_traffic_, false)) {
-    data_traffic_time_ = now;
+  if (peer_link_index_ >= kMaxLinkCount) {
+    // If the socket is full, the peer has unread notifications. If it is closed, epoll reports
+    // that.
+    ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
+    return Notification::kSystemCall;
   }
-  return data_traffic_time_;
+  for (const Channel channel : kChannels) {
+    if (needs_doorbell[to_index(channel)]) {
+      peer_status_->ring_doorbell(peer_link_index_, channel);
+    }
+  }
+  if (peer_status_->has_exited()) {
+    return Notification::kPeerExited;
+  }
+  return peer_status_->wake_if_sleeping(peer_wakeup_event_) ? Notification::kSystemCall
+                                                            : Notification::kInMemory;
 }
 
 }  // namespace flowring

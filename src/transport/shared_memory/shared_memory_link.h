@@ -12,22 +12,34 @@ namespace flowring {
 
 /// The memory file of a link. The outer index of each array is the side that reads.
 struct LinkMemory {
-  /// While false, the writer announces its messages with a byte on the link's socket.
+  /// While true, the reader is awake and the data queue needs no doorbell.
   std::array<std::atomic<bool>, 2> is_polled;
+  /// The reader's index of the link plus 1. While it is 0, the writer announces its messages with a
+  /// byte on the link's socket.
+  std::array<std::atomic<std::uint32_t>, 2> link_numbers;
   std::array<std::array<QueueReleaseCount, kChannels.size()>, 2> release_counts;
   std::array<std::array<QueueMemory, kChannels.size()>, 2> queues;
 };
 
 /// One side of a link within a host: a queue per direction and channel, and a Unix socket.
-class SharedMemoryLink final : public Link {
+class alignas(2 * kQueueLineSize) SharedMemoryLink final : public Link {
  public:
   enum Side : std::uint8_t { kConnector, kAcceptor };
 
-  /// The link appends itself to `written_links` when it needs a call of notify_peer().
-  SharedMemoryLink(NodeId peer, Side side, FileDescriptor socket, SharedMapping<LinkMemory> memory,
-                   QueuePublisher& publisher, std::vector<SharedMemoryLink*>& written_links);
+  /// The output of a node's links since it was last published.
+  struct Output {
+    /// The links that need a call of notify_peer().
+    std::vector<SharedMemoryLink*> written_links;
+    bool has_data = false;
+    QueuePublisher publisher;
+  };
+
+  /// `index` is below kMaxLinkCount, and unique among the node's links.
+  SharedMemoryLink(NodeId peer, std::uint32_t index, Side side, FileDescriptor socket,
+                   SharedMapping<LinkMemory> memory, Output& output);
 
   NodeId get_peer() const { return peer_; }
+  std::uint32_t get_index() const { return index_; }
   const FileDescriptor& get_socket() const { return socket_; }
 
   /// Stores what the peer's LinkHello carried. Messages may be sent before that.
@@ -37,37 +49,39 @@ class SharedMemoryLink final : public Link {
 
   bool send_message(Channel channel, MessageParts parts) override;
 
-  /// Makes the peer notice the messages sent so far. A sequentially consistent fence must precede
-  /// it. Returns whether a system call was needed.
-  bool notify_peer();
+  enum class Notification : std::uint8_t { kInMemory, kSystemCall, kPeerExited };
 
-  /// Starts loading the flags that notify_peer() reads.
+  /// Makes the peer notice the messages sent so far. A sequentially consistent fence must precede
+  /// it.
+  Notification notify_peer();
+
+  /// Starts loading the lines that notify_peer() is likely to use.
   void prefetch_peer_flags() const {
     prefetch_line(&memory_->is_polled);
-    if (is_handshake_complete()) {
+    if (!was_polled_by_peer_ && peer_link_index_ < kMaxLinkCount) {
       prefetch_line(&peer_status_->sleep_id);
+      prefetch_line_for_write(&peer_status_->doorbells[peer_link_index_ / kLinksPerDoorbell]);
     }
   }
 
-  QueueReader& get_reader(Channel channel) { return readers_[to_index(channel)]; }
-  bool has_input() const { return readers_[0].has_message() || readers_[1].has_message(); }
+  QueueReader& get_reader(Channel channel) {
+    return channel == Channel::kData ? data_reader_ : control_reader_;
+  }
 
   /// As QueueReader::read_messages().
   std::size_t read_messages(Channel channel, std::size_t byte_budget,
                             std::vector<InboundMessage>& messages) {
-    return readers_[to_index(channel)].read_messages(byte_budget, [&](ByteSpan bytes) {
+    return get_reader(channel).read_messages(byte_budget, [&](ByteSpan bytes) {
       messages.push_back({peer_, channel, bytes});
-      has_new_data_traffic_ |= channel == Channel::kData;
     });
   }
 
-  bool has_message(Channel channel) const { return readers_[to_index(channel)].has_message(); }
-  std::size_t get_data_entry_size() const {
-    return readers_[to_index(Channel::kData)].get_entry_size();
+  bool has_message(Channel channel) const {
+    return (channel == Channel::kData ? data_reader_ : control_reader_).has_message();
   }
+  std::size_t get_data_entry_size() const { return data_reader_.get_entry_size(); }
   /// As QueueReader::read_message().
   ByteSpan read_message(Channel channel) {
-    has_new_data_traffic_ |= channel == Channel::kData;
     const ByteSpan message = get_reader(channel).read_message();
     if (is_partition_data(message)) [[unlikely]] {
       min_read_budget_ = std::max(min_read_budget_, kPartitionReadBudget);
@@ -79,16 +93,16 @@ class SharedMemoryLink final : public Link {
   void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 
   /// A snapshot fills the control queue once, whereas data backlogs recur.
-  void release_control_memory() { writers_[to_index(Channel::kControl)].release_unused_memory(); }
+  void release_control_memory() { control_writer_.release_unused_memory(); }
 
   bool is_polled() const { return is_polled_; }
-  bool was_ever_polled() const { return was_ever_polled_; }
-  void start_polling();
-  /// Returns false, and stays polled, if a message is waiting.
-  bool try_stop_polling();
-
-  /// Returns the `now` of the first call after the latest message on the data channel.
-  TimePoint update_data_traffic_time(TimePoint now);
+  void set_polled(bool is_polled) {
+    is_polled_ = is_polled;
+    memory_->is_polled[side_].store(is_polled, std::memory_order_relaxed);
+  }
+  void enable_doorbells() {
+    memory_->link_numbers[side_].store(index_ + 1, std::memory_order_relaxed);
+  }
 
  private:
   /// A handoff's packets wait for the idle ages of whole partitions, which would take a dozen duty
@@ -100,20 +114,24 @@ class SharedMemoryLink final : public Link {
            reinterpret_cast<const MessageHeader*>(message.data())->type == MessageType::kStreamData;
   }
 
-  std::array<QueueReader, kChannels.size()> readers_;
+  // The data channel uses the first two cache lines: one to read, and both to write.
+  QueueReader data_reader_;
   NodeId peer_;
   std::uint32_t min_read_budget_ = 0;
+  std::uint16_t index_;
+  /// At least kMaxLinkCount until the peer's doorbells are known.
+  std::uint16_t peer_link_index_ = kMaxLinkCount;
   Side side_;
   bool is_polled_ = false;
-  bool was_ever_polled_ = false;
-  bool is_written_ = false;
-  bool has_new_data_traffic_ = false;
-  std::array<QueueWriter, kChannels.size()> writers_;
+  bool was_polled_by_peer_ = false;
+  /// By channel: a message was sent after the last notify_peer().
+  std::array<bool, kChannels.size()> is_written_{};
   SharedMapping<LinkMemory> memory_;
   SharedMapping<NodeStatus> peer_status_;
-  QueuePublisher& publisher_;
-  std::vector<SharedMemoryLink*>& written_links_;
-  TimePoint data_traffic_time_{};
+  Output& output_;
+  QueueWriter data_writer_;
+  QueueReader control_reader_;
+  QueueWriter control_writer_;
   FileDescriptor socket_;
   FileDescriptor peer_wakeup_event_;
 };

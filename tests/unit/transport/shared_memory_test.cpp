@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -135,8 +136,7 @@ class PeerProcessTest : public testing::Test {
 TEST_F(PeerProcessTest, exit_is_reported_on_a_polled_link) { kill_child_and_expect_exit(); }
 
 TEST_F(PeerProcessTest, exit_is_reported_on_an_idle_link) {
-  ASSERT_TRUE(
-      run_until({node.get()}, [&] { return node->get_gauge("shared_memory_polled_links") == 0; }));
+  node->duty_cycle.run_or_wait_until(Clock::now() + 50ms);
   kill_child_and_expect_exit();
 }
 
@@ -154,28 +154,84 @@ TEST_F(PeerProcessTest, paused_peer_blocks_no_call_and_is_not_an_exit) {
   kill_child_and_expect_exit();  // The child never accepted this link.
 }
 
-TEST(SharedMemoryTest, idle_links_are_not_polled_and_still_deliver) {
-  TestNode receiver(make_test_config(true));
-  std::vector<std::unique_ptr<TestNode>> senders;
-  // The exit of the thread that created a transport is not an exit of its node.
-  std::thread([&] {
-    for (int count = 0; count < 30; ++count) {
-      senders.push_back(std::make_unique<TestNode>(make_test_config(true)));
-      senders.back()->add_peer(receiver);
-    }
-  }).join();
-  for (std::size_t round = 1; round <= 3; ++round) {
+/// `receiver` has more links than it polls.
+class DoorbellTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kSenderCount = 130;
+
+  DoorbellTest() {
+    raise_descriptor_limit();
+    // The exit of the thread that created a transport is not an exit of its node.
+    std::thread([&] {
+      for (std::size_t count = 0; count < kSenderCount; ++count) {
+        senders.push_back(std::make_unique<TestNode>(make_test_config(true)));
+        senders.back()->add_peer(receiver);
+      }
+    }).join();
+    send_from_all("open", Channel::kData);
+    EXPECT_TRUE(
+        run_until({&receiver}, [&] { return receiver.data_messages.size() == kSenderCount; }));
     for (const auto& sender : senders) {
-      ASSERT_TRUE(sender->send_text(receiver.id, "request"));
+      sender->transport.wait_until(Clock::now() + kTestTimeout);  // For the receiver's hello.
       sender->duty_cycle.run_once();
     }
-    ASSERT_TRUE(run_until({&receiver}, [&] {
-      return receiver.data_messages.size() == round * senders.size() &&
-             receiver.get_gauge("shared_memory_polled_links") == 0;
-    }));
+    receiver.data_messages.clear();
   }
-  EXPECT_EQ(receiver.get_gauge("shared_memory_links"), senders.size());
+
+  static void raise_descriptor_limit() {
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+
+  /// Returns how many system calls announced the messages.
+  std::uint64_t send_from_all(std::string_view text, Channel channel) {
+    std::uint64_t call_count = 0;
+    for (const auto& sender : senders) {
+      call_count -= sender->get_counter("shared_memory_notifications");
+      EXPECT_TRUE(sender->send_text(receiver.id, text, channel));
+      sender->transport.transmit_output(Clock::now());
+      call_count += sender->get_counter("shared_memory_notifications");
+    }
+    return call_count;
+  }
+
+  TestNode receiver{make_test_config(true)};
+  std::vector<std::unique_ptr<TestNode>> senders;
+};
+
+TEST_F(DoorbellTest, next_cycle_reads_every_link_without_a_system_call) {
+  for (std::size_t round = 1; round <= 3; ++round) {
+    EXPECT_EQ(send_from_all("request", Channel::kData) + send_from_all("lease", Channel::kControl),
+              0U);
+    receiver.duty_cycle.run_once();
+    EXPECT_EQ(receiver.data_messages.size(), round * kSenderCount);
+    EXPECT_EQ(receiver.control_messages.size(), round * kSenderCount);
+  }
+  EXPECT_LT(receiver.get_gauge("shared_memory_polled_links"), kSenderCount);
   EXPECT_TRUE(receiver.events.empty());
+}
+
+TEST_F(DoorbellTest, backlog_needs_no_further_doorbell_and_prevents_sleep) {
+  constexpr std::size_t kRoundCount = 10;
+  for (std::size_t round = 0; round < kRoundCount; ++round) {
+    send_from_all(std::string(1000, 'x'), Channel::kData);
+  }
+  const TimePoint deadline = Clock::now() + kTestTimeout;
+  while (receiver.data_messages.size() < kRoundCount * kSenderCount && Clock::now() < deadline) {
+    receiver.transport.wait_until(deadline);
+    receiver.duty_cycle.run_once();
+  }
+  EXPECT_EQ(receiver.get_counter("sleeps"), 0U);
+  EXPECT_EQ(receiver.get_gauge("shared_memory_links"), kSenderCount);
+}
+
+TEST_F(DoorbellTest, removed_link_is_not_read_when_its_writer_rings) {
+  receiver.transport.remove_peer(senders.back()->id);
+  send_from_all("lease", Channel::kControl);
+  receiver.duty_cycle.run_once();
+  EXPECT_EQ(receiver.control_messages.size(), kSenderCount - 1);
 }
 
 TEST(SharedMemoryTest, last_messages_precede_the_exit) {
