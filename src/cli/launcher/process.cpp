@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/process_status.h"
+#include "cli/launcher/fork_server.h"
 
 namespace flowring {
 namespace {
@@ -59,14 +60,20 @@ std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
   }
 }
 
-pid_t spawn_process(const ProcessOptions& options) {
+}  // namespace
+
+pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) {
   std::vector<std::string> arguments = options.arguments;
   std::vector<char*> pointers(arguments.size() + 1);
   std::transform(arguments.begin(), arguments.end(), pointers.begin(),
                  [](std::string& argument) { return argument.data(); });
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (input.is_open()) {
+    posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  } else {
+    posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  }
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, options.log_path.c_str(),
                                    O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
@@ -85,8 +92,6 @@ pid_t spawn_process(const ProcessOptions& options) {
   return pid;
 }
 
-}  // namespace
-
 void write_pid_file(const std::filesystem::path& path, const ProcessHandle& process) {
   const std::string operation = "cannot write " + path.string();
   const FileDescriptor file(check_system_call(
@@ -97,7 +102,8 @@ void write_pid_file(const std::filesystem::path& path, const ProcessHandle& proc
 }
 
 ProcessHandle start_process(const ProcessOptions& options) {
-  const pid_t pid = spawn_process(options);
+  const pid_t pid = options.fork_server != nullptr ? options.fork_server->fork_process(options)
+                                                   : spawn_process(options);
   ProcessHandle process{pid, read_process_status(pid).start_stamp};
   try {
     write_pid_file(options.pid_path, process);

@@ -10,6 +10,8 @@
 
 namespace flowring {
 
+class ForkServer;
+
 /// Names one process. Unlike a pid, it never names a later one.
 struct ProcessHandle {
   pid_t pid = 0;
@@ -27,7 +29,12 @@ struct ProcessOptions {
   std::filesystem::path pid_path;
   /// Otherwise it gets only a new process group. The kernel may schedule each session as a group.
   bool has_own_session = false;
+  /// If set, start_process() uses it.
+  ForkServer* fork_server = nullptr;
 };
+
+/// Writes no pid file. Standard input is `input`, or else empty. Throws std::system_error.
+pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input = {});
 
 /// Starts a background process that outlives the caller. Throws std::system_error.
 ProcessHandle start_process(const ProcessOptions& options);

@@ -6,6 +6,7 @@
 #include <initializer_list>
 
 #include "cli/commands.h"
+#include "cli/launcher/fork_server.h"
 
 namespace flowring {
 namespace {
@@ -42,7 +43,7 @@ std::filesystem::path get_default_directory() {
   return std::filesystem::path(home != nullptr ? home : ".") / ".local/state/flowring";
 }
 
-int run_command_line(int argc, char** argv) {
+int run_command_line(const std::vector<std::string>& arguments) {
   CLI::App app("Flowring: a scale-out firewall connection table", "flowring");
   GlobalOptions options{.directory = get_default_directory()};
   app.set_version_flag("--version", "flowring " FLOWRING_VERSION);
@@ -54,7 +55,7 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(1);
   for (const RegisterFunction register_command : kCommands) register_command(app, options);
   try {
-    app.parse(argc, argv);
+    app.parse(std::vector(arguments.rbegin(), arguments.rend() - 1));  // CLI11 takes them reversed.
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
@@ -70,7 +71,7 @@ int run_command_line(int argc, char** argv) {
 int main(int argc, char** argv) {
   ::prctl(PR_SET_NAME, "flowring");  // A process that the launcher starts would be named "exe".
   try {
-    return flowring::run_command_line(argc, argv);
+    return flowring::run_command_line(flowring::serve_fork_requests(std::span(argv, argc)));
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flowring: %s\n", error.what());
     return EXIT_FAILURE;
