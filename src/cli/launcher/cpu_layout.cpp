@@ -151,8 +151,9 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   } else if (is_automatic && card_cpu_count != 0 && !client_cpus.empty()) {
     layout.spare_cpus = free_cpus;
   }
-  if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total() &&
-      !is_crowded(machine, counts)) {
+  if (is_automatic && card_cpu_count != 0 && is_crowded(machine, counts)) {
+    layout.uses_all_cpus = true;  // The controller would otherwise preempt dozens of cards at once.
+  } else if (is_automatic && card_cpu_count != 0 && card_cpu_count < counts.get_total()) {
     add_shared_cpus(layout);
   }
   return layout;

@@ -42,6 +42,7 @@ TEST(SizingTest, cards_of_a_crowded_host_stay_on_the_cpus_of_their_role_and_poll
   EXPECT_EQ(layout.service_cpus.size(), 20);
   EXPECT_EQ(layout.interface_cpus.size(), 6);
   EXPECT_TRUE(layout.shared_cpus.empty());
+  EXPECT_EQ(choose_background_cpus(layout, MemberRole::kController), std::vector{31});
   EXPECT_EQ(place_cards(layout, {987, 12}).back().polling_interval_factor, 16);
   EXPECT_EQ(place_cards(plan_cpu_layout(make_machine(32), {48, 12}, {}), {48, 12})
                 .front()
