@@ -67,6 +67,16 @@ The even capture is 5 to 10% slower than before. By callgrind, releasing a packe
 where it took 34; moving the comparison of tuples out of line gave 73 and was not kept. Parsing into
 the slot shows no clear gain in these runs.
 
+A profile then showed two stalls: the hash of the endpoints loaded what the parser had just stored, and a free slot
+was rarely cached. 10 M packets of the even capture, three alternating runs, M packets/s:
+
+| Version | Runs |
+|---|---|
+| 1f1bd9e | 7.0, 7.6, 9.7 |
+| Before | 8.0, 7.8, 6.5 |
+| Packets are classified in a loop of their own | 8.2, 7.9, 7.5 |
+| That, and the fourth next free slot is prefetched | 8.7, 8.7, 7.4 |
+
 ## Port scans
 
 A window of 4,096 packets is a standing queue, so after 200 ms the cards refused a scan's source as a

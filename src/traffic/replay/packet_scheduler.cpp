@@ -13,6 +13,7 @@ namespace {
 
 /// The first run of a UDP flow may be denied, the second creates the record, and the third replies.
 constexpr std::uint8_t kOrderedRunCount = 3;
+constexpr std::size_t kPrefetchDistance = 4;
 
 template <typename Address>
 std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
@@ -57,19 +58,17 @@ const Verdict* PacketScheduler::stage_packet(const CapturedFrame& frame,
   }
   const SlotIndex slot_index = free_slots_.back();
   Slot& slot = slots_[slot_index];
+  if (free_slots_.size() > kPrefetchDistance) {
+    prefetch_object(&slots_[free_slots_[free_slots_.size() - 1 - kPrefetchDistance]]);
+  }
   // A copy would stall on the parser's narrow stores.
   const ParsedPacket* packet = new (&slot.packet) ParsedPacket(parse_packet(frame));
-  if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(packet)) {
-    classify_packet(*ipv4_steps, slot);
-  } else if (const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(packet)) {
-    classify_packet(*ipv6_steps, slot);
-  } else {
-    return std::get_if<Verdict>(packet);
+  if (const auto* verdict = std::get_if<Verdict>(packet)) {
+    return verdict;
   }
   free_slots_.pop_back();
   slot.packet_index = packet_index;
   slot.is_released = false;
-  prefetch_queue(slot_index);
   staged_slots_.push_back(slot_index);
   return nullptr;
 }
@@ -97,6 +96,16 @@ inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, 
 }
 
 void PacketScheduler::enqueue_staged_packets() {
+  // In stage_packet(), these loads would stall on the parser's narrow stores.
+  for (const SlotIndex slot_index : staged_slots_) {
+    Slot& slot = slots_[slot_index];
+    if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&slot.packet)) {
+      classify_packet(*ipv4_steps, slot);
+    } else {
+      classify_packet(std::get<Ipv6PacketSteps>(slot.packet), slot);
+    }
+    prefetch_queue(slot_index);
+  }
   for (const SlotIndex slot_index : staged_slots_) {
     Queue& queue = queues_[slots_[slot_index].queue_index];
     push_slot(queue.waiting_list, slot_index);

@@ -30,7 +30,7 @@ class PacketScheduler {
   using SlotIndex = std::uint32_t;
   using QueueIndex = std::uint32_t;
 
-  struct Slot {
+  struct alignas(64) Slot {
     std::uint64_t packet_index = 0;
     TimePoint submit_time;
     SlotIndex next_slot = 0;
@@ -47,10 +47,10 @@ class PacketScheduler {
     ParsedPacket packet;
 
     /// Consecutive for the two directions, so they use different interface cards.
-    std::size_t get_ingress_index() const { return queue_index + (is_reversed ? 1 : 0); }
+    std::uint32_t get_ingress_index() const { return queue_index + (is_reversed ? 1 : 0); }
   };
 
-  /// Parses `frame` into a slot and prefetches its queue, or returns the parser's verdict.
+  /// Parses `frame` into a slot, or returns the parser's verdict.
   /// Invalidates references to slots, and its previous result.
   const Verdict* stage_packet(const CapturedFrame& frame, std::uint64_t packet_index);
 

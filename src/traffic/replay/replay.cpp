@@ -160,7 +160,7 @@ class Replay {
   const ReplayOptions& options_;
   /// The client batches and orders packets by ingress index, so the indexes are few and never
   /// change.
-  const std::size_t ingress_count_ = std::max<std::size_t>(client_.get_ingress_count(), 2);
+  const std::uint32_t ingress_count_ = std::max<std::uint32_t>(client_.get_ingress_count(), 2);
   DeviceSelector device_selector_{client_, options_.devices};
   ResultWriter writer_;
   PacketScheduler scheduler_;
