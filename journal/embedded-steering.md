@@ -61,3 +61,18 @@ of `max_hold` new packets use a standalone card, and after a second such gap the
 - In one of four loaded seeds, an overloaded service card answered probes but left links unanswered for over 15 ms. All six clients
   were suspected, and used the standalone cards for 0.5 s. The reports of an embedded card must therefore continue for `max_stall` more.
   That delays only its own packets after a real cut.
+
+## Packets per poll
+
+Eleven embedded workers carried no more than the standalone chassis, at a p99 under 0.3 ms, so the workers were the limit. Each
+polled after 512 packets, which is about 19 per message to 48 service cards. A standalone card takes up to 4,700 per cycle.
+48 service cards on 20 cores, 3 M connections and 2 M new a second, consecutive runs on one cluster:
+
+| Packets between polls | M packets/s | p50, p99 in us |
+|---|---|---|
+| 512 | 308, 307 | 219, 672; 137, 283 |
+| **2,048** | 451 | 238, 393 |
+| 4,096, with twice the window | 443 | 311, 967 |
+
+So a request message and its reply cost the router about 390 ns. The generator's burst is now 2,048 when it steers. It sends only
+packets that are due, so this changes a fixed rate only while the worker is behind.

@@ -167,7 +167,7 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
   add_count_option(command, "--window", options.window_size,
                    "Packets in flight for each worker; 0 is automatic");
   command.add_option("--burst", options.burst_size,
-                     "Most consecutive packets to one interface card");
+                     "Most consecutive packets to one interface card; 512, or 2048 if embedded");
   command.add_flag("--local-cards", options.prefers_local_cards,
                    "Prefer this host's interface cards");
   command.add_flag("--embedded", options.is_embedded,

@@ -49,7 +49,8 @@ std::uint32_t select_worker_count(const GeneratorOptions& options, const ClientC
   const std::size_t cpu_count = config.client_cpus.empty() ? std::thread::hardware_concurrency() / 8
                                                            : config.client_cpus.size();
   const std::size_t max_count =
-      std::min({cpu_count, config.interface_cards.size(), kMaxWorkerCount});
+      options.is_embedded ? cpu_count
+                          : std::min({cpu_count, config.interface_cards.size(), kMaxWorkerCount});
   return static_cast<std::uint32_t>(
       std::max(1.0, std::min(required_count, static_cast<double>(max_count))));
 }

@@ -49,7 +49,7 @@ void validate_options(const GeneratorOptions& options) {
   check_range("--tcp-timeout", options.tcp_timeout_s, 1, kMaxSeconds);
   check_range("--workers", options.worker_count, 0, 256);
   check_range("--window", options.window_size, 0, 1 << 24);
-  check_range("--burst", options.burst_size, 1, 1 << 16);
+  check_range("--burst", options.burst_size.value_or(1), 1, 1 << 16);
   check_range("--timeline-interval", options.timeline_interval_s, 0.001, kMaxSeconds);
   check_range("--history-sample", options.history_sample_period, 1, 1e9);
 }

@@ -73,7 +73,7 @@ struct GeneratorOptions {
   /// The most packets that one worker has in flight. 0 selects a default.
   std::uint32_t window_size = 0;
   /// The most consecutive packets of one family that a worker sends to one interface card.
-  std::uint32_t burst_size = 512;
+  std::optional<std::uint32_t> burst_size;
   bool prefers_local_cards = false;
   /// Each worker is an embedded interface card.
   bool is_embedded = false;
