@@ -121,3 +121,35 @@ cycle is 2-3 us, because a message holds one or two packets and every link has o
   and the checker went from 14% to 24% of the generator. It now chooses by the bucket's width.
 - Store-forwarding stalls keep appearing, but `-fno-tree-slp-vectorize` gave 3.4 and 11.3 ns against 3.7 and 10.5.
 - The first raw-packet benchmark sent unanswered UDP to one address, and measured the refusal of a flood.
+
+## With flow ids
+
+A temporary trace counted each process's cycles, busy time and input per 2 ms. The chassis had 40 M connections and carried
+273 M packets/s. The service cards were busy on 15.7 of their 26 cores, the interface cards on 7.5, and 2.8 went to switches.
+
+| Input per cycle, KB | 4-8 | 8-16 | 16-32 | 32-64 | 64-128 | More |
+|---|---|---|---|---|---|---|
+| Service card, ns per packet | 55 | 54 | 55 | 64 | 70 | |
+| Interface card | | 34 | 30 | 27 | 26 | 26 |
+
+**Longer cycles are no cheaper,** so neither scheduling nor larger windows can gain much. In 99% of the intervals some interface card had a
+backlog and only 62% of its core, but giving it more slowed its neighbours as much. The switches below changed every 17 ms, as in the method above;
+the standard error is 1% of the rate and 0.35 ns.
+
+| Change, by itself | Rate, % | Interface card, ns | Kept |
+|---|---|---|---|
+| An interface card with a backlog keeps its core for 400 us | +2.0 with small tables, -3.5 with large | | No |
+| A service card does | +1.1, -1.2 | | No |
+| One request message per round trip, not three | 0.0, -0.2, +0.7 | 0.0 | No |
+| One stream message per round trip, not four | +0.3, +0.5, +0.3 | -0.5 | No |
+| Verdicts coalesce for 1 ms | -2.7, +0.1 | +0.9 | No |
+| Prefetch the links of all replies of a cycle | -1.1, +0.7 | -0.2 | No |
+| Streaming stores for a batch's requests | -1.3 | +0.6 | No |
+| Client bursts of 1,536 packets | +0.6, +2.6 | -0.7 | No: it only makes the load easier |
+
+`experiments/queued_requests.patch` copies each request into its link's queue, so that encoding reads consecutive memory, and takes the branch out
+of the reply loop. On one thread, requests took 11.3, 7.3 and 8.1 ns against 13.5, 7.9 and 9.0. With both builds side by side in one chassis, the gain was about 1 ns
+of 26, and inside the differences between cards. It was not kept, because it adds a second queue to each link, whose cold lines limit large clusters.
+
+Wrong guess: that about 125 instructions per packet were the limit, and that a third of them could go. The loops retire 6 to 11 instructions per ns and take a third
+of the time. The rest is spread over cold lines: the descriptors, the batch's storage, the steering table and each link's state.
