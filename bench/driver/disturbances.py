@@ -3,11 +3,13 @@
 import math
 import os
 import random
+import statistics
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import asdict, dataclass, replace
 from functools import partial
+from itertools import pairwise
 
 from faults.convergence import wait_for_stable_ring
 from faults.deployment import Deployment, JsonObject, Process
@@ -34,6 +36,9 @@ MIN_INTERVAL_S = 0.025
 # A failover ends within this time. Later delays come from copying, or from stalls of the host.
 ONSET_DURATION_S = 0.1
 UNDISTURBED = "undisturbed"
+# In a closed loop, the load that follows a repair while the card is still out.
+SURVIVORS = "survivors"
+SURVIVORS_DURATION_S = 1
 
 
 @dataclass(frozen=True)
@@ -45,8 +50,10 @@ class Event:
 
 
 class EventRecorder:
-    def __init__(self, deployment: Deployment, seed: int, interval_s: float) -> None:
+    def __init__(self, deployment: Deployment, seed: int, interval_s: float,
+                 is_closed_loop: bool) -> None:
         self.deployment = deployment
+        self.is_closed_loop = is_closed_loop
         self.random = random.Random(seed)
         self.interval_s = interval_s
         self.log = ControllerLog(deployment)
@@ -96,6 +103,10 @@ class EventRecorder:
             if role == "service-card":
                 self.log.wait_for_line("two complete copies")
             self.finish_event(f"{role} {fault_name}", start_ns)
+            if role == "service-card" and self.is_closed_loop:
+                start_ns = time.monotonic_ns()
+                time.sleep(SURVIVORS_DURATION_S)
+                self.finish_event(SURVIVORS, start_ns)
             start_ns = time.monotonic_ns()
         self.log.wait_for_line(f"card {card.id} (re)?joined")
         if role == "service-card":
@@ -123,6 +134,9 @@ def evaluate_events(events: list[Event], report: JsonObject, interval_s: float) 
             "onset_delay_ms": get_worst_delay_ms(
                 intervals[:1 + math.ceil(ONSET_DURATION_S / interval_s)]),
             "round_trip_ms": max(interval["max_round_trip_us"] for interval in intervals) / 1000,
+            "packet_rate": statistics.mean(
+                interval["verdict_count"] for interval in intervals[
+                    :1 + int((event.end_ns - event.start_ns) / 1e9 / interval_s)]) / interval_s,
             "refused_count": sum(interval["refused_count"] for interval in intervals)})
     return results
 
@@ -140,6 +154,17 @@ def print_results(results: list[JsonObject]) -> None:
               f"{sum(row['refused_count'] for row in rows):9}"
               f"{round_trips_ms[-1]:15.1f} ms{round_trips_ms[len(rows) // 2]:10.1f} ms"
               f"{max(row['onset_delay_ms'] for row in rows):13.1f} ms")
+
+
+def print_repair_rates(results: list[JsonObject]) -> None:
+    """Compares the closed loop's rate in each repair with that of the same cards after it."""
+    percents = defaultdict(list)
+    for repair, survivors in pairwise(results):
+        if survivors["kind"] == SURVIVORS:
+            percents[repair["kind"]].append(100 * repair["packet_rate"] / survivors["packet_rate"])
+    for kind, values in percents.items():
+        print(f"repair after a {kind}: median {statistics.median(values):.0f}% of the survivors' "
+              f"peak, range {min(values):.0f}-{max(values):.0f}%")
 
 
 def print_suspicions(recorder: EventRecorder) -> None:
@@ -171,8 +196,12 @@ def measure_events(options: Options, actions: list[Action], default_layout_name:
                  f"--warm-up={warm_up_s}", f"--timeline-interval={interval_s}"]
     with start_loaded_cluster(benchmark, arguments) as (deployment, traffic):
         leave_client_cpus(deployment)
-        recorder = EventRecorder(deployment, options.seed, interval_s)
+        recorder = EventRecorder(deployment, options.seed, interval_s, math.isinf(rate))
+        start_s = time.monotonic()
         for index in range(options.event_count):
+            # The generator ends after `duration_s`, so two rounds of the mean length must fit.
+            if (time.monotonic() - start_s) * (index + 2) > duration_s * max(index, 1):
+                break
             print(f"round {index + 1} of {options.event_count}", flush=True)
             recorder.record_undisturbed_load()
             for action in actions:
@@ -186,8 +215,9 @@ def measure_events(options: Options, actions: list[Action], default_layout_name:
     measurement = Measurement({**report, "status": status, "events": results})
     print(measurement.format_summary())
     print_results(results)
+    print_repair_rates(results)
     recorder.transfer_pauses.print_summary()
-    disturbed = [result for result in results if result["kind"] != UNDISTURBED]
+    disturbed = [result for result in results if result["kind"] not in (UNDISTURBED, SURVIVORS)]
     baseline_ms = max(result["delay_ms"] for result in results if result["kind"] == UNDISTURBED)
     unit = (f"ms worst delay ({baseline_ms:.0f} ms undisturbed), worst duration "
             f"{max(result['duration_s'] for result in disturbed):.2f} s")
