@@ -15,9 +15,9 @@ constexpr std::uint64_t kHysteresisDivisor = 8;
 /// The limit of a replica's unacknowledged creations, relative to that of the queue.
 constexpr std::uint64_t kReplicaBacklogFactor = 16;
 
-/// Every new connection is refused behind a standing delay of `max_hold` over this divisor, if the
-/// queue is this factor above its limit.
-constexpr int kMaxHoldDivisor = 10;
+/// Every new connection is refused behind this standing delay, if the queue is kRefuseAllFactor
+/// above its limit.
+constexpr Duration kRefuseAllDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
@@ -64,8 +64,8 @@ void BacklogMonitor::finish_window(TimePoint now) {
   min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
                             ? settings_.max_stall / kExtendedLeaseDivisor
                             : Duration{};
-  const bool is_delayed = window.has_long_queue(kRefuseAllFactor * limit) &&
-                          delay > settings_.max_hold / kMaxHoldDivisor;
+  const bool is_delayed =
+      window.has_long_queue(kRefuseAllFactor * limit) && delay > kRefuseAllDelay;
   delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;
   if (delayed_window_count_ == 1) {
     first_delay_ = delay;
