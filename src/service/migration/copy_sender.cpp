@@ -88,7 +88,9 @@ std::uint32_t CopySender::send_retired_copy(CopyRequest& request, const Partitio
   // The last reachable card answered packets without the writes that clear kExactAgeFlag.
   const bool is_rolled_back = state_.get_assignment(item.partition).is_rolled_back;
   const auto get_value = [&](RecordValue value) {
-    if (is_rolled_back || !value.has_exact_age()) {
+    if (is_rolled_back) {
+      value.assume_lost_writes(to_tick_ms(now));
+    } else if (!value.has_exact_age()) {
       value.assume_lost_packets(to_tick_ms(now));
     }
     // A merged entry is never steady (rule 10), and the generation may have been reused since.
