@@ -35,7 +35,14 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     // A card that is still applying the entries that it missed would grant its leases late.
     const bool is_current =
         peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
-    if (is_needed || (is_current && has_backoff_elapsed(history, now))) {
+    const auto displaces_member = [&](const Member& other) {
+      return other.state != MemberState::kDead && is_suspected_for_slowness(other) &&
+             slow_card_monitor_.displaces_card(other, member);
+    };
+    const bool is_displaced =
+        is_suspected_for_slowness(member) &&
+        std::ranges::any_of(builder.get_members().get_members(), displaces_member);
+    if (is_needed || (is_current && (is_displaced || has_backoff_elapsed(history, now)))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.failure_reason.clear();

@@ -23,10 +23,22 @@ constexpr double kMinSevereRateFraction = 0.9;
 /// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
 constexpr int kMinLostTimeFactor = 3;
 constexpr int kMaxMeasurementFactor = 10;
+/// Multiplies both if a failover would itself make packets wait.
+constexpr int kCostlyFailoverFactor = 3;
 /// Of the shortest response time. A regulated queue gets short within it, unlike a path.
 constexpr int kResponseIntervalFactor = 6;
 constexpr double kPeakHalfLifeSeconds = 5;
 constexpr Duration kRecurrenceInterval = 1s;
+constexpr Duration kMaxBacklogExtension = 10s;
+
+/// The clients of such a card would cross the network twice without it.
+bool is_sole_interface_card_of_host(const ClusterState& state, const Member& card) {
+  return card.role == MemberRole::kInterfaceCard &&
+         std::ranges::count_if(state.get_members(), [&](const Member& peer) {
+           return peer.role == card.role && peer.is_reachable() &&
+                  peer.address.host == card.address.host;
+         }) == 1;
+}
 
 }  // namespace
 
@@ -115,6 +127,10 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   record.backlog_start_time = start_time;
   if (now - start_time >= 2 * state_.get_settings().slow_delay) {
     record.last_long_report_time = now;
+    record.extended_backlog_end_time =
+        std::max(record.extended_backlog_end_time,
+                 now + std::clamp(now - record.first_report_time, kRecurrenceInterval,
+                                  kMaxBacklogExtension));
   }
 }
 
@@ -136,7 +152,8 @@ void SlowCardMonitor::record_reply(NodeId sender, LoadSample sample) {
   }
   record.replies.push_back(sample);
   while (record.replies.size() > 2 &&
-         record.replies[1].time <= sample.time - kMaxMeasurementFactor * slow_delay) {
+         record.replies[1].time <=
+             sample.time - kCostlyFailoverFactor * kMaxMeasurementFactor * slow_delay) {
     record.replies.pop_front();
   }
 }
@@ -154,9 +171,11 @@ bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
          found->second.last_report_time - found->second.first_report_time > kRecurrenceInterval;
 }
 
-bool SlowCardMonitor::has_recent_backlog(NodeId node, TimePoint now) const {
-  return records_.contains(node) &&
-         records_.at(node).last_long_report_time > now - kRecurrenceInterval;
+bool SlowCardMonitor::has_recent_backlog(NodeId node, bool is_extended, TimePoint now) const {
+  const auto found = records_.find(node);
+  return found != records_.end() &&
+         (is_extended ? found->second.extended_backlog_end_time > now
+                      : found->second.last_long_report_time > now - kRecurrenceInterval);
 }
 
 bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
@@ -249,6 +268,17 @@ Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
                       : Duration{});
 }
 
+/// Returns whether a service card of another host has recently been unable to keep up. The others
+/// would then have no time for a repair, and for the packets of `card`.
+bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const {
+  return !was_recently_slow(card.node_id, now) &&
+         std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
+           return peer.role == MemberRole::kServiceCard && peer.is_reachable() &&
+                  peer.address.host != card.address.host &&
+                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now);
+         });
+}
+
 /// Returns 0 if every card with `role` is backlogged.
 double SlowCardMonitor::find_healthy_median(double CardRecord::*field, MemberRole role,
                                             TimePoint now) const {
@@ -271,12 +301,17 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   }
   // The card had packets waiting between these replies, so it decided as many as it could.
   const CardRecord& record = records_.at(node);
-  const auto first =
-      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  const Member& card = *state_.find_member(node);
+  const Duration slow_delay = state_.get_settings().slow_delay;
+  const bool is_saturated = is_rest_saturated(card, now);
+  const bool is_costly = is_saturated || is_sole_interface_card_of_host(state_, card);
+  const Duration time_unit = slow_delay * (is_costly ? kCostlyFailoverFactor : 1);
+  const auto first = std::ranges::lower_bound(
+      record.replies, std::max(record.backlog_start_time, now - kMaxMeasurementFactor * time_unit),
+      {}, &LoadSample::time);
   if (record.replies.end() - first < 2) {
     return {};
   }
-  const Member& card = *state_.find_member(node);
   const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
   const double rate =
       (record.replies.back().packet_count - first->packet_count) / card.weight / seconds;
@@ -285,15 +320,14 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const double healthy_rate = std::min(
       std::max(record.peak_rate, find_healthy_median(&CardRecord::peak_rate, card.role, now)),
       find_healthy_median(&CardRecord::busy_rate, card.role, now));
-  const Duration slow_delay = state_.get_settings().slow_delay;
-  const double min_seconds = to_seconds(kMinLostTimeFactor * slow_delay);
+  const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
   const bool is_severe = record.severe_report_time > now - slow_delay;
   // A card that is filling or draining gets few packets, and its copies can make those wait.
   const bool is_far_behind =
       rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds) &&
       (is_severe || was_recently_slow(node, now) || !is_below_share(state_, card));
   const bool is_failing =
-      is_severe && seconds >= 2 * min_seconds &&
+      is_severe && !is_saturated && seconds >= to_seconds(2 * kMinLostTimeFactor * slow_delay) &&
       rate < kMinSevereRateFraction * find_healthy_median(&CardRecord::rate, card.role, now);
   if (!is_far_behind && !is_failing) {
     return {};

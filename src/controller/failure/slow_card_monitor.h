@@ -37,10 +37,22 @@ class SlowCardMonitor {
   bool answers_late(NodeId node) const {
     return compute_excess_response_time(node) > state_.get_settings().slow_delay;
   }
+  /// As answers_late(), without the part of the delay that a queue on its link explains.
+  bool has_longer_path(NodeId node) const {
+    return compute_excess_response_time(node) - channel_.get_queueing_delay(node) >
+           state_.get_settings().slow_delay;
+  }
+  /// Returns whether `card` takes the place of `suspect` as the one part that is out for slowness.
+  /// A long round trip is certain to do harm, whereas a low rate may have ended.
+  bool displaces_card(const Member& card, const Member& suspect) const {
+    return card.address.host != suspect.address.host && answers_late(card.node_id) &&
+           !answers_late(suspect.node_id);
+  }
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
-  /// Returns whether it had a lasting backlog within the last second.
-  bool has_recent_backlog(NodeId node, TimePoint now) const;
+  /// Returns whether it had a lasting backlog within the last second. With `is_extended`, one that
+  /// has recurred for several seconds counts for as long again.
+  bool has_recent_backlog(NodeId node, bool is_extended, TimePoint now) const;
   /// Returns whether it has returned from a failover for slowness, and its back-off has not ended.
   bool was_recently_slow(NodeId node, TimePoint now) const;
 
@@ -69,6 +81,8 @@ class SlowCardMonitor {
     TimePoint last_report_time = TimePoint::min();
     /// Of a backlog that had lasted twice `slow_delay`.
     TimePoint last_long_report_time = TimePoint::min();
+    /// See has_recent_backlog().
+    TimePoint extended_backlog_end_time = TimePoint::min();
     /// The reporter with the longest uninterrupted backlog, and the start of that.
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
@@ -93,6 +107,7 @@ class SlowCardMonitor {
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
   Duration compute_excess_response_time(NodeId node) const;
+  bool is_rest_saturated(const Member& card, TimePoint now) const;
   double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
 
   NodeId self_;

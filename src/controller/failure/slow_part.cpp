@@ -36,7 +36,7 @@ bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards
 
 /// In an overloaded cluster, the clients' windows move from one card's queue to another's.
 bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
-                        const SlowCardMonitor& monitor, TimePoint now) {
+                        const SlowCardMonitor& monitor, bool is_extended, TimePoint now) {
   constexpr int kMaxBackloggedDivisor = 4;
   int card_count = 0;
   int backlogged_count = 0;
@@ -44,14 +44,15 @@ bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
     if (card.role != MemberRole::kController && card.is_reachable() &&
         !part.contains(card.node_id)) {
       ++card_count;
-      backlogged_count += monitor.has_recent_backlog(card.node_id, now) ? 1 : 0;
+      backlogged_count += monitor.has_recent_backlog(card.node_id, is_extended, now) ? 1 : 0;
     }
   }
   return kMaxBackloggedDivisor * backlogged_count > card_count;
 }
 
-/// Returns none if another part is suspected for slowness.
-Suspicions list_part(const ClusterState& state, const Member& slow_card, const std::string& reason,
+/// Returns none if another part stays suspected for slowness.
+Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
+                     const Member& slow_card, const std::string& reason,
                      const std::vector<NodeId>& backlogged_nodes) {
   const auto shares_host = [&](const Member& member) {
     return member.address.host == slow_card.address.host;
@@ -66,7 +67,7 @@ Suspicions list_part(const ClusterState& state, const Member& slow_card, const s
         part.emplace(member.node_id,
                      fmt::format("{} on its host is slow", format_member_name(slow_card)));
       }
-    } else if (is_suspected_for_slowness(member)) {
+    } else if (is_suspected_for_slowness(member) && !monitor.displaces_card(slow_card, member)) {
       return {};
     }
   }
@@ -89,11 +90,13 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
     if (slowness.empty()) {
       continue;
     }
-    Suspicions part = list_part(state, *state.find_member(node), slowness, nodes);
+    Suspicions part = list_part(state, monitor, *state.find_member(node), slowness, nodes);
     // The clients of a host that was slow make the interface cards that they moved to backlogged.
-    const bool is_overload = !monitor.was_recently_slow(node, now) &&
-                             (is_rest_overloaded(state, part, monitor, now) ||
-                              count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
+    const bool is_overload =
+        !monitor.was_recently_slow(node, now) &&
+        (is_rest_overloaded(state, part, monitor, /*is_extended=*/!monitor.has_longer_path(node),
+                            now) ||
+         count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
     if (!part.empty() && !is_overload && !holds_last_complete_copy(state, part)) {
       for (auto& [card, reason] : part) {
         reason =

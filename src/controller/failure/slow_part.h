@@ -8,8 +8,8 @@ namespace flowring {
 /// Returns the cards to fail over for slowness: one slow card and the backlogged cards of its part.
 /// A **part** is a host with under half of the service cards, or else a single card.
 ///
-/// Returns none if the whole cluster is backlogged, if another part is suspected for slowness, or
-/// if a partition would be left without a complete copy.
+/// Returns none if the whole cluster is backlogged, if another part stays suspected for slowness,
+/// or if a partition would be left without a complete copy.
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
                             TimePoint now);
 

@@ -186,6 +186,45 @@ TEST_F(SlowPartTest, only_one_of_two_slow_cards_is_failed_over) {
   EXPECT_THAT(get_suspected_ids(), ElementsAre(testing::AnyOf(2, 3)));
 }
 
+TEST_F(SlowPartTest, only_interface_card_of_a_host_is_failed_over_only_if_it_stays_slow) {
+  Process& card = start_load(LoadedCluster::make_config(6)).get_member(kFirstInterfaceCardId);
+  card.slowdown_factor = 4;
+  environment_.run_for(450ms);
+  card.slowdown_factor = 1;
+  environment_.run_for(2s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+  card.slowdown_factor = 20;
+  wait_for_suspicion(kFirstInterfaceCardId);
+  check_saved_packets(1s, card.address.host);
+}
+
+TEST_F(SlowPartTest, short_slowdowns_in_a_saturated_cluster_fail_over_no_host) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 1.05);
+  environment_.run_for(2s);
+  for (CardId card_id = 1; card_id <= 3; ++card_id) {
+    Process& card = cluster.get_member(card_id);
+    card.slowdown_factor = 3;
+    environment_.run_for(400ms);
+    card.slowdown_factor = 1;
+    environment_.run_for(800ms);
+  }
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(SlowPartTest, distant_host_replaces_a_part_that_is_out_for_its_rate) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.5);
+  cluster.get_member(2).slowdown_factor = 6;
+  wait_for_suspicion(2);
+  cluster.get_member(2).slowdown_factor = 1;
+  environment_.run_for(2s);
+  Process& card = cluster.get_member(3);
+  card.host.outbound.added_latency = 100ms;
+  wait_for_suspicion(3);
+  EXPECT_FALSE(is_suspected(2));
+  environment_.run_for(1s);
+  check_saved_packets(1s, card.address.host);
+}
+
 TEST_F(SlowPartTest, overload_of_the_cpus_fails_over_no_card) {
   start_load(LoadedCluster::make_config(1), 3);
   environment_.run_for(500ms);
