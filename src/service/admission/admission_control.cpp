@@ -93,7 +93,11 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
 // partitions come to hold more than their share of it. The card that they return to would refuse
 // every connection until they expire. So a change of ownership restores the reserved room, by at
 // most one quota, until the sweep has deleted the records of that time.
-void AdmissionControl::update_quota(const Occupancy& occupancy, TimePoint now) {
+void AdmissionControl::update_quota_if_due(const Occupancy& occupancy, TimePoint now) {
+  if (now < next_quota_update_time_ && occupancy.owned_partition_count == owned_partition_count_)
+      [[likely]] {
+    return;
+  }
   next_quota_update_time_ = now + kQuotaUpdateInterval;
   reduce_capacity(now);
   capacity_ = static_cast<std::int64_t>(partition_capacity_ * occupancy.owned_partition_count);
@@ -144,10 +148,7 @@ bool AdmissionControl::check_held_records(const SketchKey& source, const Occupan
 }
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
-  if (now >= next_quota_update_time_ || occupancy.owned_partition_count != owned_partition_count_)
-      [[unlikely]] {
-    update_quota(occupancy, now);
-  }
+  update_quota_if_due(occupancy, now);
   backlog_.record_replica_backlog(occupancy.replica_backlog);
   Limit limit;
   sample_period_ = 0;

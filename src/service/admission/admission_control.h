@@ -49,10 +49,7 @@ class AdmissionControl {
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
     const Limit limit = compute_limit(occupancy, now);
-    // A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
-    if (is_nearly_full(occupancy) && !request.is_resent() &&
-        check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
-                           now)) [[unlikely]] {
+    if (is_source_over_limit(request, occupancy, now)) [[unlikely]] {
       return Reason::kTableFull;
     }
     const int weight = get_sample_weight(request.id.get_hash());
@@ -74,6 +71,21 @@ class AdmissionControl {
       sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room_);
     }
     return std::nullopt;
+  }
+
+  /// Returns why `request` must not create the fragment record `value`. A nearly full table takes
+  /// those of saved connections, and those of the other accepted datagrams as it does connections.
+  /// The fragments of a dropped datagram are dropped without a record too.
+  template <typename Address>
+  std::optional<Reason> admit_fragment(const Request<Address>& request, const RecordValue& value,
+                                       const Occupancy& occupancy, TimePoint now) {
+    update_quota_if_due(occupancy, now);
+    const auto verdict = static_cast<Verdict>(value.shared_flags);
+    const bool is_refused = get_action(verdict) == Action::kAccept
+                                ? get_reason(verdict) != Reason::kEstablished &&
+                                      is_source_over_limit(request, occupancy, now)
+                                : is_nearly_full(occupancy) && !request.is_resent();
+    return is_refused ? std::optional(Reason::kTableFull) : std::nullopt;
   }
 
   /// Call it when `request` changes a live record from `before` to `after`.
@@ -125,6 +137,14 @@ class AdmissionControl {
     return occupancy.owned_record_count >= capacity_ ||
            get_table_room(occupancy) < capacity_ / kNearlyFullDivisor;
   }
+  /// A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
+  template <typename Address>
+  bool is_source_over_limit(const Request<Address>& request, const Occupancy& occupancy,
+                            TimePoint now) {
+    return is_nearly_full(occupancy) && !request.is_resent() &&
+           check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
+                              now);
+  }
   /// Returns true if `source` holds too many records for the remaining room.
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
@@ -156,7 +176,7 @@ class AdmissionControl {
   /// Also sets `sample_period_`, `has_ample_room_` and `retained_count_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   void reduce_capacity(TimePoint now);
-  void update_quota(const Occupancy& occupancy, TimePoint now);
+  void update_quota_if_due(const Occupancy& occupancy, TimePoint now);
   void update_overload_heavy_count(TimePoint now);
 
   const Settings& settings_;

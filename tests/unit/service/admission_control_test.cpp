@@ -52,14 +52,15 @@ class AdmissionControlTest : public testing::Test {
     return hasher_.make_request(descriptor);
   }
 
-  std::optional<Reason> admit_connection(const Ipv6Request& request) {
+  Occupancy get_occupancy() const {
     const std::int64_t count = std::ssize(flood_expiry_times_) + std::ssize(handshakes_);
-    max_unconfirmed_count_ = std::max(max_unconfirmed_count_, count);
-    return admission_.admit_connection(
-        request,
-        {owned_partition_count_, count, free_record_count_ - 2 * (count + held_sources_.size()),
-         replica_backlog_, count + std::ssize(held_sources_)},
-        now_);
+    return {owned_partition_count_, count, free_record_count_ - 2 * (count + held_sources_.size()),
+            replica_backlog_, count + std::ssize(held_sources_)};
+  }
+
+  std::optional<Reason> admit_connection(const Ipv6Request& request) {
+    max_unconfirmed_count_ = std::max(max_unconfirmed_count_, get_occupancy().unconfirmed_count);
+    return admission_.admit_connection(request, get_occupancy(), now_);
   }
 
   void run_traffic(Duration duration, int flood_count_per_ms, const Flood& flood) {
@@ -198,6 +199,22 @@ TEST_F(AdmissionControlTest, flood_leaves_the_last_room_of_a_nearly_full_table) 
   run_traffic(15s, 20, make_spoofed_flood(4));
   EXPECT_GT(flood_refusal_counts_[Reason::kTableFull], 250'000);
   EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, nearly_full_table_takes_only_the_fragment_records_that_are_needed) {
+  constexpr std::uint64_t kHeavyPrefix = 1;
+  const auto admit_fragment = [&](std::uint64_t source_prefix, Action action, Reason reason) {
+    const auto verdict = static_cast<std::uint8_t>(make_verdict(action, reason));
+    return admission_.admit_fragment(make_request(source_prefix, random_()),
+                                     {{}, 0, RecordState::kFragment, verdict, 0, 0},
+                                     get_occupancy(), now_);
+  };
+  EXPECT_EQ(admit_fragment(2, Action::kDrop, Reason::kPolicy), std::nullopt);
+  hold_connections(kRecordLimit, [] { return kHeavyPrefix; });
+  EXPECT_EQ(admit_fragment(2, Action::kDrop, Reason::kPolicy), Reason::kTableFull);
+  EXPECT_EQ(admit_fragment(2, Action::kAccept, Reason::kNew), std::nullopt);
+  EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kNew), Reason::kTableFull);
+  EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kEstablished), std::nullopt);
 }
 
 TEST_F(AdmissionControlTest, flooded_destination_is_admitted_after_the_flood_expires) {
