@@ -13,12 +13,17 @@ void CopyRequester::add_partition(const Partition& partition) {
   if (queue.unrequested.empty()) {
     queue.window = kMinWindow;
   }
+  if (is_degraded && &queue == &backfills_) {
+    const bool is_repairing = !queue.unrequested.empty() && queue.unrequested.front().is_degraded;
+    repair_partition_count_ = is_repairing ? repair_partition_count_ + 1 : 1;
+  }
   ++unrequested_count_;
   queue.unrequested.insert(is_degraded ? queue.unrequested.begin() : queue.unrequested.end(),
                            {partition.get_id(),
                             partition.get_term(),
                             partition.get_copy().created_version,
                             partition.get_copy().covers_from,
+                            is_degraded,
                             {}});
 }
 
@@ -58,6 +63,13 @@ bool CopyRequester::can_request(const RequestQueue& queue) const {
          store_.get_resident_headroom() >= kMinHeadroomForBackfill;
 }
 
+/// Without the mean, all requests before the first answer would be free of charge.
+std::uint32_t CopyRequester::estimate_entry_count(const RequestQueue& queue) const {
+  return std::max<std::uint32_t>(queue.entry_count,
+                                 store_.get_table_context().get_entry_count() /
+                                     std::max<std::size_t>(store_.get_live_copy_count(), 1));
+}
+
 StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   RequestQueue& queue =
       backfills_.unrequested.empty() || can_request(merges_) ? merges_ : backfills_;
@@ -69,10 +81,7 @@ StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
     return {};
   }
   request_entries(*partition);
-  // Without the mean, all requests before the first answer would be free of charge.
-  const auto entry_count =
-      std::max<std::uint32_t>(queue.entry_count, store_.get_table_context().get_entry_count() /
-                                                     store_.get_live_copy_count());
+  const std::uint32_t entry_count = estimate_entry_count(queue);
   if (partition->get_role() != PartitionRole::kOwner) {  // Packets wait for a merge.
     const Assignment& assignment = state_.get_assignment(partition->get_id());
     queue.network_pacer.record_copy(entry_count,

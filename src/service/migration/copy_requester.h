@@ -35,7 +35,13 @@ class CopyRequester final : public BackgroundTask {
     if (can_request(merges_)) {
       return {now, &cpu_shares::kMerge};
     }
-    return {can_request(backfills_) ? now : TimePoint::max(), &cpu_shares::kCopy};
+    if (!can_request(backfills_)) {
+      return {};
+    }
+    // A repair starts while the packets of the failover are still queued, so it is spread evenly.
+    const bool is_repair = backfills_.unrequested.front().is_degraded;
+    return {now, &cpu_shares::kCopy, now,
+            is_repair ? repair_partition_count_ * estimate_entry_count(backfills_) : 0};
   }
   /// Requests one partition.
   StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
@@ -47,6 +53,8 @@ class CopyRequester final : public BackgroundTask {
     RingVersion created_version;
     /// A merge that lowers it ends the request, and the next sources need a new one.
     RingVersion covers_from;
+    /// The partition has only one complete copy.
+    bool is_degraded;
     TimePoint request_time;
   };
 
@@ -72,6 +80,7 @@ class CopyRequester final : public BackgroundTask {
   TimePoint advance_windows(TimePoint now);
   void advance_window(RequestQueue& queue, TimePoint now);
   bool can_request(const RequestQueue& queue) const;
+  std::uint32_t estimate_entry_count(const RequestQueue& queue) const;
   /// Returns nullptr if the copy no longer needs the request.
   const Partition* find_incomplete_partition(const PendingCopy& pending) const;
   void request_entries(const Partition& partition);
@@ -82,6 +91,8 @@ class CopyRequester final : public BackgroundTask {
   std::size_t window_entry_count_;
   /// Of both queues.
   std::size_t unrequested_count_ = 0;
+  /// The degraded partitions since `backfills_` last had none.
+  std::uint64_t repair_partition_count_ = 0;
   /// A backfill waits for its owner's merge, so in one window the cards would block each other.
   RequestQueue merges_;
   RequestQueue backfills_;

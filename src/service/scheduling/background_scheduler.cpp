@@ -20,13 +20,27 @@ constexpr Duration kLimitWindow = 2ms;
 /// A longer step was probably preempted.
 constexpr Duration kMaxChargedStepTime = 1ms;
 constexpr Duration kDelayedRetryInterval = 100us;
+/// See TaskDemand::paced_entry_count. A small job ends sooner.
+constexpr Duration kPacedJobDuration = 1s;
+constexpr int kMinPacedPercent = 2;
 
 }  // namespace
+
+int BackgroundScheduler::compute_limit_percent(const TaskDemand& demand, TimePoint now) const {
+  if (!queue_delay_.has_traffic(now)) {
+    return demand.share->idle_limit_percent;
+  }
+  const Duration job_cost = demand.paced_entry_count * meter_.get_entry_cost();
+  return demand.paced_entry_count == 0 ? demand.share->limit_percent
+                                       : static_cast<int>(std::clamp<std::int64_t>(
+                                             1 + 100 * job_cost / kPacedJobDuration,
+                                             kMinPacedPercent, demand.share->limit_percent));
+}
 
 TimePoint BackgroundScheduler::run_due_task(BackgroundTask& task, Cycle& cycle) {
   const TimePoint now = cycle.now;
   TaskDemand demand = task.get_demand(now);
-  const int limit_percent = get_limit_percent(*demand.share, now);
+  const int limit_percent = compute_limit_percent(demand, now);
   const Duration refill_duration =
       std::min<Duration>(now - std::exchange(task.refill_time_, now), 1h);
   task.limit_balance_ = std::min(task.limit_balance_ + refill_duration * limit_percent / 100,

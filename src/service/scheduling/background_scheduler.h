@@ -47,9 +47,7 @@ class BackgroundScheduler {
     return cycle.now < demand.due_time ? demand.wake_up_time : run_due_task(task, cycle);
   }
   TimePoint run_due_task(BackgroundTask& task, Cycle& cycle);
-  int get_limit_percent(const CpuShare& share, TimePoint now) const {
-    return queue_delay_.has_traffic(now) ? share.limit_percent : share.idle_limit_percent;
-  }
+  int compute_limit_percent(const TaskDemand& demand, TimePoint now) const;
 
   CpuMeter& meter_;
   const QueueDelayMonitor& queue_delay_;

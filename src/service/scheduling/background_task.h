@@ -41,6 +41,9 @@ struct TaskDemand {
   const CpuShare* share = nullptr;
   /// When an idle card must wake up for it.
   TimePoint wake_up_time = due_time;
+  /// If it is not 0, the task's whole job has this many entries. On a card with packets, the task
+  /// then gets no more time than it needs to finish them in about a second.
+  std::uint64_t paced_entry_count = 0;
 };
 
 /// Reading this many values, without their keys, costs as much as sending one entry.
