@@ -40,7 +40,7 @@ LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queu
   // ends its queue before any packet expires.
   if (queueing_delay > max_hold * 3 / 4 ||
       (draining_duration_ > max_hold * 3 / 4 && queueing_delay > max_hold / 4 &&
-       predict_queueing_delay(queue, now) > max_hold / 2)) {
+       predict_queueing_delay(queue, now) > max_hold * 7 / 8)) {
     return Congestion::kRefuseAll;
   }
   // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
