@@ -24,8 +24,8 @@ enum class PacketKind : std::uint8_t {
   kUnrelated,      ///< Step 2 without a record: decided as `ct state invalid`, reason `unknown`.
   kInvalid,        ///< Decided by the policy as `ct state invalid`.
   kUntracked,      ///< Decided by the policy as `ct state untracked`.
-  /// Not a packet: deletes the tuple's record. `drop` means that there was none. One that was sent
-  /// again in a failover always gets `accept`.
+  /// Not a packet: deletes the tuple's record. The verdict is (accept, established), or `drop` if
+  /// there was none. (accept, unknown) means that the attempt after a failover found none.
   kDeleteRecord,
   kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
   kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
@@ -44,6 +44,8 @@ enum class PacketKind : std::uint8_t {
   /// Not a packet: creates the record that `sequence` encodes, if the policy admits its tuple. The
   /// verdict is (accept, new), or (accept, established) if the record existed.
   kLoadRecord,
+  /// An RST whose sequence number is the highest segment end that its sender has sent.
+  kTcpRstAtSegmentEnd,
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,

@@ -27,7 +27,9 @@ enum flowring_packet_kind {
   FLOWRING_TCP_SYN_ACK,
   FLOWRING_TCP_FIN,
   FLOWRING_TCP_RST,
-  FLOWRING_TCP_RST_ACK
+  FLOWRING_TCP_RST_ACK,
+  /* An RST whose sequence number is the highest segment end that its sender has sent. */
+  FLOWRING_TCP_RST_AT_SEGMENT_END = 29
 };
 
 /* LINKTYPE_ numbers of the pcap format. */

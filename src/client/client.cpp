@@ -112,6 +112,7 @@ class Client::Implementation {
   ClientCore core;
   DutyCycle duty_cycle;
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
+  SegmentEndCache segment_ends;
 };
 
 Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options)
@@ -201,7 +202,8 @@ bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint6
                               .original_length = frame.original_length,
                               .zone = frame.zone,
                               .is_routed = frame.is_routed,
-                              .checksum_mode = implementation_->get_checksum_mode()}),
+                              .checksum_mode = implementation_->get_checksum_mode(),
+                              .segment_ends = &implementation_->segment_ends}),
                 packet_id);
 }
 

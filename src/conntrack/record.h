@@ -49,7 +49,7 @@ constexpr RecordState make_record_state(SctpState state, bool is_assured = false
 struct RecordValue {
   /// Bits of `local_flags`. Bits 0 to 4 belong to the protocol's state machine.
   /// kVolatileFlags: those that a packet may change without a write.
-  static constexpr std::uint8_t kVolatileFlags = 0x0F;
+  static constexpr std::uint8_t kVolatileFlags = 0x03;
   /// kFixedAckFlag: each change of `max_ack` is a write.
   static constexpr std::uint8_t kFixedAckFlag = 0x10;
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.

@@ -28,16 +28,14 @@ inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 /// `max_ack` of this direction is current. Otherwise it is a lower bound that a failed owner has
 /// replicated, or 0 if it is unknown.
 inline constexpr std::uint8_t kAckCurrentPair = 0x03;
-/// The last packet was a kData segment in this direction.
-inline constexpr std::uint8_t kLastWasDataPair = 0x0C;
 /// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
 /// current after a failover. The first advance is a write that clears the flag.
 inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
-/// Only in kClosed: an RST that is probably right closed the connection. Another segment of either
-/// side undoes that.
+/// Only with kUnverifiedReset: that RST is probably right, so the record has the timeout of a
+/// closed connection until another segment of either side.
 inline constexpr std::uint8_t kProvisionalReset = RecordValue::kFixedAckFlag;
 
-static_assert((kAckCurrentPair | kLastWasDataPair) == RecordValue::kVolatileFlags);
+static_assert(kAckCurrentPair == RecordValue::kVolatileFlags);
 
 }  // namespace tcp_flags
 
@@ -101,9 +99,8 @@ inline void record_steady_segment(RecordValue& value, bool is_reversed,
   const std::uint32_t advance = acknowledgement - value.max_ack[direction];
   // All ones if `acknowledgement` is older than `max_ack`. A comparison compiles to a branch.
   const std::uint32_t older_mask = -(advance >> 31U);
-  const unsigned flags = select_direction_bit(tcp_flags::kLastWasDataPair, false) + 1 + older_mask;
   value.max_ack[direction] += advance & ~older_mask;
-  value.local_flags = (value.local_flags & ~tcp_flags::kLastWasDataPair) | flags << direction;
+  value.local_flags |= (1 + older_mask) << direction;
 }
 
 }  // namespace flowring

@@ -45,20 +45,13 @@ void record_acknowledgement(RecordValue& value, const PacketEvent& event) {
 /// A host that still sends did not send the RST, or has answered it with a challenge ACK (RFC
 /// 5961). If the segment only crossed a right RST, the RST's sender answers it with an exact one.
 void undo_provisional_reset(RecordValue& value) {
-  if ((value.local_flags & tcp_flags::kProvisionalReset) == 0) {
-    return;
-  }
   value.local_flags &= ~tcp_flags::kProvisionalReset;
-  if (!has_unverified_reset(value)) {
-    value.state = RecordState::kEstablished;
-  }
 }
 
 /// Ends every valid transition: replaces the flags that describe the last packet.
 TransitionResult finish_transition(RecordValue& value, std::uint8_t last_packet_flag = 0) {
   value.shared_flags &= ~(tcp_flags::kLastWasIgnoredSyn | tcp_flags::kLastWasOriginalReset);
   value.shared_flags |= last_packet_flag;
-  value.local_flags &= ~tcp_flags::kLastWasDataPair;
   return TransitionResult::kValid;
 }
 
@@ -157,16 +150,13 @@ TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
   undo_provisional_reset(value);
   record_acknowledgement(value, event);
   value.state = get_state_after_data(value, event);
-  finish_transition(value);
-  value.local_flags |= select_direction_bit(tcp_flags::kLastWasDataPair, event.is_reversed);
-  return TransitionResult::kValid;
+  return finish_transition(value);
 }
 
 /// How an RST's sequence number relates to the acknowledgements of its receiver.
 enum class ResetClass : std::uint8_t {
-  kExact,
-  /// It answers a SYN, or is ahead by no more than its sender may just have sent.
-  kPlausible,
+  kExact,      ///< It equals the last one, or is the end of the data that they do not cover yet.
+  kPlausible,  ///< It answers a SYN, or follows its sender's FIN and is slightly ahead.
   kUnverified,
   kStale,  ///< Behind data that the receiver has acknowledged.
 };
@@ -184,16 +174,19 @@ ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
   if (distance > INT32_MAX) {
     return ResetClass::kStale;
   }
+  if (distance > kMaxUnacknowledgedBytes) {
+    return ResetClass::kUnverified;
+  }
+  if (event.kind == PacketKind::kTcpRstAtSegmentEnd) {
+    return ResetClass::kExact;
+  }
   if (!has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed)) {
     return ResetClass::kUnverified;  // The number may have advanced on a failed owner.
   }
   if (distance == 0) {
     return ResetClass::kExact;
   }
-  const bool may_have_unacknowledged_bytes =
-      has_local_flag(value, tcp_flags::kLastWasDataPair, event.is_reversed) ||
-      has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed));
-  return may_have_unacknowledged_bytes && distance <= kMaxUnacknowledgedBytes
+  return has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed))
              ? ResetClass::kPlausible
              : ResetClass::kUnverified;
 }
@@ -208,8 +201,14 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
   if (is_checked_by_linux && reset_class == ResetClass::kStale) {
     return TransitionResult::kInvalid;
   }
-  const bool needs_exact_number = is_checked_by_linux && is_established;
-  if (needs_exact_number && reset_class == ResetClass::kUnverified) {
+  // In a handshake, the end of the SYN-ACK also verifies the server's RST.
+  const bool is_unverified_refusal = value.state == RecordState::kSynReceived &&
+                                     is_reply(value, event) && reset_class != ResetClass::kExact &&
+                                     event.kind != PacketKind::kTcpRstAtSegmentEnd;
+  if (is_unverified_refusal && event.kind == PacketKind::kTcpRst) {
+    return TransitionResult::kValid;
+  }
+  if (is_checked_by_linux && is_established && reset_class != ResetClass::kExact) {
     return finish_transition(value);  // The receiver judges it (RFC 5961).
   }
   if (reset_class == ResetClass::kExact || value.state != RecordState::kClosed) {
@@ -217,8 +216,12 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
     value.local_flags &= ~tcp_flags::kProvisionalReset;
   }
   if (reset_class != ResetClass::kExact && was_open) {
-    value.shared_flags |= needs_exact_number ? 0 : tcp_flags::kUnverifiedReset;
+    value.shared_flags |= tcp_flags::kUnverifiedReset;
     value.local_flags |= reset_class == ResetClass::kPlausible ? tcp_flags::kProvisionalReset : 0;
+  } else if (is_unverified_refusal) {
+    // Linux checks its acknowledgement number, which the descriptor lacks.
+    value.shared_flags |= tcp_flags::kUnverifiedReset;
+    value.local_flags |= tcp_flags::kProvisionalReset;
   }
   value.state = RecordState::kClosed;
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
@@ -226,7 +229,8 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
 
 TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event,
                                         bool was_open) {
-  const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck;
+  const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck ||
+                        event.kind == PacketKind::kTcpRstAtSegmentEnd;
   if (is_aborted(value)) {
     return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;
   }

@@ -95,7 +95,7 @@ template <typename Address>
 bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
   switch (protocol) {
     case ip_protocol::kTcp:
-      return kind <= PacketKind::kTcpRstAck;
+      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd;
     case ip_protocol::kIcmpOf<Address>:
       return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
     case ip_protocol::kSctp:
@@ -162,9 +162,12 @@ class PacketDecider {
         store_loaded_record(existing);
         break;
       case PacketKind::kDeleteRecord:
-        // An earlier attempt may have deleted the record.
-        decision_.verdict =
-            load_record(existing) || event_.is_resent ? kFoundVerdict : kNotFoundVerdict;
+        if (load_record(existing)) {
+          decision_.verdict = kFoundVerdict;
+        } else if (event_.is_resent) {
+          // No copy keeps an acknowledged tombstone, so an earlier attempt's result is lost.
+          decision_.verdict = make_verdict(Action::kAccept, Reason::kUnknown);
+        }
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
       case PacketKind::kLaterFragment:

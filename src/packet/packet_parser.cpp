@@ -142,7 +142,10 @@ template <typename Address>
         has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
   }
-  const Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
+  Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
+  if (header.protocol == ip_protocol::kTcp && frame.segment_ends != nullptr) {
+    frame.segment_ends->apply_segment(segment.bytes, descriptor);
+  }
   PacketSteps<Address> steps(descriptor);
   if (transport.kind == PacketKind::kRelated) {
     steps = make_error_steps(descriptor, segment.bytes.get_suffix(kIcmpHeaderLength));
@@ -162,7 +165,7 @@ template <typename Address>
 ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header_length) {
   if (Descriptor<Address> descriptor;
       parse_plain_packet(get_frame_view(frame).get_suffix(link_header_length), frame.zone,
-                         frame.checksum_mode, descriptor)) [[likely]] {
+                         frame.checksum_mode, frame.segment_ends, descriptor)) [[likely]] {
     return ParsedPacket(std::in_place_type<PacketSteps<Address>>, descriptor);
   }
   return parse_general_packet<Address>(frame, link_header_length);

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "flowring/checksum_mode.h"
 #include "packet/packet_steps.h"
+#include "packet/segment_end_cache.h"
 
 namespace flowring {
 
@@ -20,6 +21,8 @@ struct CapturedFrame {
   /// The firewall is a router, so a packet whose hop limit is 0 or 1 is invalid.
   bool is_routed = false;
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
+  /// Of the frames that precede this one. May be nullptr.
+  SegmentEndCache* segment_ends = nullptr;
 };
 
 inline constexpr Verdict kNotIpVerdict = make_verdict(Action::kSkip, Reason::kNotIp);

@@ -3,6 +3,7 @@
 #include "packet/checksum.h"
 #include "packet/flow_id.h"
 #include "packet/ip_header.h"
+#include "packet/segment_end_cache.h"
 #include "packet/tcp_udp_header.h"
 
 namespace flowring {
@@ -24,11 +25,12 @@ Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHe
 /// The parser's common path, inline for callers that parse a batch into an array of descriptors.
 /// `packet` starts at its IP header. If it is unfragmented TCP or UDP, without IP options or
 /// extension headers, and has valid lengths and checksums, writes the one descriptor that decides
-/// it. Otherwise returns false, and only parse_packet() can tell the result.
-/// Its structs are not const, so GCC splits them into registers.
+/// it. Otherwise returns false, and only parse_packet() can tell the result. `segment_ends` may be
+/// nullptr. Its structs are not const, so GCC splits them into registers.
 template <typename Address>
 [[gnu::always_inline]] inline bool parse_plain_packet(PacketView packet, std::uint16_t zone,
                                                       ChecksumMode checksum_mode,
+                                                      SegmentEndCache* segment_ends,
                                                       Descriptor<Address>& descriptor) {
   constexpr std::size_t kIpLength = IpHeader<Address>::kFixedLength;
   constexpr std::size_t kUdpLength = 8;
@@ -66,6 +68,9 @@ template <typename Address>
     return false;
   }
   descriptor = make_descriptor(header, transport, zone);
+  if (is_tcp && segment_ends != nullptr) {
+    segment_ends->apply_segment(segment.bytes, descriptor);
+  }
   return true;
 }
 

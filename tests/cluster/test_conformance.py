@@ -146,23 +146,23 @@ def kill_every_owner(cluster):
         cluster.wait_until_balanced()
 
 
-def replay_with_owner_change(cluster, random, flows, change_owners):
-    """Calls change_owners() after a random packet of each flow.
+def draw_split_indexes(random, flows):
+    return [random.randint(1, len(flow)) for flow in flows]
 
-    Returns each flow's verdicts, and the index of its first packet after the change.
-    """
-    split_indexes = [random.randint(1, len(flow)) for flow in flows]
+
+def replay_with_owner_change(cluster, flows, split_indexes, change_owners, *options):
+    """Calls change_owners() before each flow's split index. Returns each flow's verdicts."""
     verdicts = [[] for _ in flows]
 
     def replay_parts(parts):
-        results = iter(replay_packets(cluster, [packet for part in parts for packet in part]))
+        results = iter(replay_packets(cluster, list(chain(*parts)), *options))
         for flow_verdicts, part in zip(verdicts, parts):
             flow_verdicts += [next(results) for _ in part]
 
     replay_parts([flow[:index] for flow, index in zip(flows, split_indexes)])
     change_owners(cluster)
     replay_parts([flow[index:] for flow, index in zip(flows, split_indexes)])
-    return verdicts, split_indexes
+    return verdicts
 
 
 @pytest.fixture
@@ -187,7 +187,8 @@ def test_sctp_has_the_kernel_verdicts_and_states_across_an_owner_change(
     cluster, policy = permissive_cluster
     random = Random(2)
     flows = generate_flows(random, [generate_sctp_chunks, generate_lossy_sctp] * 1500)
-    verdicts, _ = replay_with_owner_change(cluster, random, flows, change_owners)
+    split_indexes = draw_split_indexes(random, flows)
+    verdicts = replay_with_owner_change(cluster, flows, split_indexes, change_owners)
     kernel_output, kernel_listing = run_kernel(list(chain(*flows)), policy)
     assert not find_differences(kernel_output, chain(*verdicts))
     records = parse_sctp_listing(cluster.run("conntrack", "-L").stdout)
@@ -213,12 +214,16 @@ def test_tcp_has_the_kernel_verdicts_across_an_owner_change(
     random = Random(3)
     flows = generate_flows(random, [generate_tcp_flags, generate_lossy_tcp] * 1500)
     packets = list(chain(*flows))
-    verdicts, split_indexes = replay_with_owner_change(cluster, random, flows, change_owners)
+    split_indexes = draw_split_indexes(random, flows)
+    verdicts = replay_with_owner_change(cluster, flows, split_indexes, change_owners)
     differences = find_differences(run_kernel(packets, policy)[0], chain(*verdicts))
     assert len(differences) <= len(packets) // 1000, differences  # See docs/connections.md.
 
     # A move causes none of those differences, and a failover only from the next RST on.
-    undisturbed_verdicts = iter(replay_packets(cluster, packets, "--zone", 1))
+    # Each `replay` starts without segment ends, so the undisturbed run has the same two parts.
+    undisturbed_verdicts = chain(
+        *replay_with_owner_change(cluster, flows, split_indexes, lambda _: None, "--zone", 1)
+    )
     for flow, flow_verdicts, split_index in zip(flows, verdicts, split_indexes):
         may_differ = False
         for index, (packet, verdict) in enumerate(zip(flow, flow_verdicts)):

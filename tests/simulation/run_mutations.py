@@ -107,10 +107,13 @@ MUTATIONS = {
     "outdated_exact_reset": Edit(
         "conntrack/tcp_state.cpp", "if (!has_local_flag(value, tcp_flags::kAckCurrentPair,",
         "if (distance != 0 && !has_local_flag(value, tcp_flags::kAckCurrentPair,"),
+    "inexact_reset": Edit(
+        "conntrack/tcp_state.cpp", "event.kind == PacketKind::kTcpRstAtSegmentEnd) { return",
+        "distance != 0) { return"),
     "rollback_saved_numbers": Edit("conntrack/record.h", "? kFixedAckFlag : 0", "? 0 : 0"),
     "idle_half_closed_numbers": Edit(
-        "service/maintenance/expiry_sweeper.cpp", "is_idle_tcp && !has_saved_acks(value)",
-        "is_idle_tcp && !has_saved_acks(value) && can_save_acks(value)"),
+        "service/maintenance/expiry_sweeper.cpp", "!has_saved_acks(value)",
+        "!has_saved_acks(value) && can_save_acks(value)"),
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(

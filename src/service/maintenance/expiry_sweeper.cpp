@@ -188,13 +188,8 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (value.has_exact_age() || partition.is_repairing()) {
     return std::nullopt;
   }
-  const bool is_idle_tcp = idle_ms >= kAckReplicationAgeMs && is_tcp_state(value.state);
-  if (is_idle_tcp && (value.local_flags & tcp_flags::kLastWasDataPair) != 0) {
-    // No data is in flight any more.
-    value.local_flags &= ~tcp_flags::kLastWasDataPair;
-    slot.value = value;
-  }
-  const bool has_unsaved_acks = is_idle_tcp && !has_saved_acks(value);
+  const bool has_unsaved_acks =
+      idle_ms >= kAckReplicationAgeMs && is_tcp_state(value.state) && !has_saved_acks(value);
   // kExactAgeFlag saves the numbers too, but makes the next packet a write even if it changes none.
   if (idle_ms >= timeout_ms / kExactAgeDivisor ||
       (value.local_flags & RecordValue::kRestartedTimerFlag) != 0 ||

@@ -140,8 +140,8 @@ template <typename Address>
 bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
                              std::uint32_t queue_index, DescriptorBatch<Address>& batch) {
   Descriptor<Address>& descriptor = batch.descriptors[batch.count];
-  if (!parse_plain_packet(payload.bytes, payload.zone, get_checksum_mode(frame), descriptor))
-      [[unlikely]] {
+  if (!parse_plain_packet(payload.bytes, payload.zone, get_checksum_mode(frame), &segment_ends_,
+                          descriptor)) [[unlikely]] {
     return false;
   }
   const auto id = add_pending_frame(frame, queue_index, hasher_.compute_hash(descriptor));
@@ -163,7 +163,7 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
 
 [[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
   const ParsedPacket packet =
-      classify_frame(frame.bytes, get_checksum_mode(frame), options_.classifier);
+      classify_frame(frame.bytes, get_checksum_mode(frame), options_.classifier, &segment_ends_);
   if (const auto* verdict = std::get_if<Verdict>(&packet)) {
     release_frame({frame.buffer, frame.memory_size, queue_index}, get_outcome(*verdict));
     return;

@@ -79,6 +79,7 @@ class alignas(64) Forwarder {
   PendingFrames pending_frames_;
   PacketIdTable packet_ids_;
   DirectionHasher hasher_;
+  SegmentEndCache segment_ends_;
   std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};
   std::atomic<std::size_t> pending_frame_count_ = 0;

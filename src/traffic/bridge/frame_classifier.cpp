@@ -51,7 +51,7 @@ void check_classifier_options(const ClassifierOptions& options) {
 }
 
 ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
-                            const ClassifierOptions& options) {
+                            const ClassifierOptions& options, SegmentEndCache* segment_ends) {
   const FramePayload payload = find_payload(frame, options);
   if (payload.ether_type == kArpEtherType ||
       std::count(options.passed_ether_types.begin(), options.passed_ether_types.end(),
@@ -59,8 +59,10 @@ ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
     return kBypassVerdict;
   }
 
-  ParsedPacket packet =
-      parse_packet({.bytes = frame, .zone = payload.zone, .checksum_mode = checksum_mode});
+  ParsedPacket packet = parse_packet({.bytes = frame,
+                                      .zone = payload.zone,
+                                      .checksum_mode = checksum_mode,
+                                      .segment_ends = segment_ends});
   const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
   if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kUntracked &&
       !options.filters_neighbor_discovery && is_discovery_message(payload.bytes)) {

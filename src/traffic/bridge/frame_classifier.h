@@ -46,6 +46,7 @@ inline FramePayload find_payload(ByteSpan frame, const ClassifierOptions& option
 
 /// As parse_packet(), but returns kBypassVerdict for address resolution and the passed EtherTypes.
 ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
-                            const ClassifierOptions& options);
+                            const ClassifierOptions& options,
+                            SegmentEndCache* segment_ends = nullptr);
 
 }  // namespace flowring::bridge

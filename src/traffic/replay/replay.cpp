@@ -93,10 +93,10 @@ class Replay {
 
   void add_packet(const CapturedFrame& frame) {
     const std::uint64_t packet_index = writer_.add_packet();
-    if (const Verdict* verdict =
-            scheduler_.stage_packet({frame.link_type, frame.bytes, frame.original_length,
-                                     options_.zone, options_.is_routed, options_.checksum_mode},
-                                    packet_index)) {
+    if (const Verdict* verdict = scheduler_.stage_packet(
+            {frame.link_type, frame.bytes, frame.original_length, options_.zone, options_.is_routed,
+             options_.checksum_mode, &segment_ends_},
+            packet_index)) {
       record_result(packet_index, *verdict, Duration::zero());
     }
   }
@@ -163,6 +163,7 @@ class Replay {
   const std::uint32_t ingress_count_ = std::max<std::uint32_t>(client_.get_ingress_count(), 2);
   DeviceSelector device_selector_{client_, options_.devices};
   ResultWriter writer_;
+  SegmentEndCache segment_ends_;
   PacketScheduler scheduler_;
   OverloadThrottle throttle_;
   std::vector<PacketScheduler::SlotIndex> refused_slots_;

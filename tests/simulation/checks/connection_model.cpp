@@ -13,9 +13,9 @@ std::uint64_t ConnectionModel::encode_state() const {
         unsigned{server_ack_index_} << 4U | client_ack_index_}) {
     state = state << 8U | byte;
   }
-  for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
-                          follows_ignored_syn_, follows_reset_, follows_client_data_, is_restarted_,
-                          is_reset_in_linux_, is_server_ack_current_, has_initial_acks_}) {
+  for (const bool flag :
+       {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_, follows_ignored_syn_,
+        follows_reset_, is_restarted_, is_server_ack_current_, has_initial_acks_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -24,17 +24,15 @@ std::uint64_t ConnectionModel::encode_state() const {
   return state;
 }
 
-std::array<ConnectionModel, 3> ConnectionModel::list_failover_states(bool is_rollback) const {
-  ConnectionModel saved = *this;
-  saved.follows_client_data_ = false;
+std::array<ConnectionModel, 2> ConnectionModel::list_failover_states(bool is_rollback) const {
   if (has_initial_acks_ && !is_rollback) {
-    return {saved, saved, saved};
+    return {*this, *this};
   }
-  ConnectionModel newest = saved;
+  ConnectionModel newest = *this;
   newest.is_server_ack_current_ = newest.has_initial_acks_ = false;
   ConnectionModel oldest = newest;
   oldest.server_ack_index_ -= server_ack_index_ % 2;
-  return {saved, newest, oldest};
+  return {newest, oldest};
 }
 
 ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet,
@@ -43,7 +41,9 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
     case PacketKind::kDeleteRecord: {
-      const Verdict verdict = has_record() || is_resent ? kAcceptEstablished : kDropUnknown;
+      const Verdict miss =
+          is_resent ? make_verdict(Action::kAccept, Reason::kUnknown) : kDropUnknown;
+      const Verdict verdict = has_record() ? kAcceptEstablished : miss;
       *this = {};
       return {verdict};
     }
@@ -55,7 +55,7 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     default:
       break;
   }
-  const bool repeats_reset = has_record() && is_resent && packet.kind == PacketKind::kTcpRst;
+  const bool repeats_reset = has_record() && is_resent && packet.is_reset();
   if ((!has_connection() && !repeats_reset) || is_reopened_by(packet)) {
     return open_connection(type, packet);
   }
@@ -95,8 +95,8 @@ bool ConnectionModel::is_invalid(const Packet& packet) const {
     return packet.kind == PacketKind::kTcpFin ||
            (packet.kind == PacketKind::kData && !packet.is_from_server);
   }
-  return packet.kind == PacketKind::kTcpRst && phase_ <= Phase::kEstablished &&
-         !follows_ignored_syn_ && packet.sequence < kAckNumbers[server_ack_index_];
+  return packet.is_reset() && phase_ <= Phase::kEstablished && !follows_ignored_syn_ &&
+         packet.sequence < kAckNumbers[server_ack_index_];
 }
 
 ConnectionModel::Outcome ConnectionModel::open_connection(FlowType type, const Packet& packet) {
@@ -122,8 +122,8 @@ bool ConnectionModel::is_reopened_by(const Packet& packet) const {
 }
 
 void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
-  if (packet.kind == PacketKind::kTcpRst) {
-    apply_reset(packet.sequence);
+  if (packet.is_reset()) {
+    apply_reset(packet);
   } else if (packet.kind == PacketKind::kTcpSynAck) {
     apply_syn_ack(packet);
   } else if (packet.kind == PacketKind::kTcpFin) {
@@ -134,31 +134,28 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
   has_initial_acks_ = has_initial_acks_ && phase_ == Phase::kEstablished && !is_restarted_;
   follows_ignored_syn_ = packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent;
-  follows_reset_ = packet.kind == PacketKind::kTcpRst && phase_ == Phase::kReset;
-  follows_client_data_ = packet.kind == PacketKind::kData && !packet.is_from_server;
+  follows_reset_ = packet.is_reset() && phase_ == Phase::kReset;
 }
 
-ConnectionModel::Certainty ConnectionModel::get_reset_certainty(std::uint32_t sequence) const {
-  const std::uint32_t distance = sequence - kAckNumbers[server_ack_index_];
-  if (!is_server_ack_current_) {
+ConnectionModel::Certainty ConnectionModel::get_reset_certainty(const Packet& packet) const {
+  const std::uint32_t distance = packet.sequence - kAckNumbers[server_ack_index_];
+  if (distance > 65535) {
     return Certainty::kNone;
   }
-  if (distance == 0) {
+  if (packet.kind == PacketKind::kTcpRstAtSegmentEnd || (is_server_ack_current_ && distance == 0)) {
     return Certainty::kCertain;
   }
-  return distance <= 65535 && (follows_client_data_ || has_client_fin_) ? Certainty::kProvisional
-                                                                        : Certainty::kNone;
+  return is_server_ack_current_ && has_client_fin_ ? Certainty::kProvisional : Certainty::kNone;
 }
 
-void ConnectionModel::apply_reset(std::uint32_t sequence) {
-  const Certainty certainty = get_reset_certainty(sequence);
+void ConnectionModel::apply_reset(const Packet& packet) {
+  const Certainty certainty = get_reset_certainty(packet);
   const bool is_checked = phase_ == Phase::kEstablished && !is_restarted_ && !follows_ignored_syn_;
-  if (certainty == Certainty::kNone && is_checked) {
+  if (certainty != Certainty::kCertain && is_checked) {
     return;
   }
   if (is_open() || certainty == Certainty::kCertain) {
     reset_certainty_ = certainty;
-    is_reset_in_linux_ = !is_checked;
   }
   phase_ = Phase::kReset;
 }
@@ -199,8 +196,7 @@ void ConnectionModel::apply_data(const Packet& packet) {
 
 void ConnectionModel::apply_acknowledgement(const Packet& packet) {
   if (reset_certainty_ == Certainty::kProvisional) {
-    reset_certainty_ = is_reset_in_linux_ ? Certainty::kNone : Certainty::kCertain;
-    phase_ = is_reset_in_linux_ ? Phase::kReset : Phase::kEstablished;
+    reset_certainty_ = Certainty::kNone;
   }
   std::uint8_t& ack_index = packet.is_from_server ? server_ack_index_ : client_ack_index_;
   if (packet.sequence >= kAckNumbers[ack_index]) {

@@ -17,7 +17,7 @@ class ConnectionModel {
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
   /// Returns the states that a failover can leave, which may be equal.
-  std::array<ConnectionModel, 3> list_failover_states(bool is_rollback) const;
+  std::array<ConnectionModel, 2> list_failover_states(bool is_rollback) const;
   bool has_record() const { return phase_ != Phase::kAbsent; }
   bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;
@@ -50,8 +50,8 @@ class ConnectionModel {
   }
   bool is_open() const { return is_past_handshake() && !is_closed(); }
   bool is_invalid(const Packet& packet) const;
-  Certainty get_reset_certainty(std::uint32_t sequence) const;
-  void apply_reset(std::uint32_t sequence);
+  Certainty get_reset_certainty(const Packet& packet) const;
+  void apply_reset(const Packet& packet);
   void apply_syn_ack(const Packet& packet);
   void apply_fin(const Packet& packet, bool is_resent);
   void apply_data(const Packet& packet);
@@ -74,11 +74,8 @@ class ConnectionModel {
   bool has_server_fin_ = false;
   bool follows_ignored_syn_ = false;
   bool follows_reset_ = false;
-  bool follows_client_data_ = false;
   /// A repeated handshake awaits its last ACK.
   bool is_restarted_ = false;
-  /// The connection stays in kReset even if the RST proves wrong.
-  bool is_reset_in_linux_ = false;
   bool is_server_ack_current_ = false;
   /// No acknowledgement number has advanced since the handshake, so a failover loses none.
   bool has_initial_acks_ = false;

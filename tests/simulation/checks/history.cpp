@@ -15,6 +15,7 @@ std::string format_operation(const Flow& flow, const Operation& operation) {
       {PacketKind::kTcpSynAck, "SYN-ACK"},
       {PacketKind::kTcpFin, "FIN"},
       {PacketKind::kTcpRst, "RST"},
+      {PacketKind::kTcpRstAtSegmentEnd, "RST at segment end"},
       {PacketKind::kRelatedLookup, "lookup"},
       {PacketKind::kDeleteRecord, "delete"},
       {PacketKind::kDeleteFragmentRecord, "delete"},

@@ -31,6 +31,10 @@ struct Packet {
   PacketKind kind = PacketKind::kData;
   bool is_from_server = false;
   std::uint32_t sequence = kAckNumbers[0];
+
+  bool is_reset() const {
+    return kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAtSegmentEnd;
+  }
 };
 
 /// One packet and its result, as its client saw them. Times are simulated, not local.

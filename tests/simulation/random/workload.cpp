@@ -112,6 +112,9 @@ Packet Workload::draw_packet(Source& source) {
   }
   Packet packet = draw_tcp_packet(source, is_change);
   packet.sequence = draw_sequence(source, packet.kind);
+  if (packet.is_reset() && random_.draw_boolean(0.3)) {
+    packet.kind = PacketKind::kTcpRstAtSegmentEnd;
+  }
   return packet;
 }
 

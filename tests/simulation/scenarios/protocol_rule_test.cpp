@@ -65,7 +65,8 @@ TEST_F(ProtocolRuleTest, rule_4_incomplete_copy_keeps_a_tombstone) {
   EXPECT_TRUE(stays_pending(deletion));
   b_.crash_process(false);
   commit_repair(b_, d_);
-  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);  // Its first attempt deleted it.
+  // Its first attempt deleted the record.
+  EXPECT_EQ(wait_for_verdict(deletion), make_verdict(Action::kAccept, Reason::kUnknown));
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 

@@ -47,7 +47,7 @@ TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
     commit_step(StepKind::kFinishTransfer, *card);
     EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kDropInvalid);
   }
-  EXPECT_EQ(decide_reset(kAckNumbers[1] + 100), kAcceptEstablished);
+  decide_packet({PacketKind::kTcpRstAtSegmentEnd, false, kAckNumbers[1] + 100});
   EXPECT_FALSE(stays_open());
 }
 

@@ -141,33 +141,56 @@ TEST_F(TcpStateTest, implausible_reset_does_not_end_the_connection) {
   EXPECT_EQ(get_record().state, RecordState::kClosed);
 }
 
-TEST_F(TcpStateTest, inexact_reset_closes_unless_a_segment_of_either_side_follows) {
+TEST_F(TcpStateTest, reset_after_unacknowledged_data_closes_only_at_the_segment_end) {
   complete_handshake();
-  for (const PacketKind kind : {kData, kTcpFin}) {
-    for (const bool is_from_client : {false, kind == kData}) {
-      send_from_client();
-      send_from_client(kTcpRstAck, kClientSequence + 100);
-      send_from_client(kTcpRstAck, kClientSequence + 200);
-      EXPECT_TRUE(is_fully_closed(get_record()));
-      tracker_.fail_over();
-      send_packet(
-          make_packet(is_from_client, kind, is_from_client ? kServerSequence : kClientSequence));
-      EXPECT_TRUE(stays_open());
-      send_from_server();
-    }
+  for (const auto& [kind, offset] :
+       {std::pair(kTcpRst, 100U), {kTcpRstAck, 100U}, {kTcpRstAtSegmentEnd, 65536U}}) {
+    send_from_client();
+    EXPECT_EQ(send_from_client(kind, kClientSequence + offset), "accept established");
+    EXPECT_EQ(get_record().state, RecordState::kEstablished);
   }
   send_from_client();
-  send_from_client(kTcpRstAck, kClientSequence + 100);
+  send_from_client(kTcpRstAtSegmentEnd, kClientSequence + 100);
+  send_from_server();
   EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, inexact_reset_after_a_fin_closes_unless_a_segment_follows) {
+  complete_handshake();
+  send_from_client(kTcpFin);
+  send_from_client(kTcpRstAck, kClientSequence + 100);
+  EXPECT_TRUE(is_fully_closed(get_record()));
+  tracker_.fail_over();
+  send_from_server();
+  EXPECT_TRUE(stays_open());
 }
 
 TEST_F(TcpStateTest, exact_reset_confirms_an_inexact_one) {
   complete_handshake();
+  send_from_client(kTcpFin);
   send_from_client(kTcpRstAck, kClientSequence + 100);
   send_from_client(kTcpRst, kClientSequence);
   tracker_.fail_over();
   send_from_server();
   EXPECT_FALSE(stays_open());
+}
+
+TEST_F(TcpStateTest, unverified_reset_of_the_server_does_not_end_a_handshake) {
+  for (const PacketKind kind : {kTcpRst, kTcpRstAck, kTcpRstAtSegmentEnd}) {
+    tracker_.records.clear();
+    send_from_client(kTcpSyn);
+    send_from_server(kTcpSynAck);
+    EXPECT_EQ(send_from_server(kind, kServerSequence), "accept established");
+    send_from_client();
+    EXPECT_EQ(stays_open(), kind != kTcpRstAtSegmentEnd);
+  }
+}
+
+TEST_F(TcpStateTest, deletion_reports_a_record_only_if_it_found_one) {
+  EXPECT_EQ(send_from_client(kDeleteRecord), "drop unknown");
+  complete_handshake();
+  EXPECT_EQ(send_from_client(mark_resent(kDeleteRecord)), "accept established");
+  EXPECT_EQ(send_from_client(mark_resent(kDeleteRecord)), "accept unknown");
 }
 
 TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
@@ -196,6 +219,15 @@ TEST_F(TcpStateTest, reset_that_equals_an_outdated_replicated_number_ends_nothin
   EXPECT_TRUE(stays_open());
 }
 
+TEST_F(TcpStateTest, reset_at_the_segment_end_closes_near_an_outdated_number) {
+  complete_handshake();
+  send_from_server(kData, kClientSequence + 100);
+  send_from_server(kData, kClientSequence + 200);
+  tracker_.fail_over();
+  send_from_client(kTcpRstAtSegmentEnd, kClientSequence + 200);
+  EXPECT_FALSE(stays_open());
+}
+
 TEST_F(TcpStateTest, numbers_that_have_not_advanced_stay_current_without_a_write) {
   complete_handshake();
   for (int count = 0; count < 2; ++count) {
@@ -210,6 +242,7 @@ TEST_F(TcpStateTest, numbers_that_have_not_advanced_stay_current_without_a_write
 
 TEST_F(TcpStateTest, promoted_replica_ignores_a_forged_acknowledgement) {
   complete_handshake();
+  send_from_client(kData, kServerSequence + 1);
   tracker_.fail_over();
   constexpr std::uint32_t kForgedSequence = kClientSequence + 2'000'000'000;
   send_from_server(kData, kForgedSequence);

@@ -47,7 +47,7 @@ TYPED_TEST(PlainPacketTest, agrees_with_the_general_parser_and_refuses_corruptio
   Descriptor<TypeParam> descriptor{};
   const auto is_plain = [&](const Bytes& packet) {
     return parse_plain_packet({std::as_bytes(std::span(packet)), packet.size()}, 0,
-                              ChecksumMode::kVerify, descriptor);
+                              ChecksumMode::kVerify, nullptr, descriptor);
   };
   for (Bytes payload; payload.size() < 100; payload.push_back(random_engine())) {
     for (const std::uint8_t protocol : {ip_protocol::kTcp, ip_protocol::kUdp}) {
