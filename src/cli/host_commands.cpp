@@ -42,7 +42,7 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->check(CLI::Range(kMinMtu, kMaxMtu));
   command
       .add_option("--relay-datagram-rate", options.relay_datagram_rate,
-                  "The relay's most datagrams a second that are not full")
+                  "The relays' most datagrams a second that are not full")
       ->transform(expand_count)
       ->capture_default_str();
   command.add_option("--key-file", options.key_file, "A file with the cluster key");
@@ -125,8 +125,16 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       ->delimiter(',')
       ->expected(2)
       ->type_name("ADDRESS[:PORT]");
-  command.add_option("--relay-port", cluster.relay_port,
-                     "Combine the messages between two hosts, with a relay at this port of each");
+  command
+      .add_option("--relay-port", cluster.relay_port,
+                  "The port of each host's first relay, or 0 for direct links (default: 7403, or 0 "
+                  "on loopback and with --transport udp)")
+      ->check(CLI::Range(0, 65000));
+  command
+      .add_option("--relay-count", cluster.relay_count,
+                  "Relays on each host (default: one per 8 cores and at least 2, or 1 with "
+                  "--relay-port)")
+      ->check(CLI::Range(1U, kMaxRelayCount));
   command.callback([arguments, &options] { run_up_command(*arguments, options); });
 }
 

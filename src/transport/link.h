@@ -25,7 +25,7 @@ inline constexpr std::size_t kChannelByteBudget = std::size_t{24} * 1024;
 inline constexpr std::size_t kCycleByteBudget = std::size_t{96} * 1024;
 
 /// Links have room for the relays' headers in front of the largest message.
-inline constexpr std::size_t kMaxLinkMessageSize = kMaxMessageSize + 64;
+inline constexpr std::size_t kMaxLinkMessageSize = kMaxMessageSize + 72;
 
 using MessageParts = std::initializer_list<ByteSpan>;
 

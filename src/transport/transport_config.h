@@ -12,7 +12,7 @@ namespace flowring {
 inline constexpr std::size_t kMinMtu = 1280;
 inline constexpr std::size_t kMaxMtu = 65535;
 inline constexpr std::uint32_t kDefaultRelayDatagramRate = 10'000;
-inline constexpr std::uint32_t kMaxRelayCount = 8;
+inline constexpr std::uint32_t kMaxRelayCount = 6;
 
 struct TransportConfig {
   NodeId node_id = kNoNode;

@@ -41,8 +41,10 @@ def print_logs(directory):
 @contextlib.contextmanager
 def start_idle_cluster(directory, settings=None, **plan_fields):
     values = SETTINGS | (settings or {})
-    plan = replace(DeploymentPlan(**plan_fields), up_arguments=[
-        "--capacity=2M", *(f"--set={name}={value}" for name, value in values.items())])
+    plan = DeploymentPlan(**plan_fields)
+    plan = replace(plan, up_arguments=[
+        *plan.up_arguments, "--capacity=2M",
+        *(f"--set={name}={value}" for name, value in values.items())])
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(print_logs, directory)
         try:

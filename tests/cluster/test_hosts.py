@@ -106,6 +106,20 @@ def test_relays_carry_the_traffic_and_restart(start_cluster, create_cluster):
         assert (after["packet_count"] > before["packet_count"]) == (after["host"] == "host2")
 
 
+def test_second_relay_takes_over_from_a_killed_one(start_cluster, create_cluster):
+    first_host = start_cluster(*get_host_options(1), "--relay-count", 2)
+    second_host = create_cluster()
+    second_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    for name in ("relay-0", "relay-1"):
+        generator = second_host.start_traffic(0.5)
+        os.kill(second_host.get_pids()[name], signal.SIGKILL)
+        finish_traffic(generator)
+        cards = first_host.wait_until_balanced()["service_cards"]
+        assert all(card["reachable"] for card in cards)
+        assert f"restarting crashed {name}\n" in second_host.run("restart", "--crashed").stderr
+    assert sum(card["counters"]["links_reset"] for card in cards) > 0
+
+
 def test_join_raises_the_timeouts(start_cluster, create_cluster):
     first_host = start_cluster(*get_host_options(1))
     first_host.run("settings", "set", "suspicion_timeout_ms=25", "lease_duration_ms=20")

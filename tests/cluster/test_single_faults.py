@@ -58,7 +58,8 @@ def test_network_fault_of_each_role(tmp_path, fault_name, store):
 
 @pytest.mark.parametrize("fault_name", NETWORK_FAULTS)
 def test_card_that_reaches_only_its_own_host(tmp_path, fault_name):
-    with run_scenario(tmp_path, **THREE_HOSTS) as deployment:
+    """The fault matches the card's own UDP port, which only direct links use."""
+    with run_scenario(tmp_path, up_arguments=["--relay-port=0"], **THREE_HOSTS) as deployment:
         for role, index in itertools.product(("service-card", "interface-card"), (0, -1)):
             # The first card shares its host with the controller.
             with FAULTS[fault_name](deployment, [deployment.list_processes(role)[index]]):

@@ -35,7 +35,7 @@ def test_status_names_a_card_that_is_starved_of_cpu_time(tmp_path):
 def test_status_names_the_cards_of_a_host_with_too_little_bandwidth(tmp_path):
     with run_scenario(tmp_path, settings=SETTINGS, **THREE_HOSTS) as deployment:
         host = deployment.hosts[1]
-        expected_ids = {card.id for card in host.list_processes()}
+        expected_ids = {card.id for card in host.list_processes() if card.role != "relay"}
         with deployment.network.limit_bandwidth(host.ip_address, "2mbit"):
             wait_until_empty(lambda: [f"{card_id} is not slow"
                                       for card_id in expected_ids - list_slow_cards(deployment)])

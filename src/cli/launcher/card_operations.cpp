@@ -172,6 +172,7 @@ void restart_auxiliary_process(const ClusterDirectory& directory, const HostStat
     const FileDescriptor lock = directory.acquire_lock();
     launch.restart_process(name);
   }
+  launch.wait_until_relays_listen();
   wait_until_etcd_is_healthy(directory, state, launch);
 }
 

@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_por
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
                                    controllers, uses_etcd, etcd_members, wire_version,
-                                   is_supervised)
+                                   is_supervised, relay_count, runs_relays)
 
 namespace {
 
@@ -89,6 +89,8 @@ HostState ClusterDirectory::load_host_state() const {
     // Earlier releases do not record these.
     state.emplace("wire_version", 1);
     state.emplace("is_supervised", false);
+    state.emplace("relay_count", 1);
+    state.emplace("runs_relays", true);
     return state;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));

@@ -80,6 +80,13 @@ void place_control_plane(const ClusterOptions& options, PortAllocator& ports, Ho
   }
 }
 
+/// Any host may join later, and idle relays cost nothing. See journal/host-path.md.
+bool should_choose_relay_port(const ClusterOptions& options, const HostState& state) {
+  return !options.relay_port &&
+         (options.relay_count ||
+          (!is_loopback_address(state.address.ip_address) && state.transport == "auto"));
+}
+
 /// The time keeps the generation increasing if host.json is lost, and the previous value does so
 /// if the wall clock steps back.
 std::uint64_t choose_start_generation(const HostState& previous_state) {
@@ -139,7 +146,9 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.address = choose_host_address(options.host, "127.0.0.1");
   state.transport = options.host.transport.value_or(DaemonConfig{}.transport);
   state.mtu = options.host.mtu.value_or(DaemonConfig{}.mtu);
-  state.relay_port = options.relay_port;
+  state.relay_port = options.relay_port.value_or(0);
+  state.relay_count =
+      options.relay_count.value_or(options.relay_port ? 1 : choose_relay_count(machine));
   state.is_supervised = !options.host.skips_supervision;
   state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
@@ -204,9 +213,15 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);
 
   Launch launch(directory, state, options.host.timeout_s);
-  if (state.relay_port != 0) launch.restart_process(kRelayProcessName);
+  reserve_relay_ports(state, launch.get_ports());
   place_control_plane(options, launch.get_ports(), state);
+  if (should_choose_relay_port(options, state)) {
+    // The two ports after the controller's are those of its etcd member.
+    launch.get_ports().continue_after(state.controllers.front().port + 2);
+    state.relay_port = launch.get_ports().allocate_port_range(state.relay_count);
+  }
   directory.save_host_state(state);
+  launch.start_relays();
   start_processes(directory, options, plan, launch);
   const NodeAddress& controller = state.controllers.front();
   if (plan.total_service_card_count > plan.counts.service || !options.controller_peers.empty()) {

@@ -15,7 +15,9 @@ struct ClusterOptions {
   std::vector<std::string> controller_peers;
   std::optional<std::string> policy_text;
   SettingValues settings;
-  std::uint16_t relay_port = 0;
+  /// 0 for no relays.
+  std::optional<std::uint16_t> relay_port;
+  std::optional<std::uint32_t> relay_count;
 };
 
 /// Implements `up`. Throws std::exception, after stopping the processes that it started.

@@ -134,6 +134,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   state.transport = host.transport.value_or(source.transport);
   state.mtu = host.mtu.value_or(source.mtu);
   state.relay_port = source.relay_port;
+  state.relay_count = source.relay_count;
+  state.runs_relays = !is_relay_listening(key, state, 0);
   state.is_supervised = !host.skips_supervision;
   state.relay_datagram_rate = host.relay_datagram_rate;
   state.record_limit = source.record_limit;
@@ -141,7 +143,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   state.controllers = source.controllers;
   check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight),
                counts.service + 1);
-  if (state.relay_port != 0) launch.restart_process(kRelayProcessName);
+  reserve_relay_ports(state, launch.get_ports());
+  launch.start_relays();
   if (const std::optional<std::size_t> index = find_local_controller(state)) {
     start_local_controller(*index, source, state, launch);
   }

@@ -25,6 +25,9 @@ struct HostState {
   std::uint32_t mtu = 0;
   /// 0 if the cluster has no relays.
   std::uint16_t relay_port = 0;
+  std::uint32_t relay_count = 1;
+  /// False if another directory with the same IP address runs the relays.
+  bool runs_relays = true;
   std::uint32_t relay_datagram_rate = 0;
   CpuLayout cpu_layout;
   /// Of a service card of weight 1.

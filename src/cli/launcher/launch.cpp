@@ -45,7 +45,9 @@ std::vector<std::string> list_auxiliary_process_names(const HostState& state) {
   for (const std::size_t index : list_local_etcd_members(state)) {
     names.push_back(get_etcd_process_name(index));
   }
-  if (state.relay_port != 0) names.emplace_back(kRelayProcessName);
+  for (std::uint32_t index = 0; index < count_local_relays(state); ++index) {
+    names.push_back(get_relay_process_name(state, index));
+  }
   return names;
 }
 
@@ -84,6 +86,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.transport = state_.transport;
   config.mtu = state_.mtu;
   config.relay_port = state_.relay_port;
+  config.relay_count = state_.relay_count;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
   config.background_cpus = choose_background_cpus(state_.cpu_layout, role);
@@ -100,6 +103,9 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
+  for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {
+    ports_.lock_port(get_relay_address(state_, index).port);
+  }
   if (state_.address.port == 0 && !existing_daemons.empty()) {
     ports_.continue_after(existing_daemons.front().address.port);
   }
@@ -119,14 +125,14 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
 void Launch::restart_process(const std::string& name) {
   if (const std::optional<DaemonConfig> config = directory_.find_daemon_config(name)) {
     restart_daemon(*config);
-  } else if (name == kRelayProcessName) {
-    restart_relay();
+  } else if (const std::optional<std::uint32_t> index = find_relay_index(name)) {
+    restart_relay(*index);
   } else if (name == kSupervisorProcessName || name == kGuardProcessName) {
     // They stay in the cards' session, because the cards that they start inherit it.
     start_subcommand(name, {name, "--directory", directory_.get_path()}, false);
   } else {
-    for (const std::size_t index : list_local_etcd_members(state_)) {
-      if (name == get_etcd_process_name(index)) restart_etcd_member(index);
+    for (const std::size_t member_index : list_local_etcd_members(state_)) {
+      if (name == get_etcd_process_name(member_index)) restart_etcd_member(member_index);
     }
   }
 }
@@ -163,11 +169,26 @@ void Launch::restart_etcd_member(std::size_t member_index) {
   raise_session_priority(processes_.at(name).pid);
 }
 
-void Launch::restart_relay() {
-  ports_.lock_port(state_.relay_port);
+void Launch::start_relays() {
+  for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) restart_relay(index);
+  wait_until_relays_listen();
+}
+
+void Launch::wait_until_relays_listen() const {
+  const ClusterKey key = load_cluster_key(directory_.get_key_path());
+  for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {
+    const std::string name = get_relay_process_name(state_, index);
+    if (!processes_.contains(name)) continue;
+    wait_until(name + " listens", [&] { return is_relay_listening(key, state_, index); });
+  }
+}
+
+void Launch::restart_relay(std::uint32_t relay_index) {
+  ports_.lock_port(get_relay_address(state_, relay_index).port);
   start_subcommand(
-      kRelayProcessName,
+      get_relay_process_name(state_, relay_index),
       {"relay", "--address", state_.address.ip_address, "--port", std::to_string(state_.relay_port),
+       "--count", std::to_string(state_.relay_count), "--index", std::to_string(relay_index),
        "--mtu", std::to_string(state_.mtu), "--datagram-rate",
        std::to_string(state_.relay_datagram_rate), "--key-file", directory_.get_key_path()},
       true);
@@ -279,6 +300,7 @@ void update_client_config(const ClusterDirectory& directory, const HostState& st
   config.uses_shared_memory = state.transport == "auto";
   config.mtu = state.mtu;
   config.relay_port = state.relay_port;
+  config.relay_count = state.relay_count;
   config.client_cpus = state.cpu_layout.client_cpus;
   std::vector<NodeAddress>& seeds = config.interface_cards;
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {

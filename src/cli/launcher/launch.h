@@ -7,11 +7,11 @@
 
 #include "cli/launcher/cluster_directory.h"
 #include "cli/launcher/network.h"
+#include "cli/launcher/relays.h"
 
 namespace flowring {
 
 inline constexpr std::uint32_t kDefaultLaunchTimeoutSeconds = 300;
-inline constexpr const char* kRelayProcessName = "relay";
 inline constexpr const char* kSupervisorProcessName = "supervisor";
 /// Restarts only the supervisor.
 inline constexpr const char* kGuardProcessName = "supervisor-guard";
@@ -37,6 +37,8 @@ class Launch {
   void start_daemon(const DaemonConfig& config);
   /// Starts the service cards and then the interface cards, with ids from `first_id`.
   void start_cards(CardCounts counts, CardId first_id, double weight);
+  /// Starts the relays, if the host has any, and waits until they listen.
+  void start_relays();
   /// Replaces the process `name`, if it is running, with a new one. The caller holds the lock.
   void restart_process(const std::string& name);
   /// Makes the waits cover a running daemon that the supervisor has started.
@@ -45,6 +47,7 @@ class Launch {
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   std::uint32_t max_timeout_s = UINT32_MAX) const;
+  void wait_until_relays_listen() const;
   /// Returns /v1/members of the first controller that answers.
   nlohmann::json fetch_members(AdminClient& client) const;
   /// Waits until the daemons are members, and commits.
@@ -58,7 +61,7 @@ class Launch {
  private:
   void restart_daemon(const DaemonConfig& config);
   void restart_etcd_member(std::size_t member_index);
-  void restart_relay();
+  void restart_relay(std::uint32_t relay_index);
   void start_subcommand(const std::string& name, std::vector<std::string> arguments,
                         bool has_own_session);
   void replace_process(const std::string& name, const std::string& program,

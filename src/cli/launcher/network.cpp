@@ -120,6 +120,17 @@ std::uint16_t PortAllocator::allocate_port() {
   throw std::runtime_error(fmt::format("no port up to 65535 is free on address={}", ip_address_));
 }
 
+std::uint16_t PortAllocator::allocate_port_range(std::uint32_t count) {
+  std::uint16_t first_port = allocate_port();
+  for (std::uint32_t length = 1; length < count; ++length) {
+    if (const std::uint16_t port = allocate_port(); port != first_port + length) {
+      first_port = port;
+      length = 0;
+    }
+  }
+  return first_port;
+}
+
 void PortAllocator::reserve_port(std::uint16_t port) {
   if (!try_reserve_port(port)) {
     throw std::runtime_error(fmt::format("port={} of address={} is in use", port, ip_address_));

@@ -30,6 +30,8 @@ class PortAllocator {
 
   /// Returns the next port that is free for both TCP and UDP.
   std::uint16_t allocate_port();
+  /// Returns the first of the next `count` consecutive free ports.
+  std::uint16_t allocate_port_range(std::uint32_t count);
   /// Makes allocate_port() continue above `port`.
   void continue_after(std::uint16_t port);
   /// Reserves `port`, which must be free.

@@ -27,9 +27,8 @@ Duration read_cpu_time(pid_t pid) {
 }
 
 NodeAddress load_address(const ClusterDirectory& directory, const std::string& process_name) {
-  if (process_name == kRelayProcessName) {
-    const HostState state = directory.load_host_state();
-    return {state.address.host, state.address.ip_address, state.relay_port};
+  if (const std::optional<std::uint32_t> index = find_relay_index(process_name)) {
+    return get_relay_address(directory.load_host_state(), *index);
   }
   return directory.find_daemon_config(process_name).value().address;
 }

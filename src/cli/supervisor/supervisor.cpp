@@ -73,7 +73,7 @@ class Supervisor {
       if (name == own_name_ || processes_.contains(name)) continue;
       Process& process = processes_.try_emplace(name, name).first->second;
       if (!attach_process(name, process)) schedule_restart(name, process);
-      if (has_role(name, MemberRole::kController) || name == kRelayProcessName) {
+      if (has_role(name, MemberRole::kController) || find_relay_index(name)) {
         process.watchdog = std::jthread(watch_for_hangs, std::cref(directory_), name);
       }
     }

@@ -9,22 +9,21 @@ namespace flowring {
 
 enum class EnvelopeType : std::uint8_t {
   kMessage,          ///< The only type with a message, and the only one that advances the stream.
-  kAcknowledgement,  ///< Answers a kProbe if nothing is missing.
-  kProbe,            ///< Asks whether the stream has arrived up to `offset`.
-  kGap,              ///< Answers a kProbe if it has not.
+  kAcknowledgement,  ///< Returns credit, or answers a kProbe.
+  kProbe,            ///< Asks for a kAcknowledgement.
   kReset,            ///< The sender has closed all links before `generation`.
 };
 
-/// Precedes everything that a node sends through the relays. Each channel of a link is a stream of
-/// kMessage envelopes, whose offsets count their bytes modulo 2^32.
-struct EnvelopeHeader {
-  /// The sender's window is filling, so the receiver acknowledges without the usual delay.
-  static constexpr std::uint8_t kRequestsAcknowledgement = 1;
-  /// The relay sends it without waiting for other envelopes.
-  static constexpr std::uint8_t kIsUrgent = 2;
+/// Bit `i` stands for the relays with index `i` of two hosts.
+using RelayMask = std::uint8_t;
 
+/// Precedes everything that a node sends through the relays. Each channel of a link is a stream of
+/// kMessage envelopes, whose offsets count their padded bytes modulo 2^32.
+struct EnvelopeHeader {
   /// Returns the size of this header, its message, and padding to 8 bytes.
   std::size_t get_envelope_size() const { return sizeof(*this) + (message_size + 7U) / 8 * 8UL; }
+  bool is_valid() const { return message_size <= kMaxMessageSize; }
+  bool operator==(const EnvelopeHeader&) const = default;
 
   NodeId sender = kNoNode;
   NodeId receiver = kNoNode;
@@ -35,31 +34,30 @@ struct EnvelopeHeader {
   std::uint32_t acknowledged_offset = 0;
   std::uint16_t message_size = 0;
   EnvelopeType type = EnvelopeType::kMessage;
-  std::uint8_t flags = 0;
+  /// The sender's window is filling, so the receiver acknowledges without the usual delay.
+  bool requests_acknowledgement : 1 = false;
+  /// The relay sends it without waiting for other envelopes.
+  bool is_urgent : 1 = false;
+  /// The relays that the sender knows to have failed.
+  RelayMask failed_relays : kMaxRelayCount = 0;
 };
 static_assert(sizeof(EnvelopeHeader) == 32);
 
-/// A view of an 8-byte aligned envelope.
+/// A view of a header and its message.
 struct Envelope {
-  /// Returns the envelope at the start of `bytes`, unless it is truncated or malformed.
+  /// Returns the envelope at the start of the 8-byte aligned `bytes`, unless it is malformed.
   static std::optional<Envelope> parse_prefix(ByteSpan bytes) {
-    const auto* header = ByteReader(bytes).read_value<EnvelopeHeader>();
-    if (header == nullptr || header->message_size > kMaxMessageSize ||
-        header->type > EnvelopeType::kReset || header->get_envelope_size() > bytes.size()) {
+    ByteReader reader(bytes);
+    const auto* header = reader.read_value<EnvelopeHeader>();
+    if (header == nullptr || !header->is_valid() ||
+        header->message_size > reader.get_remaining_bytes().size()) {
       return std::nullopt;
     }
-    return Envelope(bytes);
+    return Envelope{*header, reader.get_remaining_bytes().first(header->message_size)};
   }
 
-  /// `prefixed_bytes` must start with a valid envelope.
-  explicit Envelope(ByteSpan prefixed_bytes)
-      : header(*reinterpret_cast<const EnvelopeHeader*>(prefixed_bytes.data())),
-        bytes(prefixed_bytes.first(header.get_envelope_size())) {}
-
-  ByteSpan get_padded_message() const { return bytes.subspan(sizeof header); }
-
   const EnvelopeHeader& header;
-  ByteSpan bytes;
+  ByteSpan message;
 };
 
 }  // namespace flowring

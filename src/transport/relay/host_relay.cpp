@@ -14,20 +14,25 @@ using namespace std::chrono_literals;
 constexpr Duration kSocketPollInterval = 100us;
 constexpr Duration kMaxSleepDuration = 100ms;
 constexpr Duration kHostActivityTimeout = 50ms;
-constexpr Duration kMinNoticeDelay = 20ms;
 
-TransportConfig replace_node_id(TransportConfig config, NodeId node_id) {
-  config.node_id = node_id;
+TransportConfig make_relay_config(TransportConfig config, std::uint32_t relay_index) {
+  config.node_id = generate_node_id();
+  config.address.port = config.relay_port + relay_index;
+  return config;
+}
+
+TransportConfig make_local_config(TransportConfig config) {
+  config.node_id = compute_address_node_id(config.cluster_key, config.address);
   return config;
 }
 
 }  // namespace
 
-HostRelay::HostRelay(const TransportConfig& config, std::uint32_t partial_datagram_rate)
-    : context_{replace_node_id(config, generate_node_id())},
-      local_context_{
-          replace_node_id(config, compute_address_node_id(config.cluster_key, config.address))},
-      partial_datagram_interval_(Duration(1s) / partial_datagram_rate),
+HostRelay::HostRelay(const TransportConfig& config, std::uint32_t relay_index,
+                     std::uint32_t partial_datagram_rate)
+    : context_{make_relay_config(config, relay_index)},
+      local_context_{make_local_config(context_.config)},
+      partial_datagram_interval_(Duration(1s) * config.relay_count / partial_datagram_rate),
       udp_(context_),
       shared_memory_(local_context_) {}
 
@@ -35,9 +40,7 @@ bool HostRelay::run_once(TimePoint now) {
   context_.now = local_context_.now = now;
   const bool has_local_input = receive_local_messages();
   const bool has_remote_input = receive_remote_messages();
-  if (now >= next_notice_time_) {
-    send_congestion_notices();
-  }
+  send_notices();
   flush_local_output();
   flush_remote_output();
   return has_local_input || has_remote_input;
@@ -47,9 +50,17 @@ RemoteHost& HostRelay::find_or_add_host(const SocketAddress& address) {
   RemoteHost*& host = hosts_by_address_[make_address_key(address)];
   if (host == nullptr) {
     const auto local_address = SocketAddress::parse_address(context_.config.address);
-    host = &hosts_.emplace_back(context_, udp_, local_address.value(), address);
+    host = &hosts_.emplace_back(context_, udp_, local_address.value().with_port(0), address);
   }
   return *host;
+}
+
+RelayMessageWriter* HostRelay::find_or_add_writer(NodeId node_id) {
+  if (const auto entry = writers_.find(node_id); entry != writers_.end()) [[likely]] {
+    return &entry->second;
+  }
+  Link* link = shared_memory_.find_link(node_id);
+  return link == nullptr ? nullptr : &writers_.try_emplace(node_id, *link).first->second;
 }
 
 bool HostRelay::receive_local_messages() {
@@ -70,12 +81,13 @@ bool HostRelay::receive_local_messages() {
 }
 
 void HostRelay::handle_local_message(const InboundMessage& message) {
+  find_or_add_writer(message.sender);  // A node that has received nothing needs notices too.
   ByteReader reader(message.bytes);
   const auto* header = reader.read_value<RelayMessageHeader>();
   const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes());
   const bool is_queued =
       header != nullptr && envelope &&
-      find_or_add_host(header->relay_address).add_envelope(message.channel, *envelope);
+      find_or_add_host(header->host_address).add_envelope(message.channel, *envelope);
   ++(is_queued ? context_.counters.relay_frames_sent : context_.counters.relay_frames_dropped);
 }
 
@@ -98,46 +110,49 @@ bool HostRelay::receive_remote_messages() {
 void HostRelay::handle_remote_message(const InboundMessage& message) {
   ByteReader reader(message.bytes);
   const auto* source = reader.read_value<RelayMessageHeader>();
-  if (source != nullptr && source->relay_address.has_valid_family()) {
-    RemoteHost& host = find_or_add_host(source->relay_address);
-    host.record_message(message.sender, source->queueing_delay_us * 1us);
-    RelayMessageHeader header = *source;
-    header.queueing_delay_us += host.get_queueing_delay() / 1us;
-    while (const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes())) {
-      deliver_envelope(message.channel, header, *envelope);
-      reader.read_array<std::byte>(envelope->bytes.size());
-    }
+  if (source == nullptr || !source->host_address.has_valid_family()) {
+    ++context_.counters.udp_dropped_malformed;
+    return;
   }
-  context_.counters.udp_dropped_malformed += reader.get_remaining_bytes().empty() ? 0 : 1;
+  RemoteHost& host = find_or_add_host(source->host_address);
+  EnvelopeDecoder& decoder = host.record_message(message, source->queueing_delay_us * 1us);
+  RelayMessageHeader header = *source;
+  header.queueing_delay_us += host.get_queueing_delay() / 1us;
+  for (ByteSpan input = reader.get_remaining_bytes(); !input.empty();) {
+    const std::optional<Envelope> envelope = decoder.read_envelope(input);
+    if (!envelope) {
+      ++context_.counters.udp_dropped_malformed;
+      host.handle_malformed_message(message.sender);
+      return;
+    }
+    deliver_envelope(message.channel, header, *envelope);
+  }
 }
 
 void HostRelay::deliver_envelope(Channel channel, const RelayMessageHeader& header,
                                  const Envelope& envelope) {
-  const NodeId receiver = envelope.header.receiver;
-  auto writer = writers_.find(receiver);
-  if (writer == writers_.end()) {
-    Link* link = shared_memory_.find_link(receiver);
-    if (link == nullptr) {
-      ++context_.counters.udp_dropped_wrong_receiver;
-      return;
-    }
-    writer = writers_.try_emplace(receiver, *link).first;
-  }
-  if (!writer->second.write_message(channel, {to_bytes(header), envelope.bytes})) {
+  RelayMessageWriter* writer = find_or_add_writer(envelope.header.receiver);
+  if (writer == nullptr) {
+    ++context_.counters.udp_dropped_wrong_receiver;
+  } else if (!writer->write_message(
+                 channel, {to_bytes(header), to_bytes(envelope.header), envelope.message})) {
     ++context_.counters.relay_frames_dropped;
   }
 }
 
-void HostRelay::send_congestion_notices() {
-  next_notice_time_ = context_.now + kCongestionNoticeInterval;
-  is_congested_ = false;
-  for (const RemoteHost& host : hosts_) {
-    const RelayMessageHeader notice = host.make_congestion_notice();
-    if (notice.queueing_delay_us * 1us >= kMinNoticeDelay) {
-      is_congested_ = true;
+void HostRelay::send_notices() {
+  const bool is_repetition_due = context_.now >= next_notice_time_;
+  if (is_repetition_due) {
+    next_notice_time_ = context_.now + kRouteNoticeInterval;
+    has_recent_notice_ = false;
+  }
+  for (RemoteHost& host : hosts_) {
+    const bool is_change = host.has_state_change();
+    if (const std::optional<RouteNotice> notice = host.take_notice(is_repetition_due)) {
+      has_recent_notice_ = true;
       for (auto& [node_id, writer] : writers_) {
-        if (!writer.has_backlog()) {  // A paused node must not collect them.
-          writer.write_message(Channel::kControl, {to_bytes(notice)});
+        if (is_change || !writer.has_backlog()) {  // A paused node must not collect repetitions.
+          writer.write_message(Channel::kControl, {to_bytes(*notice)});
         }
       }
     }
@@ -167,7 +182,7 @@ void HostRelay::flush_remote_output() {
 void HostRelay::wait_for_input() {
   const TimePoint deadline =
       std::min({context_.now + (has_backlog_ ? kRelayBacklogRetryInterval : kMaxSleepDuration),
-                next_flush_time_, is_congested_ ? next_notice_time_ : TimePoint::max(),
+                next_flush_time_, has_recent_notice_ ? next_notice_time_ : TimePoint::max(),
                 udp_.get_deadline()});
   if (deadline > context_.now && shared_memory_.begin_sleep()) {
     wait_until_readable({shared_memory_.get_descriptor(), udp_.get_descriptor()},

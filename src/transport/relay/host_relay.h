@@ -12,14 +12,16 @@
 
 namespace flowring {
 
-/// Carries the envelopes of a host's nodes over one authenticated UDP link for each other host, and
-/// delivers those of the other relays. Control messages never wait behind data, and a slow node
-/// delays no other. The nodes repeat what a restart or an overflow loses. Not thread-safe.
+/// One of a host's relays. Carries the envelopes of the host's nodes over one authenticated UDP
+/// link for each other host, and delivers those of the other relays. Control messages never wait
+/// behind data, and a slow node delays no other. Not thread-safe.
 class HostRelay {
  public:
-  /// Listens at `config.address`, whose port is that of every host's relay. A full datagram leaves
-  /// at once, and the others at `partial_datagram_rate` per second. Throws as Transport does.
-  HostRelay(const TransportConfig& config, std::uint32_t partial_datagram_rate);
+  /// Listens at `config.relay_port + relay_index`. A full datagram leaves at once, and the others
+  /// of all `config.relay_count` relays at `partial_datagram_rate` per second. Throws as Transport
+  /// does.
+  HostRelay(const TransportConfig& config, std::uint32_t relay_index,
+            std::uint32_t partial_datagram_rate);
 
   /// Moves envelopes in both directions without blocking. Returns whether there were any.
   bool run_once(TimePoint now);
@@ -30,13 +32,14 @@ class HostRelay {
 
  private:
   RemoteHost& find_or_add_host(const SocketAddress& address);
+  RelayMessageWriter* find_or_add_writer(NodeId node_id);
   bool receive_local_messages();
   void handle_local_message(const InboundMessage& message);
   bool receive_remote_messages();
   void handle_remote_message(const InboundMessage& message);
   void deliver_envelope(Channel channel, const RelayMessageHeader& header,
                         const Envelope& envelope);
-  void send_congestion_notices();
+  void send_notices();
   void flush_local_output();
   void flush_remote_output();
   void wait_for_input();
@@ -56,7 +59,7 @@ class HostRelay {
   int active_host_count_ = 0;
   TimePoint next_socket_poll_time_{};
   TimePoint next_notice_time_{};
-  bool is_congested_ = false;
+  bool has_recent_notice_ = false;
   TimePoint next_flush_time_ = TimePoint::max();
   bool has_backlog_ = false;
 };

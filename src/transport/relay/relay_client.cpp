@@ -9,34 +9,36 @@ constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
-RelayClient::RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memory)
+RelayClient::RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memory,
+                         std::uint32_t relay_index)
     : context_(context),
       shared_memory_(shared_memory),
+      relay_port_(context.config.relay_port + relay_index),
       relay_node_id_(compute_address_node_id(
-          context.config.cluster_key,
-          {"", context.config.address.ip_address, context.config.relay_port})) {}
+          context.config.cluster_key, {"", context.config.address.ip_address, relay_port_})) {}
 
-void RelayClient::send_message(Channel channel, MessageParts parts) {
-  if (next_open_time_ == TimePoint{}) {
-    flush_output();  // The first message can precede the first cycle's end.
-  }
+bool RelayClient::send_message(Channel channel, MessageParts parts) {
   if (writer_ && writer_->write_message(channel, parts)) {
     ++context_.counters.relay_frames_sent;
-    return;
+    return true;
   }
   ++context_.counters.relay_frames_dropped;
   context_.log_warning(LinkContext::Warning::kSend,
-                       fmt::format("this host's relay at relay_port={} is down or overloaded",
-                                   context_.config.relay_port));
+                       fmt::format("this host's relay at port={} is down or overloaded, and no "
+                                   "other has taken over",
+                                   relay_port_));
+  return false;
 }
 
-void RelayClient::consume_events() {
+bool RelayClient::consume_events() {
   const auto is_from_relay = [this](const PeerEvent& event) {
     return event.peer == relay_node_id_;
   };
-  if (std::erase_if(context_.pending_events, is_from_relay) != 0) {
+  const bool has_closed = std::erase_if(context_.pending_events, is_from_relay) != 0;
+  if (has_closed) {
     writer_.reset();
   }
+  return has_closed;
 }
 
 bool RelayClient::flush_output() {

@@ -7,19 +7,22 @@
 
 namespace flowring {
 
-/// A node's side of the link to its host's relay. Messages are dropped while the relay is down, and
-/// the link reopens when it returns. Not thread-safe.
+/// A node's side of the link to one of its host's relays. The link reopens when the relay returns.
+/// Not thread-safe.
 class RelayClient {
  public:
-  /// Both arguments must outlive the client. Requires `context.config.relay_port` != 0.
-  RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memory);
+  /// `context` and `shared_memory` must outlive the client. Requires `context.config.relay_port` !=
+  /// 0.
+  RelayClient(LinkContext& context, SharedMemoryEndpoint& shared_memory, std::uint32_t relay_index);
 
   NodeId get_relay_node_id() const { return relay_node_id_; }
 
-  void send_message(Channel channel, MessageParts parts);
+  /// Returns false, and queues nothing, if the relay is down or overloaded.
+  bool send_message(Channel channel, MessageParts parts);
 
   /// Takes the relay's events from the context. Call after SharedMemoryEndpoint::poll_sockets().
-  void consume_events();
+  /// Returns whether the link has closed.
+  bool consume_events();
 
   /// Retries buffered messages, or opens the link if that is due. Returns whether it opened.
   bool flush_output();
@@ -31,6 +34,7 @@ class RelayClient {
 
   LinkContext& context_;
   SharedMemoryEndpoint& shared_memory_;
+  std::uint16_t relay_port_;
   NodeId relay_node_id_;
   /// Present while the link is open.
   std::optional<RelayMessageWriter> writer_;

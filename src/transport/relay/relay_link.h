@@ -7,27 +7,36 @@
 #include "transport/relay/envelope.h"
 #include "transport/udp/udp_socket.h"
 
-// A message between a node and its host's relay is a RelayMessageHeader and one envelope, on the
-// envelope's channel. A message between two relays can have any number of envelopes. A header
-// without an envelope is a congestion notice to a node, which overtakes the backlog that it
-// reports.
+// A message between a node and one of its host's relays is a RelayMessageHeader and one envelope,
+// on the envelope's channel, or a RouteNotice. A message between two relays is a RelayMessageHeader
+// and any number of encoded envelopes.
 
 namespace flowring {
 
 struct RelayMessageHeader {
-  /// The destination's relay in a message from a node, and otherwise the source's.
-  SocketAddress relay_address;
+  /// The destination host in a message from a node, and otherwise the source. It has no port.
+  SocketAddress host_address;
   /// How long data lately waited on its way to the other host and, in a message to a node, back.
   std::uint32_t queueing_delay_us = 0;
 };
-static_assert(sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader) + kMaxMessageSize ==
+static_assert(sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader) + kMaxMessageSize <=
               kMaxLinkMessageSize);
 
-/// The limit of each queue of envelopes. Their senders repeat what a full queue drops.
+/// Tells a node the state of a relay's link to one host. It overtakes the backlog that it reports.
+struct RouteNotice {
+  RelayMessageHeader header;
+  /// The relay of the same index on that host is silent, while another one there answers.
+  std::uint16_t is_counterpart_down = 0;
+  /// The relay has discarded envelopes for that host since the last notice.
+  std::uint16_t has_lost_envelopes = 0;
+};
+static_assert(sizeof(RouteNotice) < sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader));
+
+/// The limit of each queue of envelopes. A relay's overflow resets the links that it hits.
 inline constexpr std::size_t kMaxRelayBacklogSize = std::size_t{16} << 20U;
 /// A shared memory reader does not signal that it has made room.
 inline constexpr Duration kRelayBacklogRetryInterval = std::chrono::microseconds(200);
-inline constexpr Duration kCongestionNoticeInterval = std::chrono::milliseconds(20);
+inline constexpr Duration kRouteNoticeInterval = std::chrono::milliseconds(20);
 
 using RelayAddressKey = std::array<std::uint32_t, sizeof(SocketAddress) / sizeof(std::uint32_t)>;
 inline RelayAddressKey make_address_key(const SocketAddress& address) {

@@ -2,30 +2,37 @@
 
 #include <algorithm>
 
+#include "transport/relay/relay_selector.h"
 #include "transport/relay/relayed_stream.h"
 
 namespace flowring {
 
+/// The way to one other host.
+struct RelayedEndpoint::Route {
+  RelayMessageHeader destination;
+  RelaySelector selector;
+  std::uint32_t relay_index = 0;
+  /// That relay has lost envelopes, or may have.
+  bool needs_reset = false;
+  DelaySample noticed_delay{};
+};
+
 struct RelayedEndpoint::RelayedLink final : Link, RelayedStream::Output {
-  RelayedLink(RelayedEndpoint& owner, NodeId peer_id, const SocketAddress& relay_address)
+  RelayedLink(RelayedEndpoint& owner, NodeId peer_id, Route& host_route)
       : endpoint(owner),
+        route(host_route),
         peer(peer_id),
-        generation(owner.generations_[peer_id]),
-        destination{relay_address} {}
+        generation(owner.generations_[peer_id]) {}
 
   bool send_message(Channel channel, MessageParts parts) override {
     endpoint.request_ticks(*this);
     return streams[to_index(channel)].send_message(parts);
   }
 
-  void send_envelope(Channel channel, EnvelopeHeader header, ByteSpan padded_message) override {
-    const TransportConfig& config = endpoint.context_.config;
-    header.sender = config.node_id;
+  bool send_envelope(Channel channel, EnvelopeHeader header, MessageParts parts) override {
     header.receiver = peer;
     header.generation = generation;
-    header.flags |= config.sends_urgent_messages ? EnvelopeHeader::kIsUrgent : 0;
-    endpoint.relay_.send_message(channel,
-                                 {to_bytes(destination), to_bytes(header), padded_message});
+    return endpoint.send_envelope(route, channel, header, parts);
   }
 
   NodeId get_peer() const { return peer; }
@@ -37,18 +44,22 @@ struct RelayedEndpoint::RelayedLink final : Link, RelayedStream::Output {
   ByteSpan read_message(Channel channel) { return streams[to_index(channel)].read_message(); }
 
   RelayedEndpoint& endpoint;
+  Route& route;
   NodeId peer;
   std::uint32_t generation;
   bool is_readable = false;  ///< True exactly while in `readable_links_`.
   bool is_ticking = false;   ///< True exactly while in `ticking_links_`.
-  RelayMessageHeader destination;
   DelaySample queueing_delay;
   std::array<RelayedStream, kChannels.size()> streams{
       {{Channel::kControl, *this}, {Channel::kData, *this}}};
 };
 
 RelayedEndpoint::RelayedEndpoint(LinkContext& context, SharedMemoryEndpoint& shared_memory)
-    : context_(context), relay_(context, shared_memory) {}
+    : context_(context), closed_relays_((1U << context.config.relay_count) - 1) {
+  for (std::uint32_t index = 0; index < context.config.relay_count; ++index) {
+    relays_.emplace_back(context, shared_memory, index);
+  }
+}
 
 RelayedEndpoint::~RelayedEndpoint() = default;
 
@@ -64,20 +75,32 @@ Link* RelayedEndpoint::open_link(NodeId peer, const NodeAddress& address) {
   if (address.host.empty() || address.ip_address == context_.config.address.ip_address) {
     return nullptr;
   }
-  const auto relay_address =
-      SocketAddress::parse_address({"", address.ip_address, context_.config.relay_port});
-  return relay_address ? &add_link(peer, *relay_address) : nullptr;
+  const auto host_address = SocketAddress::parse_address({"", address.ip_address, 0});
+  if (routes_.empty()) {
+    flush_relays();  // The first message can precede the first cycle's end.
+  }
+  return host_address ? &add_link(peer, find_or_add_route(*host_address)) : nullptr;
 }
 
-RelayedEndpoint::RelayedLink& RelayedEndpoint::add_link(NodeId peer,
-                                                        const SocketAddress& relay_address) {
-  return *(links_[peer] = std::make_unique<RelayedLink>(*this, peer, relay_address));
+RelayedEndpoint::Route& RelayedEndpoint::find_or_add_route(const SocketAddress& host_address) {
+  std::unique_ptr<Route>& route = routes_[make_address_key(host_address)];
+  if (!route) {
+    const auto local_address = SocketAddress::parse_address(context_.config.address);
+    const RelaySelector selector(local_address.value().with_port(0), host_address, relays_.size());
+    route = std::make_unique<Route>(
+        Route{{host_address}, selector, selector.select_relay(closed_relays_)});
+  }
+  return *route;
+}
+
+RelayedEndpoint::RelayedLink& RelayedEndpoint::add_link(NodeId peer, Route& route) {
+  return *(links_[peer] = std::make_unique<RelayedLink>(*this, peer, route));
 }
 
 void RelayedEndpoint::remove_peer(NodeId peer) {
   if (RelayedLink* link = find_relayed_link(peer)) {
     close_link(*link);
-    send_reset(peer, link->destination.relay_address);
+    send_reset(peer, link->route);
   }
 }
 
@@ -97,79 +120,36 @@ void RelayedEndpoint::close_link(RelayedLink& link) {
 }
 
 void RelayedEndpoint::handle_link_end(RelayedLink& link, PeerEvent::Kind kind) {
-  NodeAddress address = link.destination.relay_address.with_port(0).to_node_address();
+  NodeAddress address = link.route.destination.host_address.to_node_address();
   address.host = address.ip_address;  // Makes open_link() accept it.
   context_.pending_events.push_back({kind, link.peer, std::move(address)});
   close_link(link);
 }
 
-void RelayedEndpoint::send_reset(NodeId peer, const SocketAddress& relay_address) {
-  const EnvelopeHeader header{.sender = context_.config.node_id,
-                              .receiver = peer,
-                              .generation = generations_[peer],
-                              .type = EnvelopeType::kReset};
-  relay_.send_message(Channel::kControl,
-                      {to_bytes(RelayMessageHeader{relay_address}), to_bytes(header)});
+/// The peer may await a reply that was lost, so the next link probes until the peer has it too.
+void RelayedEndpoint::reset_link(RelayedLink& link) {
+  handle_link_end(link, PeerEvent::Kind::kReset);
+  RelayedLink& next_link = add_link(link.peer, link.route);
+  next_link.streams[to_index(Channel::kControl)].start_probing();
+  request_ticks(next_link);
 }
 
-void RelayedEndpoint::take_envelopes(std::vector<InboundMessage>& messages) {
-  closed_links_.clear();
-  std::erase_if(messages, [this](const InboundMessage& message) {
-    const bool is_from_relay = message.sender == relay_.get_relay_node_id();
-    if (is_from_relay) {
-      handle_relay_message(message);
-    }
-    return is_from_relay;
-  });
+void RelayedEndpoint::send_reset(NodeId peer, const Route& route) {
+  send_envelope(route, Channel::kControl,
+                {.receiver = peer, .generation = generations_[peer], .type = EnvelopeType::kReset},
+                {});
 }
 
-void RelayedEndpoint::handle_relay_message(const InboundMessage& message) {
-  ByteReader reader(message.bytes);
-  const auto* source = reader.read_value<RelayMessageHeader>();
-  if (source != nullptr && reader.get_remaining_bytes().empty()) {
-    congestion_notices_[make_address_key(source->relay_address)] = {
-        std::chrono::microseconds(source->queueing_delay_us), context_.now};
-    return;
-  }
-  const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes());
-  if (source == nullptr || !envelope) {
-    ++context_.counters.udp_dropped_malformed;
-    return;
-  }
-  if (RelayedLink* link = accept_generation(envelope->header, source->relay_address)) {
-    const Duration delay = std::chrono::microseconds(source->queueing_delay_us);
-    link->queueing_delay = {delay, context_.now};
-    link->streams[to_index(message.channel)].handle_envelope(*envelope, delay, context_.now);
-    request_ticks(*link);
-    if (!std::exchange(link->is_readable, true)) {
-      readable_links_.push_back(link);
-    }
-  }
-}
-
-/// Returns the link whose stream takes the envelope, if any.
-RelayedEndpoint::RelayedLink* RelayedEndpoint::accept_generation(
-    const EnvelopeHeader& header, const SocketAddress& relay_address) {
-  const bool is_reset = header.type == EnvelopeType::kReset;
-  RelayedLink* link = find_relayed_link(header.sender);
-  if (link != nullptr && header.generation == link->generation) [[likely]] {
-    return is_reset ? nullptr : link;
-  }
-  if (header.generation < generations_[header.sender]) {
-    ++context_.counters.udp_dropped_closed_link;
-    send_reset(header.sender, relay_address);
-    return nullptr;
-  }
-  if (link != nullptr) {
-    handle_link_end(*link, PeerEvent::Kind::kReset);
-  }
-  generations_[header.sender] = header.generation;
-  return is_reset ? nullptr : &add_link(header.sender, relay_address);
-}
-
-void RelayedEndpoint::read_messages(std::vector<InboundMessage>& messages) {
-  read_links_ = readable_links_;
-  read_network_links(readable_links_, data_reader_, messages);
+bool RelayedEndpoint::send_envelope(const Route& route, Channel channel, EnvelopeHeader header,
+                                    MessageParts parts) {
+  header.sender = context_.config.node_id;
+  header.is_urgent = context_.config.sends_urgent_messages;
+  header.failed_relays = route.selector.get_failed_relays(closed_relays_);
+  message_buffer_.remove_prefix(message_buffer_.get_size());
+  message_buffer_.append_padded(to_bytes(header), parts);
+  return relays_[route.relay_index].send_message(
+      channel, {to_bytes(route.destination),
+                message_buffer_.get_bytes().first(sizeof header + header.message_size)});
 }
 
 void RelayedEndpoint::request_ticks(RelayedLink& link) {
@@ -178,12 +158,137 @@ void RelayedEndpoint::request_ticks(RelayedLink& link) {
   }
 }
 
-void RelayedEndpoint::flush_output() {
-  if (relay_.flush_output()) {
-    for (RelayedLink* link : ticking_links_) {
-      std::ranges::for_each(link->streams, &RelayedStream::resend_messages);
+void RelayedEndpoint::consume_relay_events() {
+  for (std::uint32_t index = 0; index < relays_.size(); ++index) {
+    if (relays_[index].consume_events()) {
+      closed_relays_ |= 1U << index;
+      has_route_change_ = true;
+      for (const auto& [key, route] : routes_) {
+        route->needs_reset |= route->relay_index == index;
+        route->selector.set_counterpart_down(index, false);
+      }
     }
   }
+}
+
+void RelayedEndpoint::flush_relays() {
+  for (std::uint32_t index = 0; index < relays_.size(); ++index) {
+    if (relays_[index].flush_output()) {
+      closed_relays_ &= ~(1U << index);
+      has_route_change_ = true;
+    }
+  }
+}
+
+/// Only take_envelopes() calls this, because the transport expects no link to end in other calls.
+void RelayedEndpoint::update_routes() {
+  bool needs_reset = false;
+  for (const auto& [key, route] : routes_) {
+    const std::uint32_t index = route->selector.select_relay(closed_relays_);
+    route->needs_reset |= std::exchange(route->relay_index, index) != index;
+    needs_reset |= route->needs_reset;
+  }
+  if (!needs_reset) {
+    return;
+  }
+  std::vector<RelayedLink*> links;
+  for (const auto& [peer, link] : links_) {
+    if (link->route.needs_reset) {
+      links.push_back(link.get());
+    }
+  }
+  for (RelayedLink* link : links) {
+    reset_link(*link);
+  }
+  for (const auto& [key, route] : routes_) {
+    route->needs_reset = false;
+  }
+}
+
+void RelayedEndpoint::take_envelopes(std::vector<InboundMessage>& messages) {
+  closed_links_.clear();
+  std::erase_if(messages, [this](const InboundMessage& message) {
+    const auto relay = std::ranges::find(relays_, message.sender, &RelayClient::get_relay_node_id);
+    if (relay != relays_.end()) {
+      handle_relay_message(relay - relays_.begin(), message);
+    }
+    return relay != relays_.end();
+  });
+  if (std::exchange(has_route_change_, false)) {
+    update_routes();
+  }
+}
+
+void RelayedEndpoint::handle_relay_message(std::size_t relay_index, const InboundMessage& message) {
+  ByteReader reader(message.bytes);
+  if (message.bytes.size() == sizeof(RouteNotice)) {
+    handle_notice(relay_index, *reader.read_value<RouteNotice>());
+    return;
+  }
+  const auto* source = reader.read_value<RelayMessageHeader>();
+  const auto envelope = Envelope::parse_prefix(reader.get_remaining_bytes());
+  if (source == nullptr || !envelope) {
+    ++context_.counters.udp_dropped_malformed;
+    return;
+  }
+  const EnvelopeHeader& header = envelope->header;
+  RelayedLink* link = accept_generation(header, source->host_address);
+  if (link == nullptr) {
+    return;
+  }
+  has_route_change_ |=
+      link->route.selector.record_peer_failures(header.failed_relays, context_.now);
+  const Duration delay = std::chrono::microseconds(source->queueing_delay_us);
+  RelayedStream& stream = link->streams[to_index(message.channel)];
+  if (!stream.handle_envelope(*envelope, delay, context_.now)) {
+    reset_link(*link);
+    return;
+  }
+  link->queueing_delay = {delay, context_.now};
+  request_ticks(*link);
+  if (!std::exchange(link->is_readable, true)) {
+    readable_links_.push_back(link);
+  }
+}
+
+void RelayedEndpoint::handle_notice(std::size_t relay_index, const RouteNotice& notice) {
+  Route& route = find_or_add_route(notice.header.host_address);
+  route.selector.set_counterpart_down(relay_index, notice.is_counterpart_down != 0);
+  if (relay_index == route.relay_index) {
+    route.needs_reset |= notice.has_lost_envelopes != 0;
+    route.noticed_delay = {std::chrono::microseconds(notice.header.queueing_delay_us),
+                           context_.now};
+  }
+  has_route_change_ = true;
+}
+
+/// Returns the link whose stream takes the envelope, if any.
+RelayedEndpoint::RelayedLink* RelayedEndpoint::accept_generation(
+    const EnvelopeHeader& header, const SocketAddress& host_address) {
+  const bool is_reset = header.type == EnvelopeType::kReset;
+  RelayedLink* link = find_relayed_link(header.sender);
+  if (link != nullptr && header.generation == link->generation) [[likely]] {
+    return is_reset ? nullptr : link;
+  }
+  if (header.generation < generations_[header.sender]) {
+    ++context_.counters.udp_dropped_closed_link;
+    send_reset(header.sender, find_or_add_route(host_address));
+    return nullptr;
+  }
+  if (link != nullptr) {
+    handle_link_end(*link, PeerEvent::Kind::kReset);
+  }
+  generations_[header.sender] = header.generation;
+  return is_reset ? nullptr : &add_link(header.sender, find_or_add_route(host_address));
+}
+
+void RelayedEndpoint::read_messages(std::vector<InboundMessage>& messages) {
+  read_links_ = readable_links_;
+  read_network_links(readable_links_, data_reader_, messages);
+}
+
+void RelayedEndpoint::flush_output() {
+  flush_relays();
   for (RelayedLink* link : read_links_) {
     std::ranges::for_each(link->streams, &RelayedStream::send_requested_acknowledgement);
   }
@@ -198,11 +303,14 @@ void RelayedEndpoint::flush_output() {
 }
 
 TimePoint RelayedEndpoint::get_deadline() const {
-  if (!readable_links_.empty()) {
+  if (!readable_links_.empty() || has_route_change_) {
     return TimePoint::min();
   }
-  return std::min(relay_.get_deadline(),
-                  ticking_links_.empty() ? TimePoint::max() : next_tick_time_);
+  TimePoint deadline = ticking_links_.empty() ? TimePoint::max() : next_tick_time_;
+  for (const RelayClient& relay : relays_) {
+    deadline = std::min(deadline, relay.get_deadline());
+  }
+  return deadline;
 }
 
 Duration RelayedEndpoint::get_queueing_delay(NodeId peer) const {
@@ -212,13 +320,9 @@ Duration RelayedEndpoint::get_queueing_delay(NodeId peer) const {
 
 Duration RelayedEndpoint::get_host_queueing_delay(NodeId peer) const {
   const RelayedLink* link = find_relayed_link(peer);
-  if (link == nullptr) {
-    return {};
-  }
-  const auto notice = congestion_notices_.find(make_address_key(link->destination.relay_address));
-  const bool is_recent = notice != congestion_notices_.end() &&
-                         context_.now - notice->second.time < 3 * kCongestionNoticeInterval;
-  return is_recent ? notice->second.delay : Duration{};
+  const bool is_recent =
+      link != nullptr && context_.now - link->route.noticed_delay.time < 3 * kRouteNoticeInterval;
+  return is_recent ? link->route.noticed_delay.delay : Duration{};
 }
 
 }  // namespace flowring

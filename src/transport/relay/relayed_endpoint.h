@@ -14,7 +14,9 @@ namespace flowring {
 /// Opens and closes a node's links through the relays, which authenticate them. Not thread-safe.
 ///
 /// A link needs no handshake. Both nodes count the links between them that were closed, and each
-/// envelope carries that generation: a lower one is stale, and a higher one ends the open link.
+/// envelope carries that generation: a lower one is stale, and a higher one ends the open link. A
+/// lost envelope or a change of relay resets the link, and the state machines repeat what they
+/// need.
 class RelayedEndpoint {
  public:
   /// Both arguments must outlive the endpoint. Requires `context.config.relay_port` != 0.
@@ -29,8 +31,8 @@ class RelayedEndpoint {
   void handle_peer_exit(NodeId peer);
 
   /// As RelayClient::consume_events().
-  void consume_relay_events() { relay_.consume_events(); }
-  /// Moves the relay's `messages` to the links, which invalidates the messages read so far.
+  void consume_relay_events();
+  /// Moves the relays' `messages` to the links, which invalidates the messages read so far.
   void take_envelopes(std::vector<InboundMessage>& messages);
   void read_messages(std::vector<InboundMessage>& messages);
   /// Sends acknowledgements and probes.
@@ -41,23 +43,36 @@ class RelayedEndpoint {
   std::size_t get_link_count() const { return links_.size(); }
   /// As MessageSink::get_queueing_delay().
   Duration get_queueing_delay(NodeId peer) const;
-  /// Returns the delay of a recent congestion notice for the host of `peer`, which may be silent.
+  /// Returns the delay of a recent notice for the host of `peer`, which may be silent.
   Duration get_host_queueing_delay(NodeId peer) const;
 
  private:
   struct RelayedLink;
+  struct Route;
 
   RelayedLink* find_relayed_link(NodeId peer) const;
-  RelayedLink& add_link(NodeId peer, const SocketAddress& relay_address);
+  Route& find_or_add_route(const SocketAddress& host_address);
+  RelayedLink& add_link(NodeId peer, Route& route);
   void close_link(RelayedLink& link);
   void handle_link_end(RelayedLink& link, PeerEvent::Kind kind);
-  void handle_relay_message(const InboundMessage& message);
-  RelayedLink* accept_generation(const EnvelopeHeader& header, const SocketAddress& relay_address);
-  void send_reset(NodeId peer, const SocketAddress& relay_address);
+  void reset_link(RelayedLink& link);
+  void send_reset(NodeId peer, const Route& route);
+  bool send_envelope(const Route& route, Channel channel, EnvelopeHeader header,
+                     MessageParts parts);
   void request_ticks(RelayedLink& link);
 
+  void flush_relays();
+  void update_routes();
+  void handle_relay_message(std::size_t relay_index, const InboundMessage& message);
+  void handle_notice(std::size_t relay_index, const RouteNotice& notice);
+  RelayedLink* accept_generation(const EnvelopeHeader& header, const SocketAddress& host_address);
+
   LinkContext& context_;
-  RelayClient relay_;
+  std::vector<RelayClient> relays_;
+  RelayMask closed_relays_;
+  /// A route may have to change its relay or reset its links.
+  bool has_route_change_ = false;
+  std::map<RelayAddressKey, std::unique_ptr<Route>> routes_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<RelayedLink>> links_;
   /// The generation of each peer's open or next link.
   boost::unordered_flat_map<NodeId, std::uint32_t> generations_;
@@ -68,7 +83,8 @@ class RelayedEndpoint {
   std::vector<RelayedLink*> ticking_links_;
   /// Kept until the messages that were read from them are invalid.
   std::vector<std::unique_ptr<RelayedLink>> closed_links_;
-  std::map<RelayAddressKey, DelaySample> congestion_notices_;
+  /// Joins the parts of one message.
+  ByteQueue message_buffer_;
   TimePoint next_tick_time_{};
 };
 

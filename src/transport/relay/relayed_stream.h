@@ -8,9 +8,9 @@ namespace flowring {
 
 /// Both directions of one channel between two nodes whose hosts have relays. Performs no I/O.
 ///
-/// The relays keep the order, and lose envelopes only when one restarts or overflows. So the stream
-/// has coarse timers, and after a loss it repeats everything that is unacknowledged. Its window
-/// keeps a slow reader from filling the relays.
+/// The relays keep the order, and lose envelopes only when one fails or overflows. The stream
+/// detects that and repeats nothing: its owner resets the link. Its window keeps a slow reader from
+/// filling the relays.
 class RelayedStream {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(50);
@@ -18,29 +18,30 @@ class RelayedStream {
   class Output {
    public:
     virtual ~Output() = default;
-    /// `header` lacks the fields that identify the link.
-    virtual void send_envelope(Channel channel, EnvelopeHeader header, ByteSpan padded_message) = 0;
+    /// `header` lacks the fields that identify the link. Returns false if it queued nothing.
+    virtual bool send_envelope(Channel channel, EnvelopeHeader header, MessageParts parts) = 0;
   };
 
   /// `output` must outlive the stream.
   RelayedStream(Channel channel, Output& output) : output_(output), channel_(channel) {}
 
-  /// Returns false, and sends nothing, if the window is full.
+  /// Returns false, and sends nothing, if the window or the output is full.
   bool send_message(MessageParts parts);
-  /// Invalidates the messages read so far. `queueing_delay` is that between the two hosts.
-  void handle_envelope(const Envelope& envelope, Duration queueing_delay, TimePoint now);
+  /// Sends a probe, and repeats it until the peer sends anything on this stream.
+  void start_probing();
+
+  /// Returns false if an earlier envelope was lost. Invalidates the messages read so far.
+  /// `queueing_delay` is that between the two hosts.
+  bool handle_envelope(const Envelope& envelope, Duration queueing_delay, TimePoint now);
 
   bool has_message() const { return unread_.get_size() != 0; }
   /// Requires has_message().
-  std::size_t get_next_message_size() const {
-    return Envelope(unread_.get_bytes()).header.message_size;
-  }
+  std::size_t get_next_message_size() const { return get_next_header().message_size; }
   /// Returns the next message, 8-byte aligned. Requires has_message().
   ByteSpan read_message();
 
   /// Sends an acknowledgement if the peer waits for one that no message has carried.
   void send_requested_acknowledgement();
-  void resend_messages();
   /// Call every kTickInterval. Returns whether the stream needs another tick.
   bool process_tick();
 
@@ -56,16 +57,17 @@ class RelayedStream {
   static constexpr DelayWindow::Limits kControlWindowLimits{
       .target_delay = {}, .min_size = 2 * kMaxMessageSize, .initial_size = 2 * kMaxMessageSize};
 
-  std::uint32_t get_send_offset() const {
-    return acknowledged_offset_ + static_cast<std::uint32_t>(unacknowledged_.get_size());
+  const EnvelopeHeader& get_next_header() const {
+    return *reinterpret_cast<const EnvelopeHeader*>(unread_.get_bytes().data());
   }
-  void send_envelope(EnvelopeHeader header, ByteSpan padded_message);
-  void send_empty_envelope(EnvelopeType type);
+  std::uint32_t get_in_flight_size() const { return send_offset_ - acknowledged_offset_; }
+  bool awaits_answer() const { return get_in_flight_size() != 0 || is_probing_; }
+  bool send_envelope(EnvelopeHeader header, MessageParts parts);
   void handle_acknowledgement(std::uint32_t offset, Duration queueing_delay, TimePoint now);
 
   Output& output_;
-  ByteQueue unacknowledged_;  ///< Envelopes from `acknowledged_offset_`.
-  ByteQueue unread_;          ///< Envelopes from `read_offset_`.
+  ByteQueue unread_;  ///< Envelopes from `read_offset_`.
+  std::uint32_t send_offset_ = kInitialStreamPosition;
   std::uint32_t acknowledged_offset_ = kInitialStreamPosition;
   std::uint32_t read_offset_ = kInitialStreamPosition;
   /// The `read_offset_` that the peer was last told.

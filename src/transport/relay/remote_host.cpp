@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 /// About what one system call sends with segmentation offload.
 constexpr std::size_t kFlushSize = std::size_t{52} * 1024;
 constexpr Duration kMaxAdaptiveFlushInterval = 10ms;
-constexpr Duration kSearchInterval = 50ms;
+constexpr Duration kSearchInterval = 20ms;
+constexpr Duration kMinNoticeDelay = 20ms;
 /// After this time without an answer, the envelopes for a host are dropped.
 constexpr Duration kUnreachableTimeout = 30s;
 
@@ -24,45 +25,95 @@ RemoteHost::RemoteHost(LinkContext& context, UdpEndpoint& udp, const SocketAddre
       udp_(udp),
       local_address_(local_address),
       socket_address_(address),
-      address_(address.to_node_address()) {}
+      address_(address.with_port(context.config.address.port).to_node_address()) {}
 
 bool RemoteHost::add_envelope(Channel channel, const Envelope& envelope) {
   constexpr std::size_t kMaxBatchSize = kMaxLinkMessageSize - sizeof(RelayMessageHeader);
+  static_assert(EnvelopeEncoder::kMaxHeaderSize + kMaxMessageSize <= kMaxBatchSize);
+  const std::size_t max_size = EnvelopeEncoder::kMaxHeaderSize + envelope.message.size();
   std::deque<Batch>& queue = queues_[to_index(channel)];
-  if (queue.empty() || queue.back().bytes.size() + envelope.bytes.size() > kMaxBatchSize) {
+  if (queue.empty() || queue.back().bytes.size() + max_size > kMaxBatchSize) {
     if (queue.size() * kMaxBatchSize >= kMaxRelayBacklogSize) {
       return false;
     }
     queue.push_back({{}, context_.now});
     queue.back().bytes.reserve(kMaxBatchSize);
   }
-  queue.back().bytes.insert(queue.back().bytes.end(), envelope.bytes.begin(), envelope.bytes.end());
-  added_size_ += envelope.bytes.size();
-  is_urgent_ |= (envelope.header.flags & EnvelopeHeader::kIsUrgent) != 0;
+  std::vector<std::byte>& bytes = queue.back().bytes;
+  const std::size_t old_size = bytes.size();
+  encoders_[to_index(channel)].append_envelope(envelope, bytes);
+  added_size_ += bytes.size() - old_size;
+  is_urgent_ |= envelope.header.is_urgent;
   if (next_search_time_ == TimePoint::max()) {
     next_search_time_ = context_.now;
   }
   return true;
 }
 
-void RemoteHost::record_message(NodeId sender, Duration inbound_delay) {
+EnvelopeDecoder& RemoteHost::record_message(const InboundMessage& message, Duration inbound_delay) {
   inbound_delay_ = {inbound_delay, context_.now};
-  // A frame of an earlier incarnation can arrive late, so only discovery replaces a known one.
-  node_id_ = node_id_ == kNoNode ? sender : node_id_;
+  if (std::exchange(decoded_node_id_, message.sender) != message.sender) {
+    decoders_ = {};
+  }
+  if (message.sender != node_id_) [[unlikely]] {
+    // A frame of an earlier incarnation can arrive late, so only discovery replaces a known one.
+    if (node_id_ == kNoNode) {
+      node_id_ = message.sender;
+    } else {
+      udp_.discover_peer(address_);
+    }
+  }
+  return decoders_[to_index(message.channel)];
+}
+
+void RemoteHost::handle_malformed_message(NodeId sender) {
+  decoders_ = {};
+  udp_.remove_peer(sender);
+  if (sender == node_id_) {
+    discard_envelopes();
+  }
 }
 
 void RemoteHost::handle_peer_event(const PeerEvent& event) {
-  if (event.kind == PeerEvent::Kind::kExited && event.peer == node_id_) {
-    node_id_ = kNoNode;
-  } else if (event.kind == PeerEvent::Kind::kDiscovered && event.address == address_ &&
-             event.peer != node_id_) {
-    udp_.remove_peer(std::exchange(node_id_, event.peer));
+  if (event.kind != PeerEvent::Kind::kDiscovered) {
+    if (event.peer == node_id_) {
+      node_id_ = event.kind == PeerEvent::Kind::kExited ? kNoNode : node_id_;
+      discard_envelopes();
+    }
+  } else if (event.address == address_) {
+    if (const NodeId old_id = std::exchange(node_id_, event.peer);
+        old_id != kNoNode && old_id != node_id_) {
+      udp_.remove_peer(old_id);
+      discard_envelopes();
+    }
+    record_answer();
+  } else if (event.address.ip_address == address_.ip_address &&
+             unreachable_time_ != TimePoint::max()) {
+    sibling_answer_time_ = std::min(sibling_answer_time_, context_.now);
+    unreachable_time_ = context_.now;
   }
+}
+
+void RemoteHost::record_answer() {
+  unreachable_time_ = sibling_answer_time_ = TimePoint::max();
+  has_state_change_ |= std::exchange(is_counterpart_down_, false);
+}
+
+/// The queued envelopes depend on those that the closed link had.
+void RemoteHost::discard_envelopes() {
+  queues_ = {};
+  encoders_ = {};
+  added_size_ = 0;
+  is_blocked_ = false;
+  has_lost_envelopes_ = has_state_change_ = true;
 }
 
 TimePoint RemoteHost::flush_envelopes(Duration min_interval) {
   if (context_.now >= next_search_time_) {
     search_for_relay();
+    if (has_state_change_) {
+      return context_.now;  // The notice is due.
+    }
   }
   if (node_id_ == kNoNode || !has_envelopes()) {
     return next_search_time_;
@@ -75,25 +126,38 @@ TimePoint RemoteHost::flush_envelopes(Duration min_interval) {
                          : next_search_time_;
 }
 
-/// A restarted relay ignores frames for its predecessor, so silence starts a discovery.
+/// A restarted relay ignores frames for its predecessor, so silence starts a discovery. The
+/// counterpart is down only if another relay of its host answers: a stall of the host, or of the
+/// network, must not move any link.
 void RemoteHost::search_for_relay() {
   const TimePoint now = context_.now;
   const ReliableLink* link = udp_.find_streams(node_id_);
   const Duration silence = link == nullptr ? Duration{} : link->get_silence(now);
-  const bool has_output = silence != Duration{} || has_envelopes();
+  const Duration round_trip = udp_.get_round_trip_time(node_id_).value_or(Duration{});
+  const Duration timeout = kSearchInterval + 2 * (round_trip + flush_interval_);
+  const bool has_output = silence != Duration{} || has_envelopes() || is_counterpart_down_;
   next_search_time_ = has_output ? now + kSearchInterval : TimePoint::max();
-  if (!has_output || (node_id_ != kNoNode && silence < kSearchInterval)) {
-    unreachable_time_ = TimePoint::max();
+  if (!has_output || (node_id_ != kNoNode && silence < timeout)) {
+    record_answer();
     return;
   }
-  udp_.discover_peer(address_);
+  query_relays();
   unreachable_time_ = std::min(unreachable_time_, now);
+  if (now - timeout >= sibling_answer_time_) {
+    has_state_change_ |= !std::exchange(is_counterpart_down_, true);
+  }
   if (now - unreachable_time_ >= kUnreachableTimeout) {
     udp_.remove_peer(std::exchange(node_id_, kNoNode));
-    queues_ = {};
-    added_size_ = 0;
-    is_blocked_ = false;
-    unreachable_time_ = TimePoint::max();
+    discard_envelopes();
+    record_answer();
+  }
+}
+
+void RemoteHost::query_relays() {
+  NodeAddress address = address_;
+  for (std::uint32_t index = 0; index < context_.config.relay_count; ++index) {
+    address.port = context_.config.relay_port + index;
+    udp_.discover_peer(address);
   }
 }
 
@@ -131,11 +195,21 @@ Duration RemoteHost::get_queueing_delay() const {
   return queueing_delay_.get_current_delay(context_.now) + udp_.get_queueing_delay(node_id_);
 }
 
-RelayMessageHeader RemoteHost::make_congestion_notice() const {
+std::optional<RouteNotice> RemoteHost::take_notice(bool is_repetition_due) {
+  if (!has_state_change_ && !is_repetition_due) {
+    return std::nullopt;
+  }
   const ReliableLink* link = udp_.find_streams(node_id_);
   const Duration delay = get_queueing_delay() + inbound_delay_.get_current_delay(context_.now);
-  const bool is_moving = link != nullptr && link->get_silence(context_.now) < delay;
-  return {socket_address_, is_moving ? static_cast<std::uint32_t>(delay / 1us) : 0};
+  // A cut link is not congested.
+  const bool is_congested =
+      delay >= kMinNoticeDelay && link != nullptr && link->get_silence(context_.now) < delay;
+  if (!std::exchange(has_state_change_, false) && !is_congested && !is_counterpart_down_) {
+    return std::nullopt;
+  }
+  return RouteNotice{{socket_address_, is_congested ? static_cast<std::uint32_t>(delay / 1us) : 0},
+                     static_cast<std::uint16_t>(is_counterpart_down_),
+                     static_cast<std::uint16_t>(std::exchange(has_lost_envelopes_, false))};
 }
 
 }  // namespace flowring

@@ -9,14 +9,19 @@ using namespace std::chrono_literals;
 
 /// One end of a stream, with the envelopes that are on their way to the other.
 struct StreamEnd final : RelayedStream::Output {
-  void send_envelope(Channel /*channel*/, EnvelopeHeader header, ByteSpan padded_message) override {
-    envelopes.push_back(concatenate_bytes({to_bytes(header), padded_message}));
+  bool send_envelope(Channel /*channel*/, EnvelopeHeader header, MessageParts parts) override {
+    envelopes.emplace_back(header, concatenate_bytes(parts));
+    return true;
   }
 
-  void deliver_envelopes(StreamEnd& peer, Duration queueing_delay = {}, TimePoint now = {}) {
-    for (const std::vector<std::byte>& bytes : std::exchange(envelopes, {})) {
-      peer.stream.handle_envelope(Envelope::parse_prefix(bytes).value(), queueing_delay, now);
+  /// Returns false if `peer` detects a loss.
+  bool deliver_envelopes(StreamEnd& peer, Duration queueing_delay = {}, TimePoint now = {}) {
+    for (const auto& [header, message] : std::exchange(envelopes, {})) {
+      if (!peer.stream.handle_envelope({header, message}, queueing_delay, now)) {
+        return false;
+      }
     }
+    return true;
   }
 
   void read_messages() {
@@ -37,54 +42,61 @@ struct StreamEnd final : RelayedStream::Output {
   }
 
   RelayedStream stream{Channel::kData, *this};
-  std::vector<std::vector<std::byte>> envelopes;
+  std::vector<std::pair<EnvelopeHeader, std::vector<std::byte>>> envelopes;
   std::vector<std::string> messages;
 };
 
-TEST(RelayedStreamTest, delivers_once_and_in_order_despite_lost_and_stale_envelopes) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    std::mt19937_64 random(seed);
-    std::array<StreamEnd, 2> ends;
-    std::array<std::vector<std::string>, 2> expected;
-    std::array<std::vector<std::vector<std::byte>>, 2> stale_envelopes;
-    for (std::size_t step = 0; step < 440; ++step) {
-      const std::size_t index = step % 2;
-      StreamEnd& end = ends[index];
-      if (step < 400) {
-        for (std::size_t count = random() % 20; count > 0; --count) {
-          const std::string message = make_test_message(expected[index].size());
-          if (end.stream.send_message({to_byte_span(message)})) {
-            expected[index].push_back(message);
-          }
-        }
-        if (random() % 10 == 0) {
-          end.envelopes.swap(stale_envelopes[index]);
-        }
-        std::erase_if(end.envelopes, [&](const auto& /*envelope*/) { return random() % 50 == 0; });
+TEST(RelayedStreamTest, delivers_in_order_and_becomes_idle) {
+  std::array<StreamEnd, 2> ends;
+  std::array<std::vector<std::string>, 2> expected;
+  for (std::size_t step = 0; step < 420; ++step) {
+    const std::size_t index = step % 2;
+    StreamEnd& end = ends[index];
+    for (std::size_t count = step < 400 ? step % 19 : 0; count > 0; --count) {
+      const std::string message = make_test_message(expected[index].size());
+      if (end.stream.send_message({to_byte_span(message)})) {
+        expected[index].push_back(message);
       }
-      end.deliver_envelopes(ends[1 - index]);
-      end.read_messages();
-      end.stream.process_tick();
     }
-    for (const std::size_t index : {0, 1}) {
-      EXPECT_TRUE(ends[1 - index].messages == expected[index]);
-      EXPECT_FALSE(ends[index].stream.process_tick());
-    }
+    ASSERT_TRUE(end.deliver_envelopes(ends[1 - index]));
+    end.read_messages();
+    end.stream.process_tick();
+  }
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_TRUE(ends[1 - index].messages == expected[index]);
+    EXPECT_FALSE(ends[index].stream.process_tick());
   }
 }
 
-TEST(RelayedStreamTest, an_outage_causes_one_retransmission) {
+TEST(RelayedStreamTest, detects_the_loss_of_any_message) {
+  for (const std::ptrdiff_t lost_index : {0, 1, 2}) {
+    StreamEnd sender;
+    StreamEnd receiver;
+    for (const char* text : {"first", "", "last"}) {
+      ASSERT_TRUE(sender.stream.send_message({to_byte_span(text)}));
+    }
+    sender.envelopes.erase(sender.envelopes.begin() + lost_index);
+    for (int tick = 0; tick < 4; ++tick) {
+      ASSERT_TRUE(sender.stream.process_tick());
+    }
+    EXPECT_FALSE(sender.deliver_envelopes(receiver));
+    receiver.read_messages();
+    EXPECT_EQ(std::ssize(receiver.messages), lost_index);
+  }
+}
+
+TEST(RelayedStreamTest, probes_until_the_peer_answers) {
   StreamEnd sender;
   StreamEnd receiver;
-  ASSERT_TRUE(sender.stream.send_message({to_byte_span("lost")}));
+  sender.stream.start_probing();
   sender.envelopes.clear();
-  for (int tick = 0; tick < 100; ++tick) {
+  for (int tick = 0; tick < 4; ++tick) {
     ASSERT_TRUE(sender.stream.process_tick());
   }
-  sender.deliver_envelopes(receiver);
-  receiver.deliver_envelopes(sender);
-  EXPECT_EQ(sender.envelopes.size(), 1U);
+  ASSERT_TRUE(sender.deliver_envelopes(receiver));
+  receiver.read_messages();
+  ASSERT_TRUE(receiver.deliver_envelopes(sender));
+  EXPECT_FALSE(sender.stream.process_tick());
 }
 
 TEST(RelayedStreamTest, control_channel_has_two_full_messages_in_flight) {
