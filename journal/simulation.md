@@ -103,8 +103,11 @@ refused a connection. The command now follows the card id, and fails if that car
 
 The check allowed six extra partitions, and most seeds have 16 or fewer in all. A tolerance of two failed 12 of 298 seeds, such
 as with 37 partitions for a share of 32: arcs of whole partitions are coarse there. It now allows what the planner
-requires of itself, 27.5% and at most 5.5 partitions, and it also has a lower bound. The minimum is three partitions: the
-planner's search missed its own limit in 2 of 200,000 runs, with 7 for a share of 5.3 and 9 for 6.7.
+requires of itself, 27.5% and at most 5.5 partitions, and it also has a lower bound. The planner's search missed its own limit in 2 of
+200,000 runs, with 7 for a share of 5.3 and 9 for 6.7, and the check first got a minimum of three partitions to fit them. The cause
+was the planner's: it draws six moves per step in a small ring, and weighs held load and movement too. It now ends by moving single
+partitions until the owned load is within the tolerance, and the check uses that tolerance unchanged, down to 1.65 partitions.
+In 120,000 random steps on rings of 16 and 32 partitions, the search alone missed it once, and now never.
 
 ## Found with the workload of wrong RSTs
 

@@ -41,6 +41,14 @@ constexpr double kRequiredToleranceFactor = 2.2;
 
 double square_positive_part(double value) { return value > 0 ? value * value : 0; }
 
+/// In units of Tolerance::kPreferred.
+double compute_deviation(const TargetedValue& value) {
+  // In a ring of few partitions, the tolerance shrinks to little more than the rounding error.
+  const double max_excess = std::max(kPreferredFraction * value.target,
+                                     std::clamp(value.target / 8, 0.75, kPreferredPartitionCount));
+  return std::max(value.get_excess(), -value.get_excess() / 2) / max_excess;
+}
+
 }  // namespace
 
 LoadModel::LoadModel(const CardSet& cards, std::span<const std::uint32_t> token_counts,
@@ -118,15 +126,12 @@ void LoadModel::set_join_progress(std::span<const CardIndex> joining_cards, doub
 }
 
 double LoadModel::get_deviation(CardIndex card, Tolerance tolerance) const {
-  const auto compute_deviation = [](const TargetedValue& value) {
-    // In a ring of few partitions, the tolerance shrinks to little more than the rounding error.
-    const double max_excess =
-        std::max(kPreferredFraction * value.target,
-                 std::clamp(value.target / 8, 0.75, kPreferredPartitionCount));
-    return std::max(value.get_excess(), -value.get_excess() / 2) / max_excess;
-  };
   return std::max(compute_deviation(loads_[card].owned), compute_deviation(loads_[card].held)) /
          (tolerance == Tolerance::kRequired ? kRequiredToleranceFactor : 1);
+}
+
+bool LoadModel::violates_owned_bound(CardIndex card) const {
+  return compute_deviation(loads_[card].owned) > kRequiredToleranceFactor;
 }
 
 bool LoadModel::is_pair_overloaded(Holders holders, Tolerance tolerance) const {

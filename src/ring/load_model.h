@@ -86,6 +86,9 @@ class LoadModel {
   /// of the tolerance. Above 1, the card needs a repair.
   double get_deviation(CardIndex card, Tolerance tolerance) const;
 
+  /// Returns whether the owned load of `card` is beyond Tolerance::kRequired.
+  bool violates_owned_bound(CardIndex card) const;
+
   /// Returns whether the owner's failure would promote too much load on the replica.
   bool is_pair_overloaded(Holders holders, Tolerance tolerance) const;
 

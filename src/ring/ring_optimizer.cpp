@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
 namespace flowring::ring_internal {
 namespace {
@@ -49,6 +50,7 @@ RingOptimizer::RingOptimizer(const CardSet& cards, std::span<const Token> tokens
 std::vector<Token> RingOptimizer::balance_new_ring() {
   arcs_.clear_original_holders();
   repair_violations({});
+  enforce_owned_bound();
   return arcs_.build_tokens();
 }
 
@@ -80,6 +82,7 @@ std::vector<Token> RingOptimizer::rebalance_ring() {
   // A remaining violation of the required tolerance outweighs both.
   movement_budget_ = 0;
   repair_violations({.owner_movement = kCheapScale, .token_count = kCheapScale});
+  enforce_owned_bound();
   return arcs_.build_tokens();
 }
 
@@ -220,6 +223,33 @@ void RingOptimizer::repair_pairs(RoundResult& result) {
       result.has_moved |= apply_best_move(sample_count_, -min_gain_, [&] {
         return draw_outgoing_move(overloaded_arcs[sampler_.draw_index(overloaded_arcs.size())]);
       });
+    }
+  }
+}
+
+// The search samples its moves and weighs other loads too, so it can end with a violation. Each
+// move here lowers the sum of the squared excesses, and leaves its other card within one partition
+// of its target or nearer to it.
+void RingOptimizer::enforce_owned_bound() {
+  const auto get_excess = [&](CardIndex card) { return model_.get_load(card).owned.get_excess(); };
+  const auto get_donor_score = [&](CardIndex card) {
+    return std::pair(model_.get_load(card).owned.value > 1, get_excess(card));
+  };
+  std::vector<CardIndex> cards(cards_.size());
+  std::iota(cards.begin(), cards.end(), 0);
+  for (const CardIndex card : cards) {
+    while (model_.violates_owned_bound(card)) {
+      const bool is_overloaded = get_excess(card) > 0;
+      const CardIndex donor = is_overloaded ? card : std::ranges::max(cards, {}, get_donor_score);
+      const CardIndex recipient = is_overloaded ? std::ranges::min(cards, {}, get_excess) : card;
+      const auto draw_move = [&] {
+        const ArcIndex index = draw_arc(donor);
+        return make_move(index, recipient, draw_alignment(), 1);
+      };
+      if (get_excess(donor) - get_excess(recipient) <= 1 ||
+          !apply_best_move(sample_count_, std::numeric_limits<double>::infinity(), draw_move)) {
+        break;  // The excess belongs to cards with one partition.
+      }
     }
   }
 }

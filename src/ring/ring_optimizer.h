@@ -47,6 +47,8 @@ class RingOptimizer {
   /// Each tries one move per card that has a violation.
   void repair_cards(RoundResult& result);
   void repair_pairs(RoundResult& result);
+  /// Moves single partitions until every card's owned load is within Tolerance::kRequired.
+  void enforce_owned_bound();
   Tolerance get_tolerance() const;
 
   /// Applies the best of `sample_count` results of `draw_move()` if it changes the penalty by less

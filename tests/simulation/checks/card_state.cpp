@@ -9,10 +9,10 @@
 namespace flowring::simulation {
 namespace {
 
-/// Returns by how many partitions a card may exceed `share`. Arcs of whole partitions allow over
-/// 15% only for a share of less than 37, and 1,000 cards of a real cluster have 65 each.
+/// Returns by how many partitions a card may exceed `share`. The planner enforces the second term,
+/// which is over 15% only for a share below 37. Even 1,000 cards of a real cluster have 65 each.
 double get_max_excess(double share) {
-  return std::max(0.15 * share, std::clamp(0.275 * share, 3.0, 5.5));
+  return std::max(0.15 * share, std::clamp(0.275 * share, 1.65, 5.5));
 }
 
 template <typename Address>

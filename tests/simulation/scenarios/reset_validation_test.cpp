@@ -106,6 +106,19 @@ TEST_F(ResetValidationTest, right_reset_closes_after_a_crash_of_an_idle_half_clo
   EXPECT_FALSE(stays_open());
 }
 
+TEST_F(ResetValidationTest, rollback_restores_no_number_as_current) {
+  b_.pause_process();
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(decide_packet(kAdvance), kAcceptEstablished);
+  a_.crash_process(false);
+  cluster_.start_member(a_.get_config().card_id);
+  resume_controller();
+  b_.resume_process();
+  environment_.run_for(2s);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+}
+
 TEST_F(ResetValidationTest, steady_packet_that_enters_another_sequence_range_is_replicated) {
   advance_locally();
   for (const std::uint32_t sequence : {kAckNumbers[1], kAckNumbers[2]}) {

@@ -200,6 +200,26 @@ TEST(PlannerTest, CardsHaveTheConfiguredVirtualNodeCount) {
   }
 }
 
+// The sampled search alone leaves card 3 with 7 partitions for a share of 5.33.
+TEST(PlannerTest, OwnedLoadOfASmallRingEndsWithinTheRequiredTolerance) {
+  const std::vector<RingCard> cards = {
+      {0, "0", 1.5}, {2, "2", 2}, {3, "0", 1}, {4, "1", 1}, {5, "2", 0.5}};
+  const std::vector<Token> current_tokens = {{1, 1},  {3, 5},  {5, 1},  {6, 0},  {9, 3},
+                                             {11, 5}, {15, 3}, {16, 1}, {17, 5}, {22, 0},
+                                             {25, 1}, {26, 0}, {28, 3}, {30, 1}, {31, 3}};
+  const std::vector<Token> tokens = plan_tokens(cards, current_tokens, {.partition_count = 32});
+  std::map<CardId, double> owned_counts;
+  PartitionId previous_position = tokens.back().position - 32;
+  for (const Token& token : tokens) {
+    owned_counts[token.card_id] +=
+        token.position - std::exchange(previous_position, token.position);
+  }
+  for (const RingCard& card : cards) {
+    const double share = 32 * card.weight / 6;
+    EXPECT_LE(owned_counts[card.id], share + std::max(0.275 * share, 1.65)) << "card " << card.id;
+  }
+}
+
 TEST(PlannerTest, ResultIsIndependentOfCardOrder) {
   RingScenario scenario(1, 3);
   scenario.add_cards(9);
