@@ -169,15 +169,17 @@ ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
   if (!is_ack_known(value, !event.is_reversed)) {
     return ResetClass::kUnverified;
   }
+  const bool is_at_segment_end = event.kind == PacketKind::kTcpRstAtSegmentEnd;
   const std::uint32_t distance =
       event.sequence - value.max_ack[static_cast<std::size_t>(!event.is_reversed)];
   if (distance > INT32_MAX) {
-    return ResetClass::kStale;
+    // No valid ACK is beyond the segment end, but one of the tuple's previous connection can be.
+    return is_at_segment_end ? ResetClass::kUnverified : ResetClass::kStale;
   }
   if (distance > kMaxUnacknowledgedBytes) {
     return ResetClass::kUnverified;
   }
-  if (event.kind == PacketKind::kTcpRstAtSegmentEnd) {
+  if (is_at_segment_end) {
     return ResetClass::kExact;
   }
   if (!has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed)) {

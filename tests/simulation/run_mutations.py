@@ -108,8 +108,7 @@ MUTATIONS = {
         "conntrack/tcp_state.cpp", "if (!has_local_flag(value, tcp_flags::kAckCurrentPair,",
         "if (distance != 0 && !has_local_flag(value, tcp_flags::kAckCurrentPair,"),
     "inexact_reset": Edit(
-        "conntrack/tcp_state.cpp", "event.kind == PacketKind::kTcpRstAtSegmentEnd) { return",
-        "distance != 0) { return"),
+        "conntrack/tcp_state.cpp", "if (is_at_segment_end) {", "if (distance != 0) {"),
     "rollback_saved_numbers": Edit("conntrack/record.h", "? kFixedAckFlag : 0", "? 0 : 0"),
     "idle_half_closed_numbers": Edit(
         "service/maintenance/expiry_sweeper.cpp", "!has_saved_acks(value)",

@@ -95,8 +95,8 @@ bool ConnectionModel::is_invalid(const Packet& packet) const {
     return packet.kind == PacketKind::kTcpFin ||
            (packet.kind == PacketKind::kData && !packet.is_from_server);
   }
-  return packet.is_reset() && phase_ <= Phase::kEstablished && !follows_ignored_syn_ &&
-         packet.sequence < kAckNumbers[server_ack_index_];
+  return packet.kind == PacketKind::kTcpRst && phase_ <= Phase::kEstablished &&
+         !follows_ignored_syn_ && packet.sequence < kAckNumbers[server_ack_index_];
 }
 
 ConnectionModel::Outcome ConnectionModel::open_connection(FlowType type, const Packet& packet) {

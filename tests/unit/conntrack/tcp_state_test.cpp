@@ -143,8 +143,10 @@ TEST_F(TcpStateTest, implausible_reset_does_not_end_the_connection) {
 
 TEST_F(TcpStateTest, reset_after_unacknowledged_data_closes_only_at_the_segment_end) {
   complete_handshake();
-  for (const auto& [kind, offset] :
-       {std::pair(kTcpRst, 100U), {kTcpRstAck, 100U}, {kTcpRstAtSegmentEnd, 65536U}}) {
+  for (const auto& [kind, offset] : {std::pair(kTcpRst, 100U),
+                                     {kTcpRstAck, 100U},
+                                     {kTcpRstAtSegmentEnd, 65536U},
+                                     {kTcpRstAtSegmentEnd, -100U}}) {
     send_from_client();
     EXPECT_EQ(send_from_client(kind, kClientSequence + offset), "accept established");
     EXPECT_EQ(get_record().state, RecordState::kEstablished);
