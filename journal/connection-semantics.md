@@ -41,7 +41,7 @@ would take 4 more bytes in every descriptor and 8 in every record, which would n
   tags reuse TCP's two sequence fields.
 - **Inexact RSTs.** Closing only on an exact number would hold every connection that is aborted with
   data in flight for 7,440 s. Closing on any later number gives a forged RST one chance in two. So an
-  RST closes within 65,535 bytes after its sender's data, and a later segment [undoes it](reset-validation.md).
+  RST closes within 65,535 bytes if it is at its sender's [segment end](reset-validation.md#an-rst-after-unacknowledged-data).
 - **RST before any reply.** Linux deletes the record. A re-sent RST would then be `unknown` after its
   first attempt was accepted, so the record stays, and is absent for every other packet.
 - **Retransmitted FIN.** Linux counts it as the second FIN. With a 10 s closed timeout that would end
@@ -49,7 +49,7 @@ would take 4 more bytes in every descriptor and 8 in every record, which would n
 
 ## What is replicated
 
-A whole TCP connection replicates 6 changes, and a UDP flow 2. `FIN_WAIT` to `CLOSE_WAIT` changes
+A whole TCP connection replicates 6 changes and its [first advance](reset-validation.md#saved-numbers), and a UDP flow 2. `FIN_WAIT` to `CLOSE_WAIT` changes
 neither a verdict nor a timeout, so it stays local. The handshake's last ACK must be replicated, or a
 promoted replica would expire an idle connection after 10 s. The close's last ACK decides whether a
 SYN may reuse the tuple.
