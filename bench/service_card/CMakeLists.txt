@@ -1,0 +1,3 @@
+add_executable(service_card_benchmark service_card_benchmark.cpp in_process_cluster.cpp)
+find_package(CLI11 REQUIRED)
+target_link_libraries(service_card_benchmark PRIVATE flowring_traffic simulation CLI11::CLI11)
