@@ -116,6 +116,9 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
     program_ =
         std::make_unique<const RuleProgram>(ruleset, decode_result(default_result_).is_accepted);
   }
+  if (results_.size() <= kRulesPerWord) {
+    unnamed_path_word_ = find_word(kUnnamedDevicePath);
+  }
   search_ = std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
                        make_constant(program_ != nullptr),
                        make_constant(results_.size() <= kRulesPerWord),
@@ -205,8 +208,7 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
                          self.zones_.find_word_if_tested(query.zone) &
                          self.states_and_protocols_.find_word(state_and_protocol);
     if (path != nullptr) {
-      word &=
-          self.input_devices_.find_word(path->input) & self.output_devices_.find_word(path->output);
+      word &= path == &kUnnamedDevicePath ? self.unnamed_path_word_ : self.find_word(*path);
     }
     return find_decision([&](std::uint32_t lower_bound) -> std::uint32_t {
       while (word != 0 && self.results_[std::countr_zero(word)] < lower_bound) {

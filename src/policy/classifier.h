@@ -36,6 +36,9 @@ class Classifier {
   template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
   static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query);
 
+  std::uint64_t find_word(const DevicePath& path) const {
+    return input_devices_.find_word(path.input) & output_devices_.find_word(path.output);
+  }
   void build_bit_vectors(const Ruleset& ruleset, const std::vector<std::uint32_t>& order);
 
   /// The instance of search_rules() that has only what this ruleset needs.
@@ -50,6 +53,8 @@ class Classifier {
   FieldIndex<std::uint32_t> states_and_protocols_;
   DeviceIndex input_devices_;
   DeviceIndex output_devices_;
+  /// find_word() of the path that most packets have.
+  std::uint64_t unnamed_path_word_ = 0;
   /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.
   std::vector<std::uint16_t> results_;
   std::uint32_t default_result_;
