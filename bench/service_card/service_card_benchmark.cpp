@@ -3,8 +3,8 @@
 // Time is simulated, so every duty cycle has the same number of requests in every run, and minutes
 // of expiry take no longer than their packets do. The links cost only a copy.
 
-#include <CLI/CLI.hpp>
 #include <fmt/core.h>
+#include <CLI/CLI.hpp>
 
 #include "in_process_cluster.h"
 #include "traffic/generator/worker.h"

@@ -77,11 +77,7 @@ class FlowringTable {
     const auto make_visitor = [now_ms](const std::byte* next_messages) {
       return [=](const Lookup& lookup) {
         prefetch_line(next_messages + lookup.tag * kRequestSize);
-        RecordValue& value = lookup.slot->value;
-        if (!value.is_live()) {
-          return false;
-        }
-        update_steady_record(value, lookup.is_reversed(), lookup.sequence, now_ms);
+        update_steady_record(lookup.slot->value, lookup.is_reversed(), lookup.sequence, now_ms);
         return true;
       };
     };
@@ -89,8 +85,8 @@ class FlowringTable {
     std::size_t hit_count = 0;
     for (std::size_t start = 0; start < trace.size(); start += kBatchSize) {
       for (std::uint32_t tag = 0; tag < kBatchSize; tag += kMessageRequestCount) {
-        batch_.add_requests(read_request_columns(reader, kMessageRequestCount).value(), views_,
-                            tag);
+        batch_.add_requests(read_request_columns(reader, kMessageRequestCount).value(), views_, tag,
+                            [](const FlowId&, const TableTags&) { return true; });
       }
       batch_.run_lookups(make_visitor(reader.get_remaining_bytes().data()));
       hit_count += kBatchSize - batch_.get_lookups().size();

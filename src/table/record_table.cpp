@@ -19,8 +19,8 @@ RecordTable::~RecordTable() {
   free_slots();
 }
 
-Slot& RecordTable::insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
-                                const RecordValue& value) {
+/// Grows the table if one more entry requires that. Returns the empty slot for `id`.
+Slot& RecordTable::make_room(Slot& empty_slot, const FlowId& id) {
   Slot* slot = &empty_slot;
   if (exceeds_max_load(entry_count_ + 1)) [[unlikely]] {
     grow_table();
@@ -30,15 +30,6 @@ Slot& RecordTable::insert_entry(Slot& empty_slot, const FlowId& id, const KeyRem
     resize_table(view_.get_home_slot_count(), 2 * (slot_count_ - view_.get_home_slot_count()));
     slot = &view_.find_slot(id);
   }
-  slot->id = id;
-  slot->value = value;
-  if (is_ipv6_) {
-    // A copy of the whole struct would stall on the stores of get_remainder().
-    KeyRemainder& stored = *view_.get_remainder(*slot);
-    stored.high_address_prefix = remainder->high_address_prefix;
-    stored.low_address = remainder->low_address;
-  }
-  add_entry_count(1);
   return *slot;
 }
 

@@ -35,7 +35,23 @@ class RecordTable {
   /// Inserts an absent `id`. `empty_slot` is the result of find_slot() for it. Only an IPv6 table
   /// reads `*remainder`.
   Slot& insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
-                     const RecordValue& value);
+                     const RecordValue& value) {
+    const bool has_room =
+        entry_count_ * 100ULL + 100 <=
+            std::uint64_t{view_.get_home_slot_count()} * TableContext::kMinGrowthLoadPercent &&
+        &empty_slot != &get_slots().back();
+    Slot& slot = has_room ? empty_slot : make_room(empty_slot, id);
+    slot.id = id;
+    slot.value = value;
+    if (is_ipv6_) {
+      // A copy of the whole struct would stall on the stores of get_remainder().
+      KeyRemainder& stored = *view_.get_remainder(slot);
+      stored.high_address_prefix = remainder->high_address_prefix;
+      stored.low_address = remainder->low_address;
+    }
+    add_entry_count(1);
+    return slot;
+  }
 
   /// Erases `slot`, and may move a later entry into it.
   void erase_entry(Slot& slot);
@@ -153,6 +169,7 @@ class RecordTable {
     context_->add_counts(is_ipv6_, count, 0);
   }
   bool exceeds_max_load(std::uint32_t entry_count) const;
+  Slot& make_room(Slot& empty_slot, const FlowId& id);
   void grow_table();
   void resize_for_entries(std::uint32_t entry_count, double load_factor);
   void resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count = 0);

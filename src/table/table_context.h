@@ -22,6 +22,8 @@ class TableContext {
   static constexpr double kPlanEndOccupancy = 0.01;
   /// The load factor of a table of the planned size at `entry_limit`.
   static constexpr double kFinalLoadFactor = 0.75;
+  /// No table grows below this load.
+  static constexpr std::uint32_t kMinGrowthLoadPercent = 62;
 
   /// Tables come from `arena`, which must outlive the context, or from the heap if it is nullptr.
   TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit);
@@ -49,7 +51,9 @@ class TableContext {
   }
 
   /// Returns the load factor above which a table grows.
-  double get_max_load_factor() const { return std::max(0.62, 0.9 * get_occupancy()); }
+  double get_max_load_factor() const {
+    return std::max(kMinGrowthLoadPercent / 100.0, 0.9 * get_occupancy());
+  }
   /// Returns the load factor for a table that grows by one step.
   double choose_growth_load_factor();
   /// Returns the load factor for a table that receives a copy of another one.

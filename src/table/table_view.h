@@ -1,5 +1,7 @@
 #pragma once
 
+#include <immintrin.h>
+
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -37,7 +39,7 @@ using TableTags = std::array<std::uint16_t, 2>;
 /// All that a lookup needs of a RecordTable. Resizing the table invalidates it.
 struct TableView {
   /// The slots of every table without an allocation. Never written.
-  alignas(kCacheLineSize) static inline std::array<Slot, kSlotsPerBucket> empty_slots{};
+  alignas(kCacheLineSize) static inline std::array<Slot, 2 * kSlotsPerBucket> empty_slots{};
 
   Slot* slots = empty_slots.data();
   std::uint32_t bucket_count = 0;
@@ -52,24 +54,50 @@ struct TableView {
 
   /// Returns the slot that holds `id`, or else the empty slot where it would be inserted.
   Slot& find_slot(const FlowId& id) const {
-    Slot* slot = get_home_slot(id.get_position());
-    while (!slot->is_empty() && slot->id != id) {
-      ++slot;
-    }
-    return *slot;
+    return continue_probe(get_home_slot(id.get_position()), id);
+  }
+
+  /// As find_slot(), for a caller that has prefetched the home bucket and the next. It skips their
+  /// other entries without a branch, because their number is unpredictable.
+  Slot& find_prefetched_slot(const FlowId& id) const {
+    Slot* const home = get_home_slot(id.get_position());
+    const auto load_slot = [&](int index) {
+      return _mm_load_si128(reinterpret_cast<const __m128i*>(home + index));
+    };
+    const __m256i first_words = _mm256_unpacklo_epi64(_mm256_set_m128i(load_slot(2), load_slot(0)),
+                                                      _mm256_set_m128i(load_slot(3), load_slot(1)));
+    // An empty slot has an id of zeros.
+    const __m256i may_end_probe =
+        _mm256_cmpeq_epi64(first_words,
+                           _mm256_set1_epi64x(static_cast<std::int64_t>(id.words[0]))) |
+        _mm256_cmpeq_epi64(first_words, _mm256_setzero_si256());
+    const unsigned mask = _mm256_movemask_pd(_mm256_castsi256_pd(may_end_probe));
+    return continue_probe(home + std::countr_zero(mask | 1U << 4U), id);
   }
 
   /// The remainders of an IPv6 table precede its slots, in reverse order.
   KeyRemainder* get_remainder(const Slot& slot) const {
     return reinterpret_cast<KeyRemainder*>(slots) - 1 - (&slot - slots);
   }
-  /// `slot` may belong to a previous allocation of the table.
-  void prefetch_remainder(const Slot& slot) const {
+  /// Starts loading the remainders of `slot` and the `kCount` - 1 slots after it, or else, unless
+  /// `is_needed`, that slot. Branch-free. `slot` may belong to a previous allocation of the table.
+  template <std::size_t kCount = 1>
+  void prefetch_remainder(const Slot& slot, bool is_needed = true) const {
+    constexpr std::size_t kSize = kCount * sizeof(KeyRemainder);
     const auto start = reinterpret_cast<std::uintptr_t>(slots);
-    const std::uintptr_t end = start - (reinterpret_cast<std::uintptr_t>(&slot) - start) /
-                                           sizeof(Slot) * sizeof(KeyRemainder);
-    prefetch_line(std::bit_cast<const void*>(end - sizeof(KeyRemainder)));
-    prefetch_line(std::bit_cast<const void*>(end - 1));
+    const auto address = reinterpret_cast<std::uintptr_t>(&slot);
+    const std::uintptr_t distance =
+        (address - start) / sizeof(Slot) * (sizeof(Slot) + sizeof(KeyRemainder)) + kSize;
+    const std::uintptr_t first = address - distance * static_cast<std::uintptr_t>(is_needed);
+    prefetch_line(std::bit_cast<const void*>(first));
+    prefetch_line(std::bit_cast<const void*>(first + kSize - 1));
+  }
+
+  static Slot& continue_probe(Slot* slot, const FlowId& id) {
+    while (!slot->is_empty() && slot->id != id) {
+      ++slot;
+    }
+    return *slot;
   }
 };
 

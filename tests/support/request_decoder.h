@@ -12,9 +12,10 @@ namespace flowring {
 inline std::vector<Lookup> decode_requests(const RequestsHeader& header, ByteReader& reader) {
   const std::array<TableView, 2> views;
   LookupBatch batch;
-  const std::span lookups =
-      batch.add_requests(read_request_columns(reader, header.count).value(), views, 0);
-  return {lookups.begin(), lookups.end()};
+  batch.add_requests(read_request_columns(reader, header.count).value(), views, 0,
+                     [](const FlowId& /*id*/, const TableTags& /*tags*/) { return true; });
+  batch.run_lookups([](const Lookup& /*lookup*/) { return false; });
+  return {batch.get_lookups().begin(), batch.get_lookups().end()};
 }
 
 }  // namespace flowring

@@ -7,13 +7,22 @@ namespace {
 
 constexpr Verdict kSteadyVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 
-/// The lookups whose cache misses overlap in a stage after the steady one.
-constexpr std::size_t kPrefetchGroupSize = 32;
+/// The lookups that run together. More would evict each other's lines and translations.
+constexpr std::size_t kChunkSize = 512;
+
+/// Rule 15 then makes a re-sent request a write. The partition of `id` must have a replica.
+[[gnu::noinline]] bool may_lack_fence(const PartitionStore& store, const PeerTable& peers,
+                                      const FlowId& id, TimePoint now) {
+  return std::ranges::any_of(store.get_view(id, false).tags, [&](PeerIndex peer) {
+    return peers.may_lack_session_fence(peer, now);
+  });
+}
 
 /// Returns a visitor for run_lookups() that applies data packets to steady records. It captures by
 /// value, because a store to a record's flags may alias anything that it would read by reference.
 /// A record that it rejects stays steady only if it awaits revalidation.
-auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, TimePoint now) {
+auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
+                         const PeerTable& peers, TimePoint now) {
   const std::uint32_t tcp_timeout_ms =
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp);
   const std::uint32_t other_timeout_ms =
@@ -21,20 +30,19 @@ auto make_steady_visitor(const TrackerRules& rules, const PeerTable& peers, Time
   const std::uint32_t min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms);
   const std::uint32_t now_ms = to_tick_ms(now);
   const std::uint8_t generation = rules.policy_generation;
-  const auto has_fresh_leases = peers.make_lease_check(now);
-  return [=, &rules](const Lookup& lookup) {
-    constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+  return [=, &rules, &store, &peers](const Lookup& lookup) {
     RecordValue& value = lookup.slot->value;
     const bool is_reversed = lookup.is_reversed();
     const std::uint32_t sequence = lookup.sequence;
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
-    if ((value.local_flags & kCheckedFlags) == RecordValue::kSteadyFlag &&
-        (lookup.flags & FlowKey<Ipv4Address>::kKindMask) == 0 &&
+    const auto has_timeout_passed = [&] {
+      return idle_ms >=
+             (value.state == RecordState::kEstablished ? tcp_timeout_ms : other_timeout_ms);
+    };
+    if (lookup.is_authorized && (lookup.flags & FlowKey<Ipv4Address>::kKindMask) == 0 &&
         is_steady_sequence(value, is_reversed, sequence) &&
-        (idle_ms < min_timeout_ms ||
-         idle_ms <
-             (value.state == RecordState::kEstablished ? tcp_timeout_ms : other_timeout_ms)) &&
-        has_fresh_leases(lookup.table_tags)) [[likely]] {
+        (__builtin_expect(idle_ms < min_timeout_ms, 1) || !has_timeout_passed()) &&
+        !(lookup.is_resent() && may_lack_fence(store, peers, *lookup.id, now))) [[likely]] {
       if (value.policy_generation != generation && !rules.is_validated(value)) [[unlikely]] {
         return false;
       }
@@ -65,53 +73,54 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
   if (!requests) {
     return false;
   }
-  Batch batch{message.sender, header, *requests, request_count_};
-  if ((header->header.flags & RequestsHeader::kDevicePathsFlag) != 0) {
-    batch.device_path_ids = reader.read_array<DevicePathId>(batch.get_request_count());
-  }
+  const DevicePathId* device_path_ids =
+      (header->header.flags & RequestsHeader::kDevicePathsFlag) != 0
+          ? reader.read_array<DevicePathId>(header->count).data()
+          : nullptr;
   if (reader.is_truncated()) {
     return false;
   }
   if ((header->header.flags & RequestsHeader::kBacklogFlag) != 0) [[unlikely]] {
     backlog_.get_queue_delay().record_standing_queue(now);
   }
-  batches_.push_back(batch);
-  request_count_ += batch.get_request_count();
+  const ReplyLink link = replies_.find_or_add_link(message.sender);
+  ::new (batches_.extend_back(1))
+      Batch{message.sender,
+            header,
+            *requests,
+            request_count_,
+            request_count_ + header->count,
+            {{link, header->batch_id, 0, true}, header->header.ring_version, now},
+            device_path_ids};
+  request_count_ += header->count;
   return true;
 }
 
 void BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
+  const std::span batches = batches_.get_values();
   if (request_count_ != 0) {
-    const TimePoint deadline(std::chrono::nanoseconds(batches_.front().header->deadline_ns));
-    backlog_.record_cycle(request_count_, batches_.front().interface_card, deadline, now);
+    const TimePoint deadline(std::chrono::nanoseconds(batches.front().header->deadline_ns));
+    backlog_.record_cycle(request_count_, batches.front().interface_card, deadline, now);
+    peers_.renew_due_leases(request_count_, now);
   }
   verdicts_.assign(request_count_, kSteadyVerdict);
-  const auto get_verdicts = [&](const Batch& batch) {
-    return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
-  };
-  for (const Batch& batch : batches_) {
+  const Batch* first_batch = batches.data();
+  for (const Batch& batch : batches) {
     const bool is_late = now > TimePoint(std::chrono::nanoseconds(batch.header->deadline_ns));
     if (is_late ||
         !fenced_cards_.admit_batch(batch.interface_card, batch.header->header.fence_number)) {
       std::ranges::fill(get_verdicts(batch), is_late ? kLateReply : kRedirectReply);
       replies_.count_verdict(kRedirectReply, batch.get_request_count());
-      continue;
+    } else {
+      add_lookups(batch, latest_term, now);
     }
-    add_lookups(batch, latest_term, now);
-  }
-  if (request_count_ != 0) {
-    answer_steady_lookups(now);
-    restore_keys();
-    if (const std::optional<Reason> reason = heavy_addresses_.get_reason(now)) [[unlikely]] {
-      refuse_flood_lookups(ipv6_lookups_, *reason, now);
-      refuse_flood_lookups(ipv4_lookups_, *reason, now);
+    if (lookup_count_ >= kChunkSize || &batch == &batches.back()) {
+      run_lookups(*std::exchange(first_batch, &batch + 1), now);
     }
-    const WriteNumber write_number = peers_.get_sent_item_count();
-    execute_lookups(ipv6_lookups_, write_number, now);
-    execute_lookups(ipv4_lookups_, write_number, now);
   }
-  for (const Batch& batch : batches_) {
-    replies_.send_replies(batch.interface_card, batch.header->batch_id, get_verdicts(batch), now);
+  for (const Batch& batch : batches) {
+    replies_.send_replies(batch.origin.target.link, batch.header->batch_id, get_verdicts(batch),
+                          now);
   }
   batches_.clear();
   request_count_ = 0;
@@ -119,165 +128,174 @@ void BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
 
 /// A lookup's tag is its index in `verdicts_`.
 void BatchProcessor::add_lookups(const Batch& batch, RingVersion latest_term, TimePoint now) {
-  const std::span added =
-      lookups_.add_requests(batch.requests, store_.get_views(), batch.first_index);
+  const auto add_requests = [&](auto is_authorized) {
+    lookups_.add_requests(batch.requests, store_.get_views(), batch.first_index, is_authorized);
+  };
+  const auto has_fresh_leases = peers_.make_lease_check(now);
   if (const RingVersion version = batch.header->header.ring_version; version < latest_term)
       [[unlikely]] {
-    for (Lookup& lookup : added) {
-      if (version < store_.get_term(store_.to_partition(*lookup.id))) {
-        lookup.table_tags = {kNoPeer, kNoPeer};  // Rule 12 may redirect the request.
-      }
-    }
+    add_requests([&](const FlowId& id, const TableTags& tags) {  // Rule 12.
+      return has_fresh_leases(tags) && version >= store_.get_term(store_.to_partition(id));
+    });
+  } else {
+    add_requests(
+        [=](const FlowId& /*id*/, const TableTags& tags) { return has_fresh_leases(tags); });
   }
-  if (peers_.has_session_fences(now)) [[unlikely]] {
-    const auto may_lack_fence = [&](PeerIndex peer) {
-      return peer != kNoPeer && peers_.may_lack_session_fence(peer, now);
-    };
-    for (Lookup& lookup : added) {
-      if (lookup.is_resent() && std::ranges::any_of(lookup.table_tags, may_lack_fence)) {
-        lookup.table_tags = {kNoPeer, kNoPeer};  // Rule 15 makes the request a write.
-      }
-    }
+  sampler_.sample_requests(batch.requests);
+  lookup_count_ += batch.get_request_count();
+}
+
+/// Calls `visit(std::span<const Lookup>)` for the unanswered lookups, kGroupSize at a time.
+template <typename Visitor>
+void BatchProcessor::visit_groups(const Visitor& visit) const {
+  const std::span lookups = lookups_.get_lookups();
+  for (std::size_t index = 0; index < lookups.size(); index += kGroupSize) {
+    visit(lookups.subspan(index, std::min(kGroupSize, lookups.size() - index)));
   }
+}
+
+/// Runs the added lookups, which are of the batches from `first_batch` on.
+void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
+  answer_steady_lookups(now);
+  if (const std::optional<Reason> reason = heavy_addresses_.get_reason(now)) [[unlikely]] {
+    refuse_flood_lookups(*reason);
+  }
+  const WriteNumber lookup_write_number = peers_.get_sent_item_count();
+  const Batch* batch = &first_batch;
+  visit_groups([&](std::span<const Lookup> group) {
+    prefetch_group(group);
+    batch = find_batch(batch, group.front());
+    execute_group(ipv6_area_, batch, lookup_write_number, now);
+    execute_group(ipv4_area_, batch, lookup_write_number, now);
+  });
+  lookups_.clear();
 }
 
 /// Leaves the other lookups in `lookups_`, in order.
 void BatchProcessor::answer_steady_lookups(TimePoint now) {
-  const std::size_t lookup_count = lookups_.get_lookups().size();
-  sampler_.sample_lookups(lookups_.get_lookups());
-  peers_.renew_due_leases(lookup_count, now);
-  lookups_.run_lookups(make_steady_visitor(policy_.get_rules(), peers_, now));
+  lookups_.run_lookups(make_steady_visitor(policy_.get_rules(), store_, peers_, now));
   if (std::ranges::any_of(lookups_.get_lookups(), awaits_revalidation)) [[unlikely]] {
     revalidate_lookups(now);
   }
-
-  const std::size_t steady_count = lookup_count - lookups_.get_lookups().size();
+  const std::size_t steady_count = std::exchange(lookup_count_, 0) - lookups_.get_lookups().size();
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);
 }
 
-/// Prefetches a group's remainders if it starts at `first_index`.
-inline void BatchProcessor::prefetch_keys(std::size_t first_index) const {
-  if (first_index % kPrefetchGroupSize != 0) {
-    return;
-  }
-  const std::span lookups = lookups_.get_lookups().subspan(first_index);
-  for (const Lookup& lookup : lookups.first(std::min(lookups.size(), kPrefetchGroupSize))) {
-    if (lookup.is_ipv6 && !lookup.slot->is_empty()) {
-      store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot);
-    }
-  }
-}
-
 /// After a policy change, too many packets would leave the steady path.
 void BatchProcessor::revalidate_lookups(TimePoint now) {
-  std::size_t index = 0;
-  for (const Lookup& lookup : lookups_.get_lookups()) {
-    prefetch_keys(index++);
-    if (awaits_revalidation(lookup)) {
-      Partition& partition = *store_.find_partition(store_.to_partition(*lookup.id));
-      revalidate_slot(partition.get_table(lookup.is_ipv6), *lookup.slot, policy_.get_rules());
+  visit_groups([&](std::span<const Lookup> group) {
+    for (const Lookup& lookup : group) {
+      store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
     }
-  }
-  lookups_.visit_lookups(make_steady_visitor(policy_.get_rules(), peers_, now));
-}
-
-/// Moves the lookups to those of their family. It precedes the writes, which move remainders.
-void BatchProcessor::restore_keys() {
-  std::size_t index = 0;
-  for (const Lookup& lookup : lookups_.get_lookups()) {
-    prefetch_keys(index++);
-    if (lookup.is_ipv6) {
-      restore_key(lookup, ipv6_lookups_);
-    } else {
-      restore_key(lookup, ipv4_lookups_);
-    }
-  }
-  lookups_.clear();
-}
-
-template <typename Address>
-inline void BatchProcessor::restore_key(const Lookup& lookup, KeyedLookups<Address>& output) {
-  const KeyRemainder* remainder = lookup.find_remainder();
-  if (kIsIpv6<Address> && remainder == nullptr && !lookup.slot->is_empty()) {
-    remainder = store_.get_view(*lookup.id, true).get_remainder(*lookup.slot);
-  }
-  KeyedLookup<Address>& keyed = *output.extend_back(1);
-  keyed.has_key = !kIsIpv6<Address> || remainder != nullptr;
-  if (keyed.has_key) {
-    keyed.request.key =
-        store_.get_table_context().get_hasher().restore_key<Address>(*lookup.id, remainder);
-  }
-  keyed.request.key.flags = lookup.flags;
-  keyed.request.id = *lookup.id;
-  keyed.request.sequence = lookup.sequence;
-  keyed.slot = lookup.slot;
-  keyed.index = lookup.tag;
-  keyed.replica = lookup.table_tags[0];
-}
-
-/// Leaves the other lookups, in order. Only a complete owner's view has leases, so an empty slot
-/// proves that the connection is not saved.
-template <typename Address>
-void BatchProcessor::refuse_flood_lookups(KeyedLookups<Address>& lookups, Reason reason,
-                                          TimePoint now) {
-  const Verdict verdict = make_verdict(Action::kRefused, reason);
-  const auto has_fresh_leases = peers_.make_lease_check(now);
-  const std::size_t lookup_count = lookups.get_size();
-  lookups.erase_if([&](const KeyedLookup<Address>& lookup) {
-    const bool is_refused =
-        lookup.has_key && lookup.slot->is_empty() &&
-        heavy_addresses_.matches_request(lookup.request) &&
-        has_fresh_leases(store_.get_view(lookup.request.id, kIsIpv6<Address>).tags);
-    if (is_refused) {
-      executor_.get_refusal_sampler().record_refusal(lookup.request);
-      verdicts_[lookup.index] = verdict;
-    }
-    return is_refused;
-  });
-  replies_.count_verdict(verdict, lookup_count - lookups.get_size());
-}
-
-template <typename Address>
-void BatchProcessor::execute_lookups(KeyedLookups<Address>& keyed_lookups,
-                                     WriteNumber lookup_write_number, TimePoint now) {
-  const std::span lookups = keyed_lookups.get_values();
-  const Batch* batch = batches_.data();
-  for (std::size_t position = 0; position < lookups.size(); ++position) {
-    if (position % kPrefetchGroupSize == 0) {
-      for (const KeyedLookup<Address>& later :
-           lookups.subspan(position, std::min(kPrefetchGroupSize, lookups.size() - position))) {
-        store_.prefetch_partition(store_.to_partition(later.request.id));
-        prefetch_line(later.slot);
-        if constexpr (kIsIpv6<Address>) {
-          store_.get_view(later.request.id, true).prefetch_remainder(*later.slot);
-        }
-        if (position == 0) {
-          peers_.prefetch_peer(later.replica);
-        }
+    for (const Lookup& lookup : group) {
+      if (awaits_revalidation(lookup)) {
+        Partition& partition = *store_.find_partition(store_.to_partition(*lookup.id));
+        revalidate_slot(partition.get_table(lookup.is_ipv6), *lookup.slot, policy_.get_rules());
       }
     }
-    const KeyedLookup<Address>& lookup = lookups[position];
-    const Request<Address>& request = lookup.request;
-    const std::uint32_t index = lookup.index;
-    while (index >= batch->first_index + batch->get_request_count()) {
-      ++batch;
-    }
-    const ReplyTarget target{batch->interface_card, batch->header->batch_id,
-                             static_cast<std::uint16_t>(index - batch->first_index),
-                             is_counted_packet(request.get_kind())};
-    const RequestOrigin origin{
-        target, batch->header->header.ring_version, now,
-        batch->device_path_ids.empty() ? DevicePathId{0} : batch->device_path_ids[target.index]};
-    if (lookup.has_key) [[likely]] {
-      verdicts_[index] =
-          executor_.execute_request(request, lookup.slot, lookup_write_number, origin, now);
-    } else if constexpr (kIsIpv6<Address>) {
-      verdicts_[index] = executor_.execute_unkeyed_request(request, origin, now);
-    }
-    replies_.count_verdict(verdicts_[index], target.is_counted ? 1 : 0);
+  });
+  lookups_.visit_lookups(make_steady_visitor(policy_.get_rules(), store_, peers_, now));
+}
+
+/// Returns false, and sets only the flags of the key, for a short IPv6 request without an entry.
+template <typename Address>
+inline bool BatchProcessor::restore_request(const Lookup& lookup, const Slot& slot,
+                                            Request<Address>& request) const {
+  const KeyRemainder* remainder = lookup.find_remainder();
+  if (kIsIpv6<Address> && remainder == nullptr && !slot.is_empty()) {
+    remainder = store_.get_view(*lookup.id, true).get_remainder(slot);
   }
-  keyed_lookups.pop_front(lookups.size());
+  const bool has_key = !kIsIpv6<Address> || remainder != nullptr;
+  if (has_key) {
+    request.key =
+        store_.get_table_context().get_hasher().restore_key<Address>(*lookup.id, remainder);
+  }
+  request.key.flags = lookup.flags;
+  request.id = *lookup.id;
+  request.sequence = lookup.sequence;
+  return has_key;
+}
+
+/// Leaves the other lookups, in order. Only a complete owner is authorized, so an empty slot proves
+/// that the connection is not saved.
+void BatchProcessor::refuse_flood_lookups(Reason reason) {
+  const Verdict verdict = make_verdict(Action::kRefused, reason);
+  const auto refuse_request = [&](const Lookup& lookup, auto request) {
+    const bool is_refused =
+        restore_request(lookup, *lookup.slot, request) && heavy_addresses_.matches_request(request);
+    if (is_refused) {
+      executor_.get_refusal_sampler().record_refusal(request);
+      verdicts_[lookup.tag] = verdict;
+      replies_.count_verdict(verdict);
+    }
+    return is_refused;
+  };
+  lookups_.erase_lookups([&](const Lookup& lookup) {
+    return lookup.is_authorized && lookup.slot->is_empty() &&
+           (lookup.is_ipv6 ? refuse_request(lookup, Ipv6Request{})
+                           : refuse_request(lookup, Ipv4Request{}));
+  });
+}
+
+/// Also divides `lookups` between the staging areas. Branch-free: the families are unpredictable.
+void BatchProcessor::prefetch_group(std::span<const Lookup> lookups) {
+  std::size_t ipv4_count = 0;
+  std::size_t ipv6_count = 0;
+  for (const Lookup& lookup : lookups) {
+    store_.prefetch_partition(store_.to_partition(*lookup.id));
+    executor_.prefetch_write_state(*lookup.id);
+    prefetch_line(lookup.slot);  // The lines of a large chunk have left the first-level cache.
+    store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
+    ipv4_area_.lookups[ipv4_count] = ipv6_area_.lookups[ipv6_count] = &lookup;
+    ipv4_count += static_cast<std::size_t>(!lookup.is_ipv6);
+    ipv6_count += static_cast<std::size_t>(lookup.is_ipv6);
+  }
+  ipv4_area_.count = ipv4_count;
+  ipv6_area_.count = ipv6_count;
+}
+
+/// Returns the batch of `lookup`, which is `batch` or a later one.
+inline const BatchProcessor::Batch* BatchProcessor::find_batch(const Batch* batch,
+                                                               const Lookup& lookup) {
+  while (lookup.tag >= batch->end_index) {
+    ++batch;
+  }
+  return batch;
+}
+
+template <typename Address>
+[[gnu::flatten]] void BatchProcessor::execute_group(StagingArea<Address>& area, const Batch* batch,
+                                                    WriteNumber lookup_write_number,
+                                                    TimePoint now) {
+  StagedRequest<Address>* staged = area.requests.data();
+  for (const Lookup* lookup : std::span(area.lookups).first(area.count)) {
+    Partition* partition = store_.find_partition(store_.to_partition(*lookup->id));
+    Slot* slot = lookup->slot;
+    if (partition != nullptr && partition->get_last_write_number() > lookup_write_number) {
+      slot = &store_.find_slot(*lookup->id, kIsIpv6<Address>);
+    }
+    batch = find_batch(batch, *lookup);
+    const std::uint32_t index = lookup->tag - batch->first_index;
+    staged->has_key = restore_request(*lookup, *slot, staged->request);
+    staged->origin = batch->origin;
+    staged->origin.target.index = static_cast<std::uint16_t>(index);
+    staged->origin.target.is_counted = is_counted_packet(staged->request.get_kind());
+    if (batch->device_path_ids != nullptr) {
+      staged->origin.device_path_id = batch->device_path_ids[index];
+    }
+    staged->reply = &verdicts_[lookup->tag];
+    staged->partition = partition;
+    staged->slot = slot;
+    staged->is_authorized = lookup->is_authorized;
+    staged->was_held = false;
+    ++staged;
+  }
+  const std::span requests(area.requests.data(), area.count);
+  executor_.execute_requests(requests, now);
+  for (const StagedRequest<Address>& staged : requests) {
+    replies_.count_verdict(*staged.reply, staged.origin.target.is_counted ? 1 : 0);
+  }
 }
 
 }  // namespace flowring

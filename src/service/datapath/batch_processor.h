@@ -12,8 +12,9 @@
 
 namespace flowring {
 
-/// The packet path of a service card: looks up all requests of a duty cycle in one pipeline,
-/// answers those of steady records itself, and passes the others to the RequestExecutor.
+/// The packet path of a service card: looks up the requests of a duty cycle together, answers
+/// those of steady records itself, and passes the others to the RequestExecutor in groups. See
+/// journal/write-path.md.
 class BatchProcessor {
  public:
   BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
@@ -38,46 +39,51 @@ class BatchProcessor {
   void process_batches(RingVersion latest_term, TimePoint now);
 
  private:
+  /// The lookups whose cache misses overlap in a stage after the steady one.
+  static constexpr std::size_t kGroupSize = 32;
+
   struct Batch {
     NodeId interface_card;
     const RequestsHeader* header;
     RequestColumns requests;
-    /// The index of its first request in `verdicts_`.
+    /// The range of its requests in `verdicts_`.
     std::uint32_t first_index;
-    /// By request, or empty.
-    std::span<const DevicePathId> device_path_ids = {};
+    std::uint32_t end_index;
+    /// That of its first request, if it is counted and names no devices.
+    RequestOrigin origin;
+    /// By request, or nullptr.
+    const DevicePathId* device_path_ids;
 
-    std::uint32_t get_request_count() const { return header->count; }
+    std::uint32_t get_request_count() const { return end_index - first_index; }
   };
 
-  /// A request that the steady path has left to the executor.
+  /// The requests of one family in a group of lookups.
   template <typename Address>
-  struct KeyedLookup {
-    Request<Address> request;
-    Slot* slot;
-    /// In `verdicts_`.
-    std::uint32_t index;
-    PeerIndex replica;
-    /// Otherwise only the flags of the key are valid.
-    bool has_key;
+  struct StagingArea {
+    std::array<const Lookup*, kGroupSize> lookups;
+    std::size_t count;
+    std::array<StagedRequest<Address>, kGroupSize> requests;
   };
-  template <typename Address>
-  using KeyedLookups = Fifo<KeyedLookup<Address>>;
 
   // The stages, in order.
   void add_lookups(const Batch& batch, RingVersion latest_term, TimePoint now);
+  void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups(TimePoint now);
-  void restore_keys();
+  void refuse_flood_lookups(Reason reason);
+  void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
-  void refuse_flood_lookups(KeyedLookups<Address>& lookups, Reason reason, TimePoint now);
-  template <typename Address>
-  void execute_lookups(KeyedLookups<Address>& keyed_lookups, WriteNumber lookup_write_number,
-                       TimePoint now);
+  void execute_group(StagingArea<Address>& area, const Batch* batch,
+                     WriteNumber lookup_write_number, TimePoint now);
 
-  void prefetch_keys(std::size_t first_index) const;
+  template <typename Visitor>
+  void visit_groups(const Visitor& visit) const;
+  static const Batch* find_batch(const Batch* batch, const Lookup& lookup);
   template <typename Address>
-  void restore_key(const Lookup& lookup, KeyedLookups<Address>& output);
+  bool restore_request(const Lookup& lookup, const Slot& slot, Request<Address>& request) const;
+  std::span<Verdict> get_verdicts(const Batch& batch) {
+    return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
+  }
 
   PartitionStore& store_;
   PeerTable& peers_;
@@ -89,11 +95,12 @@ class BatchProcessor {
   const HeavyAddressCache& heavy_addresses_;
   FencedCards& fenced_cards_;
 
-  std::vector<Batch> batches_;
+  Fifo<Batch> batches_;
   std::uint32_t request_count_ = 0;
   LookupBatch lookups_;
-  KeyedLookups<Ipv4Address> ipv4_lookups_;
-  KeyedLookups<Ipv6Address> ipv6_lookups_;
+  std::size_t lookup_count_ = 0;
+  StagingArea<Ipv4Address> ipv4_area_;
+  StagingArea<Ipv6Address> ipv6_area_;
   std::vector<Verdict> verdicts_;
 };
 

@@ -18,6 +18,19 @@ constexpr std::uint32_t kMinSampleCount = 16;
 constexpr std::uint32_t kMinShareDivisor = 100;
 constexpr std::size_t kMaxReportedCount = 16;
 
+/// Returns nullptr if the request is short, or is not IPv6.
+const KeyRemainder* find_remainder(const RequestColumns& requests, std::size_t index) {
+  using namespace request_format;
+  if ((requests.formats[index] & (kFull | kIpv6)) != (kFull | kIpv6)) {
+    return nullptr;
+  }
+  const std::uint8_t* details = requests.details;
+  for (const std::uint8_t format : std::span(requests.formats, index)) {
+    details += (format & kFull) == 0 ? 0 : 1 + (format & kIpv6) * sizeof(KeyRemainder);
+  }
+  return reinterpret_cast<const KeyRemainder*>(details + 1);
+}
+
 template <typename Address>
 std::string format_endpoint(const Address& address, std::uint16_t port) {
   std::array<char, INET6_ADDRSTRLEN> text{};
@@ -37,22 +50,22 @@ std::string format_connection(const FlowKey<Address>& key) {
 // A fixed gap would always, or never, sample a connection whose packets arrive periodically.
 std::size_t ConnectionSampler::draw_gap() { return 1 + random_() % (2 * kMeanGap - 1); }
 
-void ConnectionSampler::count_sample(const Lookup& lookup) {
+void ConnectionSampler::count_sample(const RequestColumns& requests, std::size_t index) {
+  const FlowId& id = requests.ids[index];
   if (window_sample_count_++ == 0) {
     candidates_.resize(std::size_t{1} << kBucketBitCount);
   }
-  Candidate& candidate =
-      candidates_[lookup.id->get_hash() * bucket_multiplier_ >> (32 - kBucketBitCount)];
-  if (candidate.id != *lookup.id && candidate.vote_count != 0) {
+  Candidate& candidate = candidates_[id.get_hash() * bucket_multiplier_ >> (32 - kBucketBitCount)];
+  if (candidate.id != id && candidate.vote_count != 0) {
     --candidate.vote_count;
     return;
   }
-  if (candidate.id != *lookup.id) {
-    candidate = {*lookup.id, 0, 0, lookup.is_ipv6, std::nullopt};
+  if (candidate.id != id) {
+    candidate = {id, 0, 0, (requests.formats[index] & request_format::kIpv6) != 0, std::nullopt};
   }
   ++candidate.vote_count;
   ++candidate.sample_count;
-  if (const KeyRemainder* remainder = lookup.find_remainder()) {
+  if (const KeyRemainder* remainder = find_remainder(requests, index)) {
     candidate.remainder = *remainder;
   }
 }

@@ -8,8 +8,8 @@
 
 #include "base/clock.h"
 #include "cluster/reports.h"
+#include "packet/request_columns.h"
 #include "service/partition/partition_store.h"
-#include "table/lookup_batch.h"
 
 namespace flowring {
 
@@ -17,11 +17,11 @@ namespace flowring {
 /// one request in 256. Not thread-safe.
 class ConnectionSampler {
  public:
-  void sample_lookups(std::span<const Lookup> lookups) {
-    for (; next_index_ < lookups.size(); next_index_ += draw_gap()) {
-      count_sample(lookups[next_index_]);
+  void sample_requests(const RequestColumns& requests) {
+    for (; next_index_ < requests.ids.size(); next_index_ += draw_gap()) {
+      count_sample(requests, next_index_);
     }
-    next_index_ -= lookups.size();
+    next_index_ -= requests.ids.size();
   }
 
   /// Call once in every duty cycle.
@@ -50,7 +50,7 @@ class ConnectionSampler {
   };
 
   std::size_t draw_gap();
-  void count_sample(const Lookup& lookup);
+  void count_sample(const RequestColumns& requests, std::size_t index);
   static std::string format_candidate(const Candidate& candidate, const PartitionStore& store);
   void finish_window();
 

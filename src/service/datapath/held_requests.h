@@ -52,13 +52,12 @@ class HeldRequests {
     }
   }
 
-  /// Cancels the requests of `interface_card`, and returns their targets.
-  std::vector<ReplyTarget> cancel_requests(NodeId interface_card) {
+  /// Cancels the requests of `link`, and returns their targets.
+  std::vector<ReplyTarget> cancel_requests(ReplyLink link) {
     std::vector<ReplyTarget> targets;
     for (auto& [group, requests] : groups_) {
       for (HeldRequest& held : requests) {
-        if (held.origin.target.interface_card == interface_card &&
-            !std::exchange(held.is_cancelled, true)) {
+        if (held.origin.target.link == link && !std::exchange(held.is_cancelled, true)) {
           targets.push_back(held.origin.target);
         }
       }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "wire/peer_clock.h"
 
 namespace flowring {
@@ -12,83 +13,76 @@ constexpr std::ptrdiff_t kMaxDeferredCount = 1024;
 
 }  // namespace
 
-void ReplyWriter::send_replies(NodeId interface_card, std::uint32_t batch_id,
+ReplyLink ReplyWriter::add_link(NodeId interface_card) {
+  const auto index = static_cast<std::size_t>(
+      std::ranges::find(outputs_, kNoNode, &Output::interface_card) - outputs_.begin());
+  FLOWRING_CHECK(index <= UINT16_MAX);
+  Output& output = index < outputs_.size() ? outputs_[index] : outputs_.emplace_back();
+  output.link.index = static_cast<std::uint16_t>(index);
+  output.interface_card = interface_card;
+  return links_[interface_card] = output.link;
+}
+
+void ReplyWriter::send_replies(ReplyLink link, std::uint32_t batch_id,
                                std::span<const Verdict> verdicts, TimePoint now) {
-  const auto found = outputs_.find(interface_card);
-  Output* output = found == outputs_.end() ? nullptr : found->second.get();
-  std::span<const DeferredReply> replies;
-  if (output != nullptr) {
-    const auto is_early = [&](const DeferredReply& reply) {
-      return static_cast<std::int32_t>(reply.batch_id - batch_id) >= 0;
-    };
-    replies = output->deferred_replies;
-    replies = replies.first(
-        std::min(std::find_if(replies.begin(), replies.end(), is_early) - replies.begin(),
-                 kMaxDeferredCount));
+  Output* output = find_output(link);
+  if (output == nullptr) {
+    return;
   }
+  const auto is_early = [&](const DeferredReply& reply) {
+    return static_cast<std::int32_t>(reply.batch_id - batch_id) >= 0;
+  };
+  std::span<const DeferredReply> replies = output->deferred_replies.get_values();
+  replies = replies.first(
+      std::min(std::ranges::find_if(replies, is_early) - replies.begin(), kMaxDeferredCount));
   const RepliesHeader header =
       make_header(MessageType::kReplies, batch_id, verdicts.size(), replies.size(), now);
   const std::initializer_list<ByteSpan> parts = {to_bytes(header), std::as_bytes(replies),
                                                  std::as_bytes(verdicts)};
-  const bool has_backlog = output != nullptr && !output->backlog.empty();
-  if (has_backlog || !sink_.send_message(interface_card, Channel::kData, parts)) {
-    prepare_output(interface_card).backlog.push_back(concatenate_bytes(parts));
+  if (output->has_backlog || !sink_.send_message(output->interface_card, Channel::kData, parts)) {
+    backlogs_[output->interface_card].push_back(concatenate_bytes(parts));
+    output->has_backlog = true;
+    queue_output(*output);
   }
-  if (output != nullptr) {
-    output->deferred_replies.erase(output->deferred_replies.begin(),
-                                   output->deferred_replies.begin() + std::ssize(replies));
-  }
-}
-
-void ReplyWriter::add_deferred_reply(const ReplyTarget& target, Verdict verdict) {
-  count_verdict(verdict, target.is_counted ? 1 : 0);
-  prepare_output(target.interface_card)
-      .deferred_replies.push_back({target.batch_id, target.index, verdict});
-}
-
-ReplyWriter::Output& ReplyWriter::prepare_output(NodeId interface_card) {
-  std::unique_ptr<Output>& output = outputs_[interface_card];
-  if (output == nullptr) {
-    output = std::make_unique<Output>();
-    output->interface_card = interface_card;
-  }
-  if (!std::exchange(output->is_pending, true)) {
-    pending_outputs_.push_back(output.get());
-  }
-  return *output;
+  output->deferred_replies.pop_front(replies.size());
 }
 
 bool ReplyWriter::flush_output(TimePoint now) {
-  std::erase_if(pending_outputs_, [&](Output* output) {
-    const NodeId interface_card = output->interface_card;
-    output->is_pending = !flush_interface_card(*output, now);
-    return !output->is_pending ||
-           (state_.is_confirmed_dead(interface_card) && outputs_.erase(interface_card) != 0);
+  pending_indexes_.erase_if([&](std::uint16_t index) {
+    Output& output = outputs_[index];
+    output.is_pending =
+        (output.has_backlog && !flush_backlog(output)) || !flush_deferred_replies(output, now);
+    return !output.is_pending;
   });
-  return pending_outputs_.empty();
+  return pending_indexes_.is_empty();
 }
 
-/// Returns true if nothing remains to be sent.
-bool ReplyWriter::flush_interface_card(Output& output, TimePoint now) {
-  for (; !output.backlog.empty(); output.backlog.pop_front()) {
-    if (!sink_.send_message(output.interface_card, Channel::kData, {output.backlog.front()})) {
+/// Returns true if it has sent all messages.
+bool ReplyWriter::flush_backlog(Output& output) {
+  for (auto& backlog = backlogs_[output.interface_card]; !backlog.empty(); backlog.pop_front()) {
+    if (!sink_.send_message(output.interface_card, Channel::kData, {backlog.front()})) {
       return false;
     }
   }
-  std::span<const DeferredReply> unsent = output.deferred_replies;
-  while (!unsent.empty()) {
+  backlogs_.erase(output.interface_card);
+  output.has_backlog = false;
+  return true;
+}
+
+/// Returns true if it has sent all replies.
+bool ReplyWriter::flush_deferred_replies(Output& output, TimePoint now) {
+  while (!output.deferred_replies.is_empty()) {
+    const std::span unsent = output.deferred_replies.get_values();
     const std::span replies = unsent.first(std::min(std::ssize(unsent), kMaxDeferredCount));
     const RepliesHeader header =
         make_header(MessageType::kDeferredReplies, 0, 0, replies.size(), now);
     if (!sink_.send_message(output.interface_card, Channel::kData,
                             {to_bytes(header), std::as_bytes(replies)})) {
-      break;
+      return false;
     }
-    unsent = unsent.subspan(replies.size());
+    output.deferred_replies.pop_front(replies.size());
   }
-  output.deferred_replies.erase(output.deferred_replies.begin(),
-                                output.deferred_replies.end() - std::ssize(unsent));
-  return output.is_empty();
+  return true;
 }
 
 RepliesHeader ReplyWriter::make_header(MessageType type, std::uint32_t batch_id, std::size_t count,
@@ -101,10 +95,14 @@ RepliesHeader ReplyWriter::make_header(MessageType type, std::uint32_t batch_id,
 }
 
 void ReplyWriter::remove_dead_members() {
-  // flush_output() removes those that are not empty.
-  boost::unordered::erase_if(outputs_, [&](const auto& output) {
-    return !output.second->is_pending && state_.is_confirmed_dead(output.first);
-  });
+  for (Output& output : outputs_) {
+    if (output.interface_card != kNoNode && state_.is_confirmed_dead(output.interface_card)) {
+      links_.erase(output.interface_card);
+      backlogs_.erase(output.interface_card);
+      ++output.link.generation;
+      output = {{}, output.link, output.is_pending};
+    }
+  }
 }
 
 void ReplyWriter::fill_statistics(CardStatistics& statistics) const {

@@ -3,31 +3,45 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <span>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/fifo.h"
 #include "cluster/cluster_state.h"
 #include "cluster/reports.h"
 #include "wire/request_messages.h"
 
 namespace flowring {
 
+/// A handle for the replies to one interface card. It is stale once that card is confirmed dead.
+struct ReplyLink {
+  std::uint16_t index = 0;
+  std::uint16_t generation = 0;
+
+  bool operator==(const ReplyLink&) const = default;
+};
+
 /// Identifies one attempt of a request at its interface card.
 struct ReplyTarget {
-  NodeId interface_card = kNoNode;
+  ReplyLink link;
   std::uint32_t batch_id = 0;
   std::uint16_t index = 0;
   /// See is_counted_packet().
   bool is_counted = false;
 };
 
-/// Sends replies to the interface cards, in order, and counts the verdicts.
+/// Sends replies to the interface cards, in order, and counts the verdicts. It discards the replies
+/// to a stale ReplyLink.
 class ReplyWriter {
  public:
   ReplyWriter(MessageSink& sink, const ClusterState& state) : sink_(sink), state_(state) {}
+
+  ReplyLink find_or_add_link(NodeId interface_card) {
+    const auto found = links_.find(interface_card);
+    return found != links_.end() ? found->second : add_link(interface_card);
+  }
 
   void count_verdict(Verdict verdict, std::uint64_t count = 1) {
     verdict_counts_[static_cast<std::size_t>(verdict)] += count;
@@ -35,11 +49,17 @@ class ReplyWriter {
 
   /// Answers one kRequests message. The caller counts these verdicts. Queued replies to earlier
   /// batches share the message.
-  void send_replies(NodeId interface_card, std::uint32_t batch_id,
-                    std::span<const Verdict> verdicts, TimePoint now);
+  void send_replies(ReplyLink link, std::uint32_t batch_id, std::span<const Verdict> verdicts,
+                    TimePoint now);
 
   /// Counts and queues the verdict of a request that send_replies() deferred.
-  void add_deferred_reply(const ReplyTarget& target, Verdict verdict);
+  void add_deferred_reply(const ReplyTarget& target, Verdict verdict) {
+    count_verdict(verdict, target.is_counted ? 1 : 0);
+    if (Output* output = find_output(target.link)) [[likely]] {
+      *output->deferred_replies.extend_back(1) = {target.batch_id, target.index, verdict};
+      queue_output(*output);
+    }
+  }
 
   /// Returns false if a link had no room.
   bool flush_output(TimePoint now);
@@ -49,27 +69,40 @@ class ReplyWriter {
 
  private:
   struct Output {
-    NodeId interface_card = kNoNode;
-    std::vector<DeferredReply> deferred_replies;
-    /// Messages for which the link had no room. The interface card's window bounds them.
-    std::deque<std::vector<std::byte>> backlog;
-    /// It is in `pending_outputs_`.
+    Fifo<DeferredReply> deferred_replies;
+    ReplyLink link;
+    /// It is in `pending_indexes_`.
     bool is_pending = false;
-
-    bool is_empty() const { return deferred_replies.empty() && backlog.empty(); }
+    bool has_backlog = false;
+    /// kNoNode while the index is free.
+    NodeId interface_card = kNoNode;
   };
 
-  /// Returns the output of `interface_card`, queued for the next flush_output().
-  Output& prepare_output(NodeId interface_card);
-  bool flush_interface_card(Output& output, TimePoint now);
+  ReplyLink add_link(NodeId interface_card);
+  Output* find_output(ReplyLink link) {
+    Output& output = outputs_[link.index];
+    return output.link.generation == link.generation ? &output : nullptr;
+  }
+  void queue_output(Output& output) {
+    if (!output.is_pending) {
+      output.is_pending = true;
+      pending_indexes_.push_back(output.link.index);
+    }
+  }
+  bool flush_backlog(Output& output);
+  bool flush_deferred_replies(Output& output, TimePoint now);
   RepliesHeader make_header(MessageType type, std::uint32_t batch_id, std::size_t count,
                             std::size_t deferred_count, TimePoint now) const;
 
   MessageSink& sink_;
   const ClusterState& state_;
-  boost::unordered_flat_map<NodeId, std::unique_ptr<Output>> outputs_;
-  /// Includes all outputs that are not empty.
-  std::vector<Output*> pending_outputs_;
+  boost::unordered_flat_map<NodeId, ReplyLink> links_;
+  /// By ReplyLink::index.
+  std::vector<Output> outputs_;
+  /// Includes all outputs that have anything to send.
+  Fifo<std::uint16_t> pending_indexes_;
+  /// By interface card: messages for which the link had no room. The card's window bounds them.
+  boost::unordered_flat_map<NodeId, std::deque<std::vector<std::byte>>> backlogs_;
   std::array<std::uint64_t, 256> verdict_counts_{};
 };
 

@@ -6,6 +6,7 @@
 namespace flowring {
 namespace {
 
+constexpr Verdict kAdmitted = make_verdict(Action::kAccept, Reason::kNew);
 constexpr std::size_t kMaxHeldFragmentCount = 16384;
 /// After this wait, a new record takes its page faults on the polling thread.
 constexpr Duration kMaxResidentMemoryWait = std::chrono::milliseconds(125);
@@ -16,10 +17,14 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
   return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
 }
 
+bool is_same_value(const RecordValue& left, const RecordValue& right) {
+  return std::memcmp(&left, &right, sizeof left) == 0;
+}
+
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
-Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
-                               const Decision& decision, bool has_expired) {
+[[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
+                                                 const Decision& decision, bool has_expired) {
   if (has_expired && !slot.value.has_exact_age()) {
     slot.value.shared_flags |= RecordValue::kExactAgeFlag;  // No later repair may revive it.
   }
@@ -69,48 +74,20 @@ bool RequestExecutor::can_write_records(const Partition& partition, TimePoint no
 }
 
 template <typename Address>
-[[gnu::flatten]] Verdict RequestExecutor::execute_request(const Request<Address>& request,
-                                                          Slot* slot,
-                                                          WriteNumber lookup_write_number,
-                                                          const RequestOrigin& origin,
-                                                          TimePoint now) {
-  Partition* partition = store_.find_partition(store_.to_partition(request.id));
-  if (partition == nullptr) [[unlikely]] {
-    return kRedirectReply;
-  }
-  if (partition->get_hold_state() == HoldState::kAwaitingAuthority) [[unlikely]] {
-    execute_older_requests(*partition, now);
-  }
-  if constexpr (kIsIpv6<Address>) {
-    if (unkeyed_.may_have_requests(request.id)) [[unlikely]] {
-      release_unkeyed_requests(request.id, request.key, now);
+[[gnu::flatten]] void RequestExecutor::execute_requests(std::span<StagedRequest<Address>> requests,
+                                                        TimePoint now) {
+  for (StagedRequest<Address>& staged : requests) {
+    if (staged.is_authorized && staged.has_key) [[likely]] {
+      const PeerIndex replica = staged.partition->get_remote_copies().front().peer;
+      peers_.get_peer(replica).stream.prefetch_chunk();
+      output_commit_.prefetch_queue_end(replica);
+      decide_request(staged, now);
     }
   }
-  // Only a write moves the entries of an owned partition while requests run.
-  if (partition->get_last_write_number() > lookup_write_number) {
-    slot = &store_.find_slot(request.id, kIsIpv6<Address>);
+  const WriteNumber write_number = peers_.get_sent_item_count();
+  for (StagedRequest<Address>& staged : requests) {
+    *staged.reply = commit_request(staged, write_number, now);
   }
-  return run_request(partition, request, *slot, origin, now);
-}
-
-Verdict RequestExecutor::execute_unkeyed_request(Ipv6Request request, const RequestOrigin& origin,
-                                                 TimePoint now) {
-  const Partition* partition = store_.find_partition(store_.to_partition(request.id));
-  if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
-    return kRedirectReply;
-  }
-  // An earlier request of this duty cycle may have created the entry.
-  const KeyRemainder* remainder = store_.find_remainder(request.id);
-  if (remainder == nullptr) {
-    unkeyed_.add_request(request, origin);
-    return kRemainderNeededReply;
-  }
-  const std::uint8_t flags = request.key.flags;
-  request.key =
-      store_.get_table_context().get_hasher().restore_key<Ipv6Address>(request.id, remainder);
-  request.key.flags = flags;
-  return execute_request(request, &store_.find_slot(request.id, true),
-                         partition->get_last_write_number(), origin, now);
 }
 
 bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
@@ -149,171 +126,264 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
 }
 
 template <typename Address>
-Verdict RequestExecutor::run_request(Partition* partition, const Request<Address>& request,
-                                     Slot& slot, const RequestOrigin& origin, TimePoint now) {
-  if (partition == nullptr || !partition->accepts_requests(origin.ring_version)) {
+void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint now) {
+  Partition& partition = *staged.partition;
+  Slot& slot = *staged.slot;
+  const bool is_live = slot.value.is_live() && !is_stateless(staged.request.get_kind());
+  if (is_live && partition.may_lack_packets(slot.value, now)) [[unlikely]] {
+    slot.value = partition.get_current_value(slot.value, now);
+  }
+  staged.decided_value = slot.value;
+  const DevicePathIds path_ids{staged.origin.device_path_id,
+                               partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  // A copy of the result would load its fields while their stores are pending.
+  ::new (&staged.decision) Decision(decide_packet(staged.request, is_live ? &slot.value : nullptr,
+                                                  policy_.get_rules(), to_tick_ms(now), path_ids));
+}
+
+/// Returns the reply to a request that must not run now. Otherwise finds its slot and decides it.
+template <typename Address>
+[[gnu::noinline]] std::optional<Verdict> RequestExecutor::authorize_request(
+    StagedRequest<Address>& staged, TimePoint now) {
+  Partition* partition = staged.partition;
+  const Request<Address>& request = staged.request;
+  if (partition == nullptr || !partition->accepts_requests(staged.origin.ring_version)) {
     return kRedirectReply;
   }
-  const bool needs_record = !is_stateless(request.get_kind());
-  const bool is_live = needs_record && slot.value.is_live();
-  if (!acquire_authority(*partition, now)) {
-    return hold_request(*partition, HoldState::kAwaitingAuthority, {origin, request});
-  }
-  const RecordTable& table = partition->get_table(kIsIpv6<Address>);
   if constexpr (kIsIpv6<Address>) {
-    if (!slot.is_empty() && !has_remainder(request.key, *table.get_view().get_remainder(slot)))
+    if (!staged.has_key && !find_key(staged.request)) {
+      unkeyed_.add_request(request, staged.origin);
+      return kRemainderNeededReply;
+    }
+  }
+  if (!staged.was_held && partition->get_hold_state() == HoldState::kAwaitingAuthority) {
+    execute_older_requests(*partition, now);
+  }
+  if constexpr (kIsIpv6<Address>) {
+    if (!staged.was_held && unkeyed_.may_have_requests(request.id)) {
+      release_unkeyed_requests(request.id, request.key, now);
+    }
+  }
+  if (!acquire_authority(*partition, now)) {
+    return hold_request(staged, HoldState::kAwaitingAuthority);
+  }
+  staged.slot = &store_.find_slot(request.id, kIsIpv6<Address>);
+  const Slot& slot = *staged.slot;
+  // A miss waits for recovery (rule 10), and for any held request, which may create its record.
+  if (!is_stateless(request.get_kind()) && !slot.value.is_live() &&
+      ((slot.is_empty() && !partition->is_complete()) ||
+       partition->get_hold_state() != HoldState::kNone)) {
+    return hold_request(staged, HoldState::kAwaitingEntry);
+  }
+  decide_request(staged, now);
+  return std::nullopt;
+}
+
+/// An earlier request of this duty cycle may have created the entry that a short request lacked.
+bool RequestExecutor::find_key(Ipv6Request& request) const {
+  const KeyRemainder* remainder = store_.find_remainder(request.id);
+  if (remainder != nullptr) {
+    const std::uint8_t flags = request.key.flags;
+    request.key =
+        store_.get_table_context().get_hasher().restore_key<Ipv6Address>(request.id, remainder);
+    request.key.flags = flags;
+  }
+  return remainder != nullptr;
+}
+
+/// Returns true if the first stage has decided the request, when the card's last write was
+/// `write_number`, and no request since has affected that decision.
+template <typename Address>
+bool RequestExecutor::is_decision_current(const StagedRequest<Address>& staged,
+                                          WriteNumber write_number) const {
+  // Only a write moves the entries of an owned partition while requests run.
+  return staged.is_authorized && staged.has_key &&
+         staged.partition->get_hold_state() == HoldState::kNone &&
+         staged.partition->get_last_write_number() <= write_number &&
+         is_same_value(staged.slot->value, staged.decided_value) &&
+         !(kIsIpv6<Address> && unkeyed_.may_have_requests(staged.request.id));
+}
+
+template <typename Address>
+Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, WriteNumber write_number,
+                                        TimePoint now) {
+  if (!is_decision_current(staged, write_number)) [[unlikely]] {
+    if (const std::optional<Verdict> reply = authorize_request(staged, now)) {
+      return *reply;
+    }
+  }
+  const Request<Address>& request = staged.request;
+  Partition& partition = *staged.partition;
+  Slot& slot = *staged.slot;
+  Decision& decision = staged.decision;
+  if constexpr (kIsIpv6<Address>) {
+    if (!slot.is_empty() &&
+        !has_remainder(request.key, *partition.get_table(true).get_view().get_remainder(slot)))
         [[unlikely]] {
       ++collision_count_;
       return make_refusal(request, Reason::kTableFull);
     }
   }
-  // A miss waits for recovery (rule 10), and for any held request, which may create its record.
-  if (needs_record && !is_live &&
-      ((slot.is_empty() && !partition->is_complete()) ||
-       partition->get_hold_state() != HoldState::kNone)) {
-    return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
-  }
-
-  const std::uint32_t now_ms = to_tick_ms(now);
-  const bool has_replica = !partition->get_remote_copies().empty();
-  if (is_live && partition->may_lack_packets(slot.value, now)) [[unlikely]] {
-    slot.value = partition->get_current_value(slot.value, now);
-  }
-  const auto has_expired = [&] {
-    return is_live && is_expired(request.key, slot.value, *policy_.get_rules().timeouts, now_ms);
-  };
-  Decision decision =
-      decide_packet(request, is_live ? &slot.value : nullptr, policy_.get_rules(), now_ms,
-                    {origin.device_path_id, table.get_device_path_id(slot)});
-  if (decision.change == RecordChange::kAwaitFragment) {
-    if (now - origin.arrival_time < state_.get_settings().fragment_timeout) {
-      return hold_fragment(request, origin);
+  if (decision.change == RecordChange::kAwaitFragment) [[unlikely]] {
+    if (const std::optional<Verdict> reply = await_fragment(staged, now)) {
+      return *reply;
     }
-    // An expired record is deleted, or it would return when a repair restarts its idle timer.
-    ++orphan_fragment_count_;
-    decision = {{},
-                kNoRule,
-                kOrphanFragmentVerdict,
-                has_expired() ? RecordChange::kDelete : RecordChange::kNone};
   }
+  const bool has_replica = !partition.get_remote_copies().empty();
   if (decision.change == RecordChange::kCreate && has_replica) {
-    if (const std::optional<Verdict> refusal =
-            check_admission(*partition, request, decision.value.state, origin.arrival_time, now)) {
-      if (*refusal == kDeferredReply) {
-        return hold_request(*partition, HoldState::kAwaitingEntry, {origin, request});
+    if (const Verdict refusal = check_admission(staged, now); refusal != kAdmitted) [[unlikely]] {
+      if (refusal == kDeferredReply) {
+        return hold_request(staged, HoldState::kAwaitingEntry);
       }
       refusal_sampler_.record_refusal(request);
-      decision = {{}, kNoRule, make_refusal(request, get_reason(*refusal)), RecordChange::kNone};
+      decision = {{}, kNoRule, make_refusal(request, get_reason(refusal)), RecordChange::kNone};
     }
   } else if (decision.change == RecordChange::kWrite && has_replica) {
     admission_.record_transition(request, slot.value, decision.value, now);
   }
   policy_.count_rule_hits(decision.rule_index);
-  if (!needs_record) {
+  if (is_stateless(request.get_kind())) [[unlikely]] {
     return decision.verdict;
   }
   if (!has_replica) [[unlikely]] {
-    return answer_without_replica(request, slot, decision, has_expired());
+    return answer_without_replica(request, slot, decision, has_expired(staged, now));
   }
-  return commit_decision(*partition, request, slot, decision, origin, now);
+  return commit_decision(staged, now);
 }
 
-/// Applies `decision` to the table, and defers its verdict if it depends on a dirty entry.
 template <typename Address>
-Verdict RequestExecutor::commit_decision(Partition& partition, const Request<Address>& request,
-                                         Slot& slot, const Decision& decision,
-                                         const RequestOrigin& origin, TimePoint now) {
+[[gnu::noinline]] bool RequestExecutor::has_expired(const StagedRequest<Address>& staged,
+                                                    TimePoint now) const {
+  const RecordValue& value = staged.slot->value;
+  return value.is_live() &&
+         is_expired(staged.request.key, value, *policy_.get_rules().timeouts, to_tick_ms(now));
+}
+
+/// Holds a later fragment and returns its reply, or else changes its decision to that of an orphan.
+template <typename Address>
+[[gnu::noinline]] std::optional<Verdict> RequestExecutor::await_fragment(
+    StagedRequest<Address>& staged, TimePoint now) {
+  if (now - staged.origin.arrival_time >= state_.get_settings().fragment_timeout) {
+    // An expired record is deleted, or it would return when a repair restarts its idle timer.
+    ++orphan_fragment_count_;
+    staged.decision = {{},
+                       kNoRule,
+                       kOrphanFragmentVerdict,
+                       has_expired(staged, now) ? RecordChange::kDelete : RecordChange::kNone};
+    return std::nullopt;
+  }
+  if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
+    return make_verdict(Action::kRefused, Reason::kOverload);
+  }
+  fragments_.add_request(staged.request.id.get_hash(), {staged.origin, staged.request});
+  return kDeferredReply;
+}
+
+/// Applies the decision to the table, and defers its verdict if it depends on a dirty entry.
+template <typename Address>
+Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoint now) {
+  const Request<Address>& request = staged.request;
+  Decision& decision = staged.decision;
+  Partition& partition = *staged.partition;
+  Slot& slot = *staged.slot;
   const RecordTable& table = partition.get_table(kIsIpv6<Address>);
   const bool has_entry = !slot.is_empty();
+  const auto defer_verdict = [&](WriteNumber write_number) {
+    return output_commit_.defer_verdict(partition, staged.origin.target, staged.origin.ring_version,
+                                        write_number, decision.verdict);
+  };
+  const auto may_lack_fence = [&](const RemoteCopy& remote) {
+    return peers_.may_lack_session_fence(remote.peer, now);
+  };
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
   }
 
-  const bool is_unsent = partition.is_unsent(table, slot);
-  const auto may_lack_fence = [&](const RemoteCopy& remote) {
-    return peers_.may_lack_session_fence(remote.peer, now);
-  };
-  static constexpr RecordValue kTombstone = PartitionStore::make_tombstone();
-  const RecordValue* written_value = nullptr;
-  DevicePathId device_path_id = 0;
   if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
-    written_value = &decision.value;
-    device_path_id = decision.device_path_id;
-    if (decision.value.state == RecordState::kFragment &&
-        fragments_.has_group(request.id.get_hash())) {
-      written_fragment_hashes_.push_back(request.id.get_hash());
+    if (decision.value.state == RecordState::kFragment) [[unlikely]] {
+      schedule_fragments(request.id.get_hash());
     }
   } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
-    written_value = &kTombstone;  // Rules 4 and 6.
-  } else if (has_entry && ((is_unsent && !partition.is_backfill_sent()) ||
-                           (request.is_resent() &&
-                            std::ranges::any_of(partition.get_remote_copies(), may_lack_fence)))) {
-    written_value = &slot.value;  // Rules 9 and 15.
-    device_path_id = table.get_device_path_id(slot);
-  } else if (has_entry && (is_unsent || (slot.value.local_flags & RecordValue::kDirtyFlag) != 0)) {
-    slot.value.local_flags |= RecordValue::kDirtyFlag;
-  } else {
+    decision.value = PartitionStore::make_tombstone();  // Rules 4 and 6.
+    decision.device_path_id = 0;
+  } else if (!has_entry) {
     return decision.verdict;
+  } else if (const bool is_unsent = partition.is_unsent(table, slot);
+             (is_unsent && !partition.is_backfill_sent()) ||
+             (request.is_resent() &&
+              std::ranges::any_of(partition.get_remote_copies(), may_lack_fence))) {
+    decision.value = slot.value;  // Rules 9 and 15.
+    decision.device_path_id = table.get_device_path_id(slot);
+  } else {
+    const bool is_deferred = is_unsent ? defer_verdict(partition.get_last_write_number())
+                                       : (slot.value.local_flags & RecordValue::kDirtyFlag) != 0 &&
+                                             defer_verdict(replicator_.get_last_write_number(
+                                                 partition, request.id.get_hash()));
+    slot.value.local_flags = (slot.value.local_flags & ~RecordValue::kDirtyFlag) |
+                             (is_deferred ? RecordValue::kDirtyFlag : 0);
+    return is_deferred ? kDeferredReply : decision.verdict;
   }
 
-  if (written_value != nullptr) {
-    const KeyRemainder remainder = get_remainder(request.key);
-    replicator_.write_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder,
-                            *written_value, device_path_id, now);
-  }
-  const WriteNumber write_number =
-      written_value != nullptr || is_unsent
-          ? partition.get_last_write_number()
-          : replicator_.get_last_write_number(partition, request.id.get_hash());
-  if (output_commit_.defer_verdict(
-          partition, {origin.target, write_number, origin.ring_version,
-                      static_cast<std::uint16_t>(partition.get_id()), decision.verdict})) {
-    return kDeferredReply;
-  }
-  FLOWRING_CHECK(written_value ==
-                 nullptr);  // No verdict precedes the replica's copy of its record.
-  slot.value.local_flags &= ~RecordValue::kDirtyFlag;
-  return decision.verdict;
+  const KeyRemainder remainder = get_remainder(request.key);
+  replicator_.write_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder, decision.value,
+                          decision.device_path_id, now);
+  // No verdict precedes the replica's copy of its record.
+  FLOWRING_CHECK(defer_verdict(partition.get_last_write_number()));
+  return kDeferredReply;
 }
 
-/// Returns the refusal of a new record, kDeferredReply if credit or memory is on its way, or
-/// nothing.
+[[gnu::noinline]] void RequestExecutor::schedule_fragments(FlowHash hash) {
+  if (fragments_.has_group(hash)) {
+    written_fragment_hashes_.push_back(hash);
+  }
+}
+
+/// Returns the refusal of a new record, or kDeferredReply if credit or memory is on its way. If the
+/// record may be created, returns kAdmitted.
 template <typename Address>
-std::optional<Verdict> RequestExecutor::check_admission(const Partition& partition,
-                                                        const Request<Address>& request,
-                                                        RecordState state, TimePoint arrival_time,
-                                                        TimePoint now) {
-  if (store_.get_free_record_count() == 0) {
+Verdict RequestExecutor::check_admission(const StagedRequest<Address>& staged, TimePoint now) {
+  if (store_.get_free_record_count() == 0) [[unlikely]] {
     return make_verdict(Action::kRefused, Reason::kTableFull);
   }
   if (store_.get_resident_headroom() < kMinHeadroomForCreation &&
-      now - arrival_time < kMaxResidentMemoryWait) {
+      now - staged.origin.arrival_time < kMaxResidentMemoryWait) [[unlikely]] {
     return kDeferredReply;
   }
-  Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
-                      .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
-                      .free_record_count = store_.get_free_record_count(),
-                      .owned_record_count = store_.get_owned_counts().live_count};
-  for (const RemoteCopy& remote : partition.get_remote_copies()) {
+  std::uint32_t replica_backlog = 0;
+  for (const RemoteCopy& remote : staged.partition->get_remote_copies()) {
     const ServicePeer& peer = peers_.get_peer(remote.peer);
-    if (!peer.has_create_credit()) {
+    if (!peer.has_create_credit()) [[unlikely]] {
       return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
                                           : kDeferredReply;
     }
     // The backlog of a silent replica waits for the failover, which must refuse nothing.
     if (!peer.liveness.is_overdue(4)) {
-      occupancy.replica_backlog =
-          std::max(occupancy.replica_backlog, peer.sent_create_count - peer.credit.received_count);
+      replica_backlog =
+          std::max(replica_backlog, peer.sent_create_count - peer.credit.received_count);
     }
   }
-  const std::optional<Reason> reason =
-      is_unconfirmed(state) ? admission_.admit_connection(request, occupancy, now) : std::nullopt;
-  return reason ? std::optional(make_verdict(Action::kRefused, *reason)) : std::nullopt;
+  const bool is_admitted = !is_unconfirmed(staged.decision.value.state);
+  return is_admitted ? kAdmitted : admit_connection(staged.request, replica_backlog, now);
 }
 
-[[gnu::noinline]] Verdict RequestExecutor::hold_request(Partition& partition, HoldState hold_state,
-                                                        const HeldRequest& request) {
-  held_.add_request(partition.get_id(), request);
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::admit_connection(const Request<Address>& request,
+                                                            std::uint32_t replica_backlog,
+                                                            TimePoint now) {
+  const Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
+                            .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
+                            .free_record_count = store_.get_free_record_count(),
+                            .replica_backlog = replica_backlog,
+                            .owned_record_count = store_.get_owned_counts().live_count};
+  const std::optional<Reason> reason = admission_.admit_connection(request, occupancy, now);
+  return reason ? make_verdict(Action::kRefused, *reason) : kAdmitted;
+}
+
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::hold_request(const StagedRequest<Address>& staged,
+                                                        HoldState hold_state) {
+  Partition& partition = *staged.partition;
+  held_.add_request(partition.get_id(), {staged.origin, staged.request});
   if (partition.get_hold_state() != HoldState::kAwaitingAuthority) {
     set_hold_state(partition, hold_state);
   }
@@ -332,19 +402,9 @@ void RequestExecutor::handle_merge(Partition& partition) {
   }
 }
 
-template <typename Address>
-[[gnu::noinline]] Verdict RequestExecutor::hold_fragment(const Request<Address>& request,
-                                                         const RequestOrigin& origin) {
-  if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
-    return make_verdict(Action::kRefused, Reason::kOverload);
-  }
-  fragments_.add_request(request.id.get_hash(), {origin, request});
-  return kDeferredReply;
-}
-
 void RequestExecutor::redirect_held_requests(NodeId interface_card) {
-  for (const auto& targets :
-       {held_.cancel_requests(interface_card), unkeyed_.cancel_requests(interface_card)}) {
+  const ReplyLink link = replies_.find_or_add_link(interface_card);
+  for (const auto& targets : {held_.cancel_requests(link), unkeyed_.cancel_requests(link)}) {
     for (const ReplyTarget& target : targets) {
       replies_.add_deferred_reply(target, kRedirectReply);
     }
@@ -428,8 +488,15 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
       continue;
     }
     const auto execute = [&]<typename Address>(const Request<Address>& request) {
-      return run_request(store_.find_partition(store_.to_partition(request.id)), request,
-                         store_.find_slot(request.id, kIsIpv6<Address>), held.origin, now);
+      Verdict reply{};
+      StagedRequest<Address> staged{};
+      staged.request = request;
+      staged.origin = held.origin;
+      staged.reply = &reply;
+      staged.partition = store_.find_partition(store_.to_partition(request.id));
+      staged.has_key = staged.was_held = true;
+      execute_requests<Address>({&staged, 1}, now);
+      return reply;
     };
     // The request must not act any more. An interface card with a slower clock would send a
     // redirected one again, behind the later packets of its connection.
@@ -453,9 +520,7 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
   }
 }
 
-template Verdict RequestExecutor::execute_request(const Ipv4Request&, Slot*, WriteNumber,
-                                                  const RequestOrigin&, TimePoint);
-template Verdict RequestExecutor::execute_request(const Ipv6Request&, Slot*, WriteNumber,
-                                                  const RequestOrigin&, TimePoint);
+template void RequestExecutor::execute_requests(std::span<StagedRequest<Ipv4Address>>, TimePoint);
+template void RequestExecutor::execute_requests(std::span<StagedRequest<Ipv6Address>>, TimePoint);
 
 }  // namespace flowring

@@ -5,14 +5,18 @@
 
 #include "service/admission/admission_control.h"
 #include "service/admission/refusal_sampler.h"
+#include "service/datapath/staged_request.h"
 #include "service/datapath/unkeyed_requests.h"
 #include "service/policy/active_policy.h"
 #include "service/replication/output_commit.h"
 
 namespace flowring {
 
-/// Runs one request at a time under all of the owner's rules (2, 3, 5, 6, 9, 10, 12, 15 and 16),
-/// and holds those that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+/// Runs requests under all of the owner's rules (2, 3, 5, 6, 9, 10, 12, 15 and 16), and holds those
+/// that cannot run yet. BatchProcessor bypasses it for packets that change nothing.
+///
+/// One stage decides all requests of a group from the values of their slots, which is free of
+/// effects. The next commits them in order, and decides again any whose slot has changed since.
 class RequestExecutor {
  public:
   RequestExecutor(const ClusterState& state, PartitionStore& store, PeerTable& peers,
@@ -27,17 +31,13 @@ class RequestExecutor {
         policy_(policy),
         admission_(admission) {}
 
-  /// `slot` was the result of find_slot() for the request when the card's last write was
-  /// `lookup_write_number`; since then, only requests have run. Returns a verdict or a redirect,
-  /// which the caller sends, or kDeferredReply.
-  template <typename Address>
-  Verdict execute_request(const Request<Address>& request, Slot* slot,
-                          WriteNumber lookup_write_number, const RequestOrigin& origin,
-                          TimePoint now);
+  /// Starts loading what a write of `id` touches apart from its table and its partition.
+  void prefetch_write_state(const FlowId& id) const { replicator_.prefetch_write_number(id); }
 
-  /// As execute_request(), for a short request that had no entry, so that only the flags of its key
-  /// are valid. It may also return kRemainderNeededReply.
-  Verdict execute_unkeyed_request(Ipv6Request request, const RequestOrigin& origin, TimePoint now);
+  /// Runs `requests` in order.
+  template <typename Address>
+  void execute_requests(std::span<StagedRequest<Address>> requests, TimePoint now);
+
   /// Handles kRemainders. Returns false if `message` is malformed.
   bool handle_remainders(ByteSpan message, TimePoint now);
 
@@ -77,19 +77,29 @@ class RequestExecutor {
   void release_unkeyed_requests(const FlowId& id, const FlowKey<Ipv6Address>& key, TimePoint now);
   void execute_older_requests(Partition& partition, TimePoint now);
   template <typename Address>
-  Verdict run_request(Partition* partition, const Request<Address>& request, Slot& slot,
-                      const RequestOrigin& origin, TimePoint now);
-  Verdict hold_request(Partition& partition, HoldState hold_state, const HeldRequest& request);
+  void decide_request(StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
+  std::optional<Verdict> authorize_request(StagedRequest<Address>& staged, TimePoint now);
+  bool find_key(Ipv6Request& request) const;
+  template <typename Address>
+  bool is_decision_current(const StagedRequest<Address>& staged, WriteNumber write_number) const;
+  void schedule_fragments(FlowHash hash);
+  template <typename Address>
+  Verdict commit_request(StagedRequest<Address>& staged, WriteNumber write_number, TimePoint now);
+  template <typename Address>
+  std::optional<Verdict> await_fragment(StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
+  bool has_expired(const StagedRequest<Address>& staged, TimePoint now) const;
+  template <typename Address>
+  Verdict hold_request(const StagedRequest<Address>& staged, HoldState hold_state);
   void set_hold_state(Partition& partition, HoldState hold_state);
   template <typename Address>
-  Verdict hold_fragment(const Request<Address>& request, const RequestOrigin& origin);
+  Verdict commit_decision(StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
-  Verdict commit_decision(Partition& partition, const Request<Address>& request, Slot& slot,
-                          const Decision& decision, const RequestOrigin& origin, TimePoint now);
+  Verdict check_admission(const StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
-  std::optional<Verdict> check_admission(const Partition& partition,
-                                         const Request<Address>& request, RecordState state,
-                                         TimePoint arrival_time, TimePoint now);
+  Verdict admit_connection(const Request<Address>& request, std::uint32_t replica_backlog,
+                           TimePoint now);
   void redirect_late_unkeyed_requests(TimePoint now);
   void retry_partitions(TimePoint now);
   void retry_fragments(TimePoint now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "service/datapath/held_requests.h"
@@ -40,10 +41,11 @@ class UnkeyedRequests {
   std::vector<HeldRequest> take_late_requests(Duration interval, TimePoint now,
                                               const Predicate& is_late) {
     std::vector<HeldRequest> requests = requests_.extract_ready_groups(interval, now, is_late);
-    std::set<std::pair<FlowHash, NodeId>> late_senders;
+    std::set<std::tuple<FlowHash, std::uint16_t, std::uint16_t>> late_senders;
     put_back_requests(requests, [&](const HeldRequest& held) {
-      const std::pair sender(get_id(held).get_hash(), held.origin.target.interface_card);
-      if (is_late(sender.first, held.origin)) {
+      const ReplyLink link = held.origin.target.link;
+      const std::tuple sender(get_id(held).get_hash(), link.index, link.generation);
+      if (is_late(get_id(held).get_hash(), held.origin)) {
         late_senders.insert(sender);
       }
       return !late_senders.contains(sender);
@@ -53,8 +55,8 @@ class UnkeyedRequests {
   void schedule_pass() { requests_.schedule_pass(); }
   TimePoint get_next_step_time(TimePoint now) const { return requests_.get_next_step_time(now); }
 
-  std::vector<ReplyTarget> cancel_requests(NodeId interface_card) {
-    return requests_.cancel_requests(interface_card);
+  std::vector<ReplyTarget> cancel_requests(ReplyLink link) {
+    return requests_.cancel_requests(link);
   }
 
  private:

@@ -5,32 +5,44 @@
 namespace flowring {
 
 void OutboundStream::add_chunk() {
-  continue_in_chunk(*chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>()));
+  update_open_chunk();
+  auto bytes = std::exchange(open_chunk_.bytes, std::make_unique_for_overwrite<ChunkBytes>());
+  if (bytes != nullptr) {
+    full_chunks_.push_back({std::move(bytes), open_chunk_.byte_offset,
+                            open_chunk_.last_write_number, open_chunk_.size,
+                            open_chunk_.sent_size});
+    ++full_chunk_count_;
+  }
+  restart_open_chunk();
 }
 
-void OutboundStream::continue_in_chunk(Chunk& chunk) {
-  chunk.byte_offset = last_chunk_ != nullptr ? last_chunk_->byte_offset + last_chunk_->size : 0;
-  chunk.size = chunk.sent_size = 0;
-  last_chunk_ = &chunk;
+void OutboundStream::restart_open_chunk() {
+  open_chunk_.byte_offset += std::exchange(open_chunk_.size, 0);
+  open_chunk_.sent_size = 0;
+  tail_ = open_chunk_.bytes->data();
+  end_ = tail_ + open_chunk_.bytes->size();
 }
 
 void OutboundStream::acknowledge_items(WriteNumber write_number) {
   acknowledged_number_ = std::min(write_number, appended_number_);
   sent_number_ = std::max(sent_number_, acknowledged_number_);
-  while (chunks_.size() > 1 && chunks_.front()->last_write_number <= acknowledged_number_) {
-    chunks_.pop_front();
-    send_index_ -= std::min<std::size_t>(send_index_, 1);
+  while (full_chunk_count_ != 0 && full_chunks_.front().last_write_number <= acknowledged_number_) {
+    full_chunks_.pop_front();
+    --full_chunk_count_;
+    send_index_ -= std::min(send_index_, 1U);
   }
   if (is_drained()) {
-    continue_in_chunk(*last_chunk_);  // Its first bytes are still cached.
+    update_open_chunk();
+    restart_open_chunk();  // Its first bytes are still cached.
   }
 }
 
 void OutboundStream::rewind_items() {
   sent_number_ = acknowledged_number_;
   send_index_ = 0;
-  for (const std::unique_ptr<Chunk>& chunk : chunks_) {
-    chunk->sent_size = 0;
+  open_chunk_.sent_size = 0;
+  for (Chunk& chunk : full_chunks_) {
+    chunk.sent_size = 0;
   }
 }
 

@@ -4,6 +4,8 @@
 
 namespace flowring {
 
+void OutputCommit::add_queues(PeerIndex last_peer) { queues_.resize(last_peer + 1); }
+
 void OutputCommit::release_verdicts(PeerIndex peer) {
   if (peer >= queues_.size()) {
     return;
@@ -43,7 +45,8 @@ void OutputCommit::handle_assignment_change(const ClusterState& state) {
 void OutputCommit::release_or_defer(const WaitingVerdict& waiting) {
   // Without a repair, an owner loses its copy only after all its writes are acknowledged (rule 8).
   const Partition* partition = store_.find_partition(waiting.partition);
-  if (partition == nullptr || !defer_verdict(*partition, waiting)) {
+  if (partition == nullptr || !defer_verdict(*partition, waiting.target, waiting.ring_version,
+                                             waiting.write_number, waiting.verdict)) {
     replies_.add_deferred_reply(waiting.target, waiting.verdict);
   }
 }

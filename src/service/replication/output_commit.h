@@ -11,12 +11,12 @@ namespace flowring {
 
 struct WaitingVerdict {
   ReplyTarget target;
-  WriteNumber write_number = 0;
   /// The ring version of the request. A later repair of the partition redirects it.
   RingVersion ring_version = 0;
+  WriteNumber write_number = 0;
   std::uint16_t partition = 0;
   Verdict verdict{};
-  /// Set by OutputCommit: a second remote copy must acknowledge the write too.
+  /// A second remote copy must acknowledge the write too.
   bool has_second_replica = false;
 };
 
@@ -29,19 +29,29 @@ class OutputCommit {
       : store_(store), peers_(peers), replicator_(replicator), replies_(replies) {}
 
   /// Returns false, and keeps nothing, if the write is already acknowledged.
-  bool defer_verdict(const Partition& partition, WaitingVerdict waiting) {
-    const PeerIndex peer = replicator_.find_lagging_peer(partition, waiting.write_number);
+  bool defer_verdict(const Partition& partition, const ReplyTarget& target,
+                     RingVersion ring_version, WriteNumber write_number, Verdict verdict) {
+    const PeerIndex peer = replicator_.find_lagging_peer(partition, write_number);
     if (peer == kNoPeer) {
       return false;
     }
     if (peer >= queues_.size()) [[unlikely]] {
-      queues_.resize(peer + 1);
+      add_queues(peer);
     }
-    waiting.has_second_replica = partition.get_remote_copies().size() > 1;
-    queues_[peer].push_back(waiting);
+    // An assignment would go through a temporary, whose copy stalls on the stores of its fields.
+    ::new (queues_[peer].extend_back(1))
+        WaitingVerdict{target,       ring_version,
+                       write_number, static_cast<std::uint16_t>(partition.get_id()),
+                       verdict,      partition.get_remote_copies().size() > 1};
     return true;
   }
 
+  /// Starts loading the memory of the next verdict that awaits `peer`.
+  void prefetch_queue_end(PeerIndex peer) {
+    if (peer < queues_.size()) {
+      prefetch_line(std::to_address(queues_[peer].get_values().end()));
+    }
+  }
   /// Starts loading the verdicts that await `peer`.
   void prefetch_verdicts(PeerIndex peer) {
     if (peer < queues_.size()) {
@@ -58,6 +68,7 @@ class OutputCommit {
   std::size_t count_waiting_verdicts() const;
 
  private:
+  void add_queues(PeerIndex last_peer);
   void release_or_defer(const WaitingVerdict& waiting);
 
   const PartitionStore& store_;

@@ -10,31 +10,53 @@
 
 namespace flowring {
 
-/// Sends the entry in `slot`, with `value` in place of its own, as an item of the type, partition,
-/// term and copy of `header`. `may_be_absent` says that the copy may have to insert it.
+/// What an EntryItem says of one entry.
+struct EntrySource {
+  const FlowId& id;
+  const RecordValue& value;
+  bool is_ipv6;
+  DevicePathId device_path_id;
+  /// For an IPv6 entry that the copy may have to insert. Otherwise nullptr.
+  const KeyRemainder* remainder;
+};
+
+/// Sends an entry as an item of the type, partition, term and copy of `header`.
 inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
-                              const RecordTable& table, const Slot& slot, const RecordValue& value,
-                              const TrackerRules& rules, bool may_be_absent, TimePoint now) {
+                              const EntrySource& entry, const TrackerRules& rules, TimePoint now) {
+  const RecordValue& value = entry.value;
   const auto make_item = [&](bool has_remainder) {
     const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
     // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-    return EntryItem{{header.type, static_cast<std::uint8_t>(table.is_ipv6()),
+    return EntryItem{{header.type, static_cast<std::uint8_t>(entry.is_ipv6),
                       static_cast<std::uint8_t>(has_remainder), header.partition, header.term,
                       header.copy_version, rules.is_validated(value) ? rules.policy_version : 0},
-                     slot.id,
+                     entry.id,
                      value.max_ack,
                      idle_ms - std::min(idle_ms, 1U),
                      value.state,
                      value.shared_flags,
                      static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags),
-                     static_cast<std::uint8_t>(table.get_device_path_id(slot))};
+                     static_cast<std::uint8_t>(entry.device_path_id)};
   };
-  if (may_be_absent && table.is_ipv6()) {
+  if (entry.remainder != nullptr) {
     return peers.emplace_item(peer, [&] {
-      return KeyedEntryItem{make_item(1), *table.get_view().get_remainder(slot)};
+      return KeyedEntryItem{make_item(true),
+                            {entry.remainder->high_address_prefix, entry.remainder->low_address}};
     });
   }
-  return peers.emplace_item(peer, [&] { return make_item(0); });
+  return peers.emplace_item(peer, [&] { return make_item(false); });
+}
+
+/// As above, for the entry in `slot`, with `value` in place of its own. `may_be_absent` says that
+/// the copy may have to insert it.
+inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
+                              const RecordTable& table, const Slot& slot, const RecordValue& value,
+                              const TrackerRules& rules, bool may_be_absent, TimePoint now) {
+  return send_entry(
+      peers, peer, header,
+      {slot.id, value, table.is_ipv6(), table.get_device_path_id(slot),
+       may_be_absent && table.is_ipv6() ? table.get_view().get_remainder(slot) : nullptr},
+      rules, now);
 }
 
 /// The owner's side of rule 4: stores changes, streams them to the replicas, and drops tombstones.
@@ -44,10 +66,11 @@ class Replicator {
       : store_(store), peers_(peers), rules_(rules) {}
 
   /// As PartitionStore::store_entry(), and also marks the entry as dirty and replicates it. A live
-  /// `value` derives from Partition::get_current_value().
+  /// `value` derives from Partition::get_current_value(), and is not that of a slot. An IPv6 entry
+  /// needs `remainder`.
   void write_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
-                   const KeyRemainder* remainder, RecordValue value, DevicePathId device_path_id,
-                   TimePoint now) {
+                   const KeyRemainder* remainder, const RecordValue& value,
+                   DevicePathId device_path_id, TimePoint now) {
     RecordTable& table = partition.get_table(is_ipv6);
     const RecordValue previous_value = slot.value;
     Slot& stored = store_.store_entry(partition, is_ipv6, slot, id, remainder, value);
@@ -66,25 +89,32 @@ class Replicator {
     for (const RemoteCopy& remote : partition.get_remote_copies()) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += is_creation ? 1 : 0;
+      const bool sends_remainder = is_ipv6 && (is_creation || !remote.is_complete);
       partition.record_write(send_entry(
           peers_, peer,
           make_item_header(type, partition.get_id(), partition.get_term(), remote.created_version),
-          table, stored, value, rules_, is_creation || !remote.is_complete, now));
+          {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr}, rules_,
+          now));
     }
-    last_write_numbers_[stored.id.get_hash() % last_write_numbers_.size()] =
+    last_write_numbers_[id.get_hash() % last_write_numbers_.size()] =
         partition.get_last_write_number();
 
     if (!value.is_live()) {
       stored.value.max_ack = to_tombstone_stamp(partition.get_last_write_number());
-      tombstones_.push_back({stored.id, partition.get_last_write_number(), is_ipv6});
+      tombstones_.push_back({id, partition.get_last_write_number(), is_ipv6});
     }
   }
 
   /// As write_entry(), for an entry of `table` that keeps its key and its devices.
-  void write_value(Partition& partition, const RecordTable& table, Slot& slot,
-                   const RecordValue& value, TimePoint now) {
-    write_entry(partition, table.is_ipv6(), slot, slot.id, nullptr, value,
+  void write_value(Partition& partition, const RecordTable& table, Slot& slot, RecordValue value,
+                   TimePoint now) {
+    write_entry(partition, table.is_ipv6(), slot, slot.id,
+                table.is_ipv6() ? table.get_view().get_remainder(slot) : nullptr, value,
                 table.get_device_path_id(slot), now);
+  }
+
+  void prefetch_write_number(const FlowId& id) const {
+    prefetch_line(&last_write_numbers_[id.get_hash() % last_write_numbers_.size()]);
   }
 
   /// `observer` may be nullptr.

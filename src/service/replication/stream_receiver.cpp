@@ -9,69 +9,83 @@ namespace flowring {
 namespace {
 
 /// The items whose slots are prefetched together.
-constexpr std::size_t kGroupSize = 48;
+constexpr std::size_t kGroupSize = 32;
 
 bool is_recovering(const Partition& partition) {
   return partition.get_role() == PartitionRole::kOwner && !partition.is_complete();
 }
 
+/// Returns the size of the item that starts `bytes`, or 0 if it is truncated. Branch-free for
+/// entries, whose sizes are unpredictable.
+std::size_t read_item_size(ByteSpan bytes) {
+  if (bytes.size() < sizeof(ItemHeader)) {
+    return 0;
+  }
+  const auto& header = *reinterpret_cast<const ItemHeader*>(bytes.data());
+  const std::size_t size = header.type > ItemType::kMergeEntry
+                               ? sizeof(ItemHeader)
+                               : sizeof(EntryItem) + header.remainder_count * sizeof(KeyRemainder);
+  return size <= bytes.size() ? size : 0;
+}
+
 }  // namespace
 
-/// Calls `visit` with the next ItemHeader or EntryItem. Returns false if there is no valid one.
-template <typename Visitor>
-bool StreamReceiver::read_item(ByteReader& reader, Visitor&& visit) const {
-  const auto* header = ByteReader(reader).read_value<ItemHeader>();
-  if (header == nullptr || header->partition >= store_.get_partition_count() ||
-      header->type > ItemType::kRelease) {
-    return false;
-  }
-  if (header->type > ItemType::kMergeEntry) {
-    visit(*reader.read_value<ItemHeader>());
-    return true;
-  }
-  const auto* item = reader.read_value<EntryItem>();
-  reader.read_array<KeyRemainder>(header->remainder_count);
-  const bool is_valid = !reader.is_truncated() && item->state != RecordState::kEmpty &&
-                        store_.to_partition(item->id) == header->partition;
-  if (is_valid) {
-    visit(*item);
-  }
-  return is_valid;
-}
-
 void StreamReceiver::prefetch_partitions(ByteReader reader) {
-  const auto prefetch_item = [&]<typename Item>(const Item& item) {
-    if constexpr (std::is_same_v<Item, EntryItem>) {
-      prefetch_line(&store_.get_view(item.id, false));
-      store_.prefetch_partition(item.header.partition);
-      pending_items_.push_back(&item);
+  ByteSpan bytes = reader.get_remaining_bytes();
+  const EntryItem** pending_end = pending_items_.extend_back(kGroupSize);
+  for (std::size_t count = kGroupSize; count != 0; --count) {
+    const std::size_t size = read_item_size(bytes);
+    if (size >= sizeof(EntryItem)) [[likely]] {
+      const auto* item = *pending_end++ = reinterpret_cast<const EntryItem*>(bytes.data());
+      prefetch_line(&store_.get_view(item->id, false));
+    } else if (size == 0) {
+      break;
     }
-  };
-  for (std::size_t count = 0; count < kGroupSize && read_item(reader, prefetch_item); ++count) {
+    bytes = bytes.subspan(size);
   }
+  pending_items_.truncate_at(pending_end);
 }
 
-// A prefetch retires only after its page walk, so the walks overlap best in a tight loop.
-void StreamReceiver::prefetch_slots() {
-  for (const EntryItem* item : pending_items_) {
-    store_.prefetch_slot(
-        item->id, item->header.is_ipv6 != 0,
-        item->header.remainder_count != 0 || item->state == RecordState::kTombstone);
+// One loop loads all lines of an item. A loop without page walks would issue more prefetches than
+// the core can keep outstanding, and it drops the excess. See journal/write-path.md.
+[[gnu::noinline]] void StreamReceiver::prefetch_slots() {
+  for (const EntryItem* item : pending_items_.get_values()) {
+    const ItemHeader& header = item->header;
+    const TableView& view = store_.get_view(item->id, header.is_ipv6 != 0);
+    const Slot* home = view.get_home_slot(item->id.get_position());
+    store_.prefetch_partition(store_.to_partition(item->id));
+    prefetch_line(home);
+    prefetch_line(home + kSlotsPerBucket);
+    const int moves_remainders = static_cast<int>(item->state == RecordState::kTombstone);
+    view.prefetch_remainder<kSlotsPerBucket>(
+        *home, (header.is_ipv6 & (header.remainder_count | moves_remainders)) != 0);
   }
   pending_items_.clear();
 }
 
-bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items, TimePoint now) {
-  ByteReader reader(items);
-  for (std::size_t count = 0; !reader.get_remaining_bytes().empty(); ++count) {
+[[gnu::flatten]] bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items,
+                                                  TimePoint now) {
+  for (std::size_t count = 0; !items.empty(); ++count) {
     if (count == kGroupSize) {
       count = 0;
-      prefetch_partitions(reader);
+      prefetch_partitions(ByteReader(items));
       prefetch_slots();
     }
-    if (!read_item(reader, [&](const auto& item) { apply_item(peer, item, now); })) {
+    const std::size_t size = read_item_size(items);
+    const auto* header = reinterpret_cast<const ItemHeader*>(items.data());
+    if (size >= sizeof(EntryItem)) [[likely]] {
+      const auto& item = *reinterpret_cast<const EntryItem*>(header);
+      if (item.state == RecordState::kEmpty || store_.to_partition(item.id) != header->partition) {
+        return false;
+      }
+      apply_item(peer, item, now);
+    } else if (size != 0 && header->type <= ItemType::kRelease &&
+               header->partition < store_.get_partition_count()) {
+      apply_item(peer, *header, now);
+    } else {
       return false;
     }
+    items = items.subspan(size);
   }
   return true;
 }
@@ -120,7 +134,7 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePo
   }
 
   const bool is_ipv6 = header.is_ipv6 != 0;
-  Slot& slot = store_.find_slot(item.id, is_ipv6);
+  Slot& slot = store_.get_view(item.id, is_ipv6).find_prefetched_slot(item.id);
   const bool has_entry = !slot.is_empty();
   if (item.state == RecordState::kTombstone && partition->is_complete()) {
     if (has_entry) {
@@ -140,7 +154,8 @@ void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePo
   }
 }
 
-void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now) {
+[[gnu::noinline]] void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item,
+                                                  TimePoint now) {
   if (item.type == ItemType::kBackfillRequest || item.type == ItemType::kMergeRequest) {
     sender_.add_request(peer.node_id, item);
     return;

@@ -22,7 +22,7 @@ class StreamReceiver {
         sender_(sender),
         reporter_(reporter) {}
 
-  /// Starts loading the partitions of the first items. Call it for all messages of a cycle, then
+  /// Starts loading the views of the first items. Call it for all messages of a cycle, then
   /// prefetch_slots(), so that the cache misses of many small messages overlap.
   void prefetch_partitions(ByteReader reader);
   void prefetch_slots();
@@ -33,8 +33,6 @@ class StreamReceiver {
   std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
 
  private:
-  template <typename Visitor>
-  bool read_item(ByteReader& reader, Visitor&& visit) const;
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
   RecordValue make_value(const EntryItem& item, TimePoint now) const;
@@ -50,7 +48,7 @@ class StreamReceiver {
   CopySender& sender_;
   ProgressReporter& reporter_;
   /// They await prefetch_slots().
-  std::vector<const EntryItem*> pending_items_;
+  Fifo<const EntryItem*> pending_items_;
   std::uint64_t discarded_write_count_ = 0;
 };
 

@@ -27,9 +27,9 @@ CardStatistics sample_traffic(ConnectionSampler& sampler, std::uint32_t hot_peri
   std::mt19937_64 random(1);
   for (std::uint32_t index = 1; index <= 1'100'000; ++index) {
     const FlowId cold{{random(), 0}};
-    Lookup lookup{};
-    lookup.id = index % hot_period == 0 ? &hot : &cold;
-    sampler.sample_lookups({&lookup, 1});
+    const std::uint8_t format = 0;
+    sampler.sample_requests(
+        {{index % hot_period == 0 ? &hot : &cold, 1}, &format, nullptr, nullptr});
     sampler.advance_time(TimePoint(index * 1us));
   }
   return read_statistics(sampler);

@@ -15,9 +15,10 @@ TEST(ReplyWriterTest, deferred_replies_share_only_the_message_of_a_later_batch) 
   RecordingSink sink;
   const ClusterState state;
   ReplyWriter writer(sink, state);
-  writer.add_deferred_reply({kInterfaceCard, UINT32_MAX}, kRedirectReply);
-  writer.add_deferred_reply({kInterfaceCard, 7}, kRedirectReply);
-  writer.send_replies(kInterfaceCard, 7, {{kDeferredReply}}, {});
+  const ReplyLink link = writer.find_or_add_link(kInterfaceCard);
+  writer.add_deferred_reply({link, UINT32_MAX}, kRedirectReply);
+  writer.add_deferred_reply({link, 7}, kRedirectReply);
+  writer.send_replies(link, 7, {{kDeferredReply}}, {});
   EXPECT_TRUE(writer.flush_output({}));
 
   std::vector<std::pair<MessageType, std::uint32_t>> batch_ids;
@@ -30,6 +31,25 @@ TEST(ReplyWriterTest, deferred_replies_share_only_the_message_of_a_later_batch) 
   }
   EXPECT_THAT(batch_ids, ElementsAre(Pair(MessageType::kReplies, UINT32_MAX),
                                      Pair(MessageType::kDeferredReplies, 7)));
+}
+
+TEST(ReplyWriterTest, reply_to_a_dead_card_does_not_reach_the_next_user_of_its_index) {
+  RecordingSink sink;
+  const ClusterState state;  // It has no members, so every card counts as dead.
+  ReplyWriter writer(sink, state);
+  const ReplyLink stale_link = writer.find_or_add_link(5);
+  writer.add_deferred_reply({stale_link, 1}, kRedirectReply);
+  writer.remove_dead_members();
+  const ReplyLink link = writer.find_or_add_link(6);
+  ASSERT_EQ(link.index, stale_link.index);
+
+  writer.add_deferred_reply({stale_link, 2}, kRedirectReply);
+  writer.send_replies(stale_link, 3, {{kRedirectReply}}, {});
+  writer.add_deferred_reply({link, 4}, kRedirectReply);
+  EXPECT_TRUE(writer.flush_output({}));
+  EXPECT_THAT(sink.take_messages(5), testing::IsEmpty());
+  EXPECT_THAT(sink.take_messages(6),
+              ElementsAre(testing::SizeIs(sizeof(RepliesHeader) + sizeof(DeferredReply))));
 }
 
 }  // namespace

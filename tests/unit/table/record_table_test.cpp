@@ -65,7 +65,8 @@ class RecordTableTest : public testing::Test {
     const std::array<std::uint32_t, 1> sequences{};
     std::array<TableView, 2> views;
     views[get_table_index(0, kIsIpv6<Address>)] = table.get_view();
-    batch.add_requests({ids, formats.data(), sequences.end(), nullptr}, views, 0);
+    batch.add_requests({ids, formats.data(), sequences.end(), nullptr}, views, 0,
+                       [](const FlowId& /*id*/, const TableTags& /*tags*/) { return true; });
     std::map<std::uint32_t, std::uint32_t> found;
     const auto visit = [&](const Lookup& lookup) {
       EXPECT_EQ(lookup.slot, &table.get_view().find_slot(*lookup.id));
@@ -105,6 +106,7 @@ class RecordTableTest : public testing::Test {
       for (std::size_t count = random() % 300; count != 0; --count) {
         const auto index = static_cast<std::uint32_t>(random() % requests.size());
         Slot& slot = table.get_view().find_slot(requests[index].id);
+        ASSERT_EQ(&table.get_view().find_prefetched_slot(requests[index].id), &slot);
         ASSERT_EQ(slot.value.is_live(), expected.contains(index));
         if (slot.value.is_live() && (!is_growing || random() % 4 == 0)) {
           table.erase_entry(slot);

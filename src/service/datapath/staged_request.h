@@ -1,0 +1,36 @@
+#pragma once
+
+#include "conntrack/tracker.h"
+#include "service/datapath/held_requests.h"
+#include "service/partition/partition.h"
+
+namespace flowring {
+
+/// A request on its way through the stages of the RequestExecutor.
+template <typename Address>
+struct StagedRequest {
+  Request<Address> request;
+  RequestOrigin origin;
+  /// Receives a verdict or a redirect, which the caller sends, or kDeferredReply, or
+  /// kRemainderNeededReply.
+  Verdict* reply;
+  /// nullptr if the card has no live copy.
+  Partition* partition;
+  /// The result of find_slot(), until the next write to `partition`.
+  Slot* slot;
+  /// Otherwise it is a short IPv6 request without an entry, and only the flags of its key are
+  /// valid.
+  bool has_key;
+  /// The card is the complete owner for the request's ring version, holds no request of the
+  /// partition, and has a replica and its leases. Otherwise the executor checks each of these.
+  bool is_authorized;
+  /// It has waited, so it precedes all requests that still do.
+  bool was_held;
+
+  // Set by the executor.
+  /// The value of `slot` from which `decision` follows.
+  RecordValue decided_value;
+  Decision decision;
+};
+
+}  // namespace flowring
