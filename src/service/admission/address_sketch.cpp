@@ -28,13 +28,12 @@ __m128i derive_key(const HashKey& hash_key) {
 AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_key)) {}
 
 AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) const {
-  const auto words = std::bit_cast<std::array<std::uint32_t, kRowCount>>(
-      cipher_.encrypt_block(make_block(key.prefix, key.domain)));
-  CounterIndexes indexes{};
-  for (std::size_t row = 0; row < kRowCount; ++row) {
-    indexes[row] = static_cast<std::uint16_t>(row * kRowSize + words[row] % kRowSize);
-  }
-  return indexes;
+  // In a register: a load of four 16-bit stores would wait for every earlier store.
+  static_assert(kRowCount == 4 && std::has_single_bit(kRowSize));
+  const __m128i words = cipher_.encrypt_block(make_block(key.prefix, key.domain));
+  const __m128i indexes = (words & _mm_set1_epi32(kRowSize - 1)) |
+                          _mm_setr_epi32(0, kRowSize, 2 * kRowSize, 3 * kRowSize);
+  return std::bit_cast<CounterIndexes>(_mm_cvtsi128_si64(_mm_packus_epi32(indexes, indexes)));
 }
 
 void AddressSketch::scale_counts(double factor) {

@@ -36,9 +36,6 @@ constexpr double kMinHeavyCount = 16;
 /// A high count needs only a sample, which spares a saturated card most of the sketch's cost.
 constexpr std::uint32_t kMaxOverloadSamplePeriod = 16;
 
-/// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
-constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
-
 /// Returns the connections that the cluster holds without its largest card. A dead card counts
 /// while it is listed, so a failure does not change the quota.
 double compute_cluster_capacity(std::span<const Member> members) {

@@ -49,11 +49,13 @@ class AdmissionControl {
   std::optional<Reason> admit_connection(const Request<Address>& request,
                                          const Occupancy& occupancy, TimePoint now) {
     const Limit limit = compute_limit(occupancy, now);
+    unchecked_count_ = 0;
     if (is_source_over_limit(request, occupancy, now)) [[unlikely]] {
       return Reason::kTableFull;
     }
     const int weight = get_sample_weight(request.id.get_hash());
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
+      grant_unchecked_connections(occupancy, now);
       return std::nullopt;
     }
     decay_counts(now);
@@ -86,6 +88,14 @@ class AdmissionControl {
                                       is_source_over_limit(request, occupancy, now)
                                 : is_nearly_full(occupancy) && !request.is_resent();
     return is_refused ? std::optional(Reason::kTableFull) : std::nullopt;
+  }
+
+  /// Returns true if a connection needs no admit_connection(), because an earlier one of this duty
+  /// cycle has found room for it too. See Occupancy for `replica_backlog`.
+  bool admit_unchecked(FlowHash hash, std::uint32_t replica_backlog, TimePoint now) {
+    backlog_.record_replica_backlog(replica_backlog);
+    return now == unchecked_time_ && --unchecked_count_ >= 0 && get_sample_weight(hash) == 0 &&
+           replica_backlog < kMaxReplicaBacklog;
   }
 
   /// Call it when `request` changes a live record from `before` to `after`.
@@ -121,6 +131,8 @@ class AdmissionControl {
   /// With ample room, this many confirmations offset one more connection. A popular server then
   /// stays light through the burst that follows a stall of up to 0.5 s.
   static constexpr int kCreditDivisor = 8;
+  /// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
+  static constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
 
   /// A connection is refused for `reason` if an endpoint's count has reached `address_count`.
   struct Limit {
@@ -144,6 +156,15 @@ class AdmissionControl {
     return is_nearly_full(occupancy) && !request.is_resent() &&
            check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
                               now);
+  }
+  /// Counts the connections after the present one that cannot take the room below any threshold.
+  void grant_unchecked_connections(const Occupancy& occupancy, TimePoint now) {
+    unchecked_time_ = now;
+    unchecked_count_ = std::min({std::min(get_quota_room(occupancy), get_table_room(occupancy)) -
+                                     quota_ / kCountingRoomDivisor,
+                                 get_table_room(occupancy) - capacity_ / kNearlyFullDivisor,
+                                 capacity_ - occupancy.owned_record_count}) -
+                       1;
   }
   /// Returns true if `source` holds too many records for the remaining room.
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
@@ -184,6 +205,9 @@ class AdmissionControl {
   /// The sketch counts one connection in this many: a power of two, or 0 for none.
   std::uint32_t sample_period_ = 0;
   bool has_ample_room_ = true;
+  /// For admit_unchecked().
+  std::int64_t unchecked_count_ = 0;
+  TimePoint unchecked_time_;
   /// See AddressSketch::DecayPolicy.
   std::int64_t retained_count_ = 0;
   /// Shortly after a refusal, the connections outside the sample are checked too.

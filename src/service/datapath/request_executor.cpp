@@ -362,20 +362,27 @@ Verdict RequestExecutor::check_admission(const StagedRequest<Address>& staged, T
           std::max(replica_backlog, peer.sent_create_count - peer.credit.received_count);
     }
   }
-  const bool is_admitted = !is_unconfirmed(staged.decision.value.state);
-  return is_admitted ? kAdmitted : admit_connection(staged.request, replica_backlog, now);
+  const RecordState state = staged.decision.value.state;
+  const bool is_unchecked =
+      admission_.admit_unchecked(staged.request.id.get_hash(), replica_backlog, now);
+  const bool is_admitted = is_unconfirmed(state) ? is_unchecked : state != RecordState::kFragment;
+  return is_admitted ? kAdmitted : admit_record(staged, replica_backlog, now);
 }
 
 template <typename Address>
-[[gnu::noinline]] Verdict RequestExecutor::admit_connection(const Request<Address>& request,
-                                                            std::uint32_t replica_backlog,
-                                                            TimePoint now) {
+[[gnu::noinline]] Verdict RequestExecutor::admit_record(const StagedRequest<Address>& staged,
+                                                        std::uint32_t replica_backlog,
+                                                        TimePoint now) {
   const Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
                             .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
                             .free_record_count = store_.get_free_record_count(),
                             .replica_backlog = replica_backlog,
                             .owned_record_count = store_.get_owned_counts().live_count};
-  const std::optional<Reason> reason = admission_.admit_connection(request, occupancy, now);
+  const RecordValue& value = staged.decision.value;
+  const std::optional<Reason> reason =
+      value.state == RecordState::kFragment
+          ? admission_.admit_fragment(staged.request, value, occupancy, now)
+          : admission_.admit_connection(staged.request, occupancy, now);
   return reason ? make_verdict(Action::kRefused, *reason) : kAdmitted;
 }
 

@@ -98,8 +98,8 @@ class RequestExecutor {
   template <typename Address>
   Verdict check_admission(const StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
-  Verdict admit_connection(const Request<Address>& request, std::uint32_t replica_backlog,
-                           TimePoint now);
+  Verdict admit_record(const StagedRequest<Address>& staged, std::uint32_t replica_backlog,
+                       TimePoint now);
   void redirect_late_unkeyed_requests(TimePoint now);
   void retry_partitions(TimePoint now);
   void retry_fragments(TimePoint now);

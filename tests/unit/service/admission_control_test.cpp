@@ -60,6 +60,10 @@ class AdmissionControlTest : public testing::Test {
 
   std::optional<Reason> admit_connection(const Ipv6Request& request) {
     max_unconfirmed_count_ = std::max(max_unconfirmed_count_, get_occupancy().unconfirmed_count);
+    if (admission_.admit_unchecked(request.id.get_hash(), replica_backlog_, now_)) {
+      ++unchecked_count_;
+      return std::nullopt;
+    }
     return admission_.admit_connection(request, get_occupancy(), now_);
   }
 
@@ -159,7 +163,15 @@ class AdmissionControlTest : public testing::Test {
   int source_read_count_ = 0;
   int legitimate_refusal_count_ = 0;
   std::int64_t max_unconfirmed_count_ = 0;
+  std::int64_t unchecked_count_ = 0;
 };
+
+TEST_F(AdmissionControlTest, unchecked_connections_of_one_cycle_use_only_the_ample_room) {
+  legitimate_count_per_ms_ = 0;
+  run_traffic(1ms, static_cast<int>(2 * get_quota()), make_spoofed_flood(1));
+  EXPECT_NEAR(unchecked_count_, get_quota() / 2.0, 2);
+  EXPECT_LT(std::ssize(flood_expiry_times_), get_quota());
+}
 
 TEST_F(AdmissionControlTest, flood_within_ample_room_and_time_is_admitted) {
   run_traffic(30s, 1, make_spoofed_flood(1));
