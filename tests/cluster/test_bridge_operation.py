@@ -104,6 +104,14 @@ def test_link_state_follows_the_other_link_and_the_cluster(topology, cluster):
 
 
 @on_one_backend
+def test_several_threads_start_on_devices_that_are_down(topology, cluster):
+    topology.firewall.configure("link set inside down", "link set outside down")
+    bridge = start_bridge(cluster, "--propagate-link-state", "--threads=2")
+    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
+    stop_bridge(bridge)
+
+
+@on_one_backend
 def test_changed_key_is_named_as_the_cause_and_then_reloaded(topology, create_cluster):
     cluster, bridge_host = (create_cluster(topology.firewall.command_prefix) for _ in range(2))
     cluster.run_up("--port", 7400)  # With fixed ports, only the key changes.

@@ -214,16 +214,28 @@ class SocketBackend final : public Backend {
   explicit SocketBackend(const BridgeOptions& options)
       : devices_{NetworkDevice(options.device_names[0]), NetworkDevice(options.device_names[1])} {
     check_device_pair(devices_[0], devices_[1]);
-    std::array<std::optional<std::uint16_t>, 2> group_ids;
     for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
-      const std::size_t side = index % 2;
-      SocketQueue& queue = queues_.emplace_back(devices_[side], devices_[1 - side]);
-      if (options.thread_count > 1) {
-        group_ids[side] = queue.join_fanout_group(group_ids[side]);
-      }
+      queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2]);
     }
-    for (SocketQueue& queue : queues_) {
-      queue.start_receiving();
+    start_waiting_queues();
+  }
+
+  /// Before Linux 6.13, a socket cannot join a fanout group while its device is down, which is how
+  /// link-state propagation leaves it.
+  void start_waiting_queues() override {
+    const bool uses_fanout = queues_.size() > devices_.size();
+    for (std::size_t device_index = 0; device_index < devices_.size(); ++device_index) {
+      if (is_receiving_[device_index] || (uses_fanout && !devices_[device_index].has_carrier())) {
+        continue;
+      }
+      std::optional<std::uint16_t> group_id;
+      for (std::size_t index = device_index; uses_fanout && index < queues_.size(); index += 2) {
+        group_id = queues_[index].join_fanout_group(group_id);
+      }
+      for (std::size_t index = device_index; index < queues_.size(); index += 2) {
+        queues_[index].start_receiving();
+      }
+      is_receiving_[device_index] = true;
     }
   }
 
@@ -247,6 +259,7 @@ class SocketBackend final : public Backend {
  private:
   std::array<NetworkDevice, 2> devices_;
   std::deque<SocketQueue> queues_;
+  std::array<bool, 2> is_receiving_{};
   std::array<std::uint64_t, 2> overflow_counts_{};
 };
 
