@@ -9,6 +9,7 @@
 
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include "base/check.h"
 
@@ -168,6 +169,17 @@ class EtcdClient::Attempt {
     return code_ == CURLE_OK && get_number(CURLINFO_RESPONSE_CODE) == status;
   }
 
+  /// Returns whether every member would reject the request. The gateway also has status 400 for
+  /// FAILED_PRECONDITION, which describes one member, such as a learner of etcd 3.5.
+  bool is_request_invalid() const {
+    constexpr int kFailedPreconditionCode = 9;
+    if (!has_status(kHttpBadRequest)) {
+      return false;
+    }
+    const auto error = nlohmann::json::parse(response_body_, nullptr, false);
+    return !error.contains("code") || error["code"] != kFailedPreconditionCode;
+  }
+
   EtcdResponse take_response() {
     // libcurl repeats a request on a new connection if a reused one closes without a response.
     return {std::move(response_body_), get_number(CURLINFO_NUM_CONNECTS) > 0};
@@ -253,7 +265,7 @@ EtcdResponse EtcdClient::post_request(std::string_view path, const std::string& 
       return response;
     }
     errors[index] = fmt::format("{}: {}", config_.endpoints[index], attempt->describe_failure());
-    if (attempt->has_status(kHttpBadRequest)) {
+    if (attempt->is_request_invalid()) {
       break;
     }
     if (attempt == &attempts.back()) {

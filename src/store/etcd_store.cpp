@@ -134,10 +134,6 @@ class EtcdStore final : public MetadataStore {
     return !result.is_condition_true || result.find_value(make_key(kSnapshot)) == record;
   }
 
-  std::optional<StoredValue> load_snapshot() override {
-    return retry_read([&] { return read_snapshot(); });
-  }
-
   void put_chunk(std::string_view key, std::string_view bytes) override {
     run_operations({make_put(make_key(kSetChunks).append(key), bytes)});
   }

@@ -84,9 +84,6 @@ class MetadataStore {
   /// through another instance waits for at most one of them. Throws StoreError.
   virtual bool save_snapshot(LogIndex index, std::string_view bytes) = 0;
 
-  /// Returns the latest snapshot, if there is one. Throws StoreError.
-  virtual std::optional<StoredValue> load_snapshot() = 0;
-
   // The chunks of large sets: values of up to 128 KiB that entries name by their keys. Every method
   // throws StoreError.
   virtual void put_chunk(std::string_view key, std::string_view bytes) = 0;

@@ -35,7 +35,7 @@ constexpr const char* kVersion2Migration = R"(
   PRAGMA user_version = 2;
 )";
 
-/// Makes the writers of this process take turns. SQLite's busy handler only polls, so an append
+/// Serializes the writers of this process fairly. SQLite's busy handler only polls, so an append
 /// could miss every gap between the chunks of a snapshot.
 std::unique_lock<std::mutex> acquire_write_lock() {
   static std::mutex queue_mutex;
@@ -122,10 +122,6 @@ class SqliteStore final : public MetadataStore {
       }
       return publish_snapshot(index, write_id, bytes);
     });
-  }
-
-  std::optional<StoredValue> load_snapshot() override {
-    return translate_errors(database_.getFilename(), [&] { return select_snapshot(1); });
   }
 
   void put_chunk(std::string_view key, std::string_view bytes) override {

@@ -73,7 +73,6 @@ TEST_P(StoreContractTest, NewStoreIsEmpty) {
   EXPECT_EQ(suffix.last_index, 0);
   EXPECT_THAT(suffix.entries, IsEmpty());
   EXPECT_FALSE(suffix.snapshot);
-  EXPECT_FALSE(store_->load_snapshot());
 }
 
 TEST_P(StoreContractTest, AppendsOnlyAtTheNextIndex) {
@@ -107,7 +106,7 @@ TEST_P(StoreContractTest, SnapshotReplacesCompactedEntries) {
   }
   EXPECT_FALSE(store_->save_snapshot(2, "older"));
   EXPECT_FALSE(store_->save_snapshot(3, "same index"));
-  EXPECT_EQ(store_->load_snapshot(), (StoredValue{3, "state"}));
+  EXPECT_EQ(store_->read_log(1).snapshot, (StoredValue{3, "state"}));
 }
 
 TEST_P(StoreContractTest, CompactedIndexIsNeverFreeAgain) {
@@ -138,7 +137,7 @@ TEST_P(StoreContractTest, PreservesBinaryValuesOfEverySize) {
     const StoredValue snapshot{index, make_bytes(size, 2)};
     ASSERT_TRUE(store_->save_snapshot(index, snapshot.bytes));
     EXPECT_FALSE(store_->save_snapshot(index, entry.bytes));
-    EXPECT_TRUE(store_->load_snapshot() == snapshot);
+    EXPECT_TRUE(store_->read_log(1).snapshot == snapshot);
   }
 }
 

@@ -180,6 +180,27 @@ TEST(EtcdClientTest, accepts_a_response_that_is_slower_than_every_retry_interval
 }
 
 // Constructing an EtcdClient opens no connection.
+TEST(EtcdClientTest, skips_a_learner_but_does_not_repeat_an_invalid_request) {
+  httplib::Server server;
+  std::string error = R"({"code":9,"message":"etcdserver: rpc not supported for learner"})";
+  server.Post("/first/", [&](const httplib::Request& /*request*/, httplib::Response& response) {
+    response.status = 400;
+    response.body =
+        std::exchange(error, R"({"code":3,"message":"etcdserver: key is not provided"})");
+  });
+  server.Post("/second/", [](const httplib::Request& /*request*/, httplib::Response& response) {
+    response.body = "committed";
+  });
+  const std::string url = fmt::format("http://127.0.0.1:{}", server.bind_to_any_port("127.0.0.1"));
+  const std::jthread listener([&] { server.listen_after_bind(); });
+  const EtcdConfig config{.endpoints = {url + "/first", url + "/second"},
+                          .request_timeout = milliseconds(30000),
+                          .retry_timeout = milliseconds(30000)};
+  EXPECT_NO_THROW(EtcdClient(config).post_request("/", "{}"));
+  EXPECT_THROW(EtcdClient(config).post_request("/", "{}"), StoreError);
+  server.stop();
+}
+
 TEST(EtcdClientTest, RejectsInvalidConfigurations) {
   const auto expect_rejection = [](const EtcdConfig& config, const std::string& message) {
     EXPECT_THAT([&] { const EtcdClient client(config); },

@@ -78,7 +78,7 @@ TEST_F(SqliteStoreTest, migrates_a_store_of_format_version_1) {
   EXPECT_EQ(suffix.snapshot, (StoredValue{7, "state"}));
   EXPECT_THAT(suffix.entries, testing::ElementsAre(StoredValue{8, "entry"}));
   EXPECT_TRUE(store->save_snapshot(8, make_bytes(1'000'000)));
-  EXPECT_TRUE(store->load_snapshot() == (StoredValue{8, make_bytes(1'000'000)}));
+  EXPECT_TRUE(store->read_log(1).snapshot == (StoredValue{8, make_bytes(1'000'000)}));
 }
 
 TEST_F(SqliteStoreTest, append_commits_in_the_middle_of_a_large_snapshot) {
@@ -92,7 +92,7 @@ TEST_F(SqliteStoreTest, append_commits_in_the_middle_of_a_large_snapshot) {
     std::this_thread::yield();
   }
   EXPECT_EQ(store->append_entry(2, "failover").outcome, AppendOutcome::kCommitted);
-  EXPECT_FALSE(store->load_snapshot().has_value());
+  EXPECT_FALSE(store->read_log(1).snapshot.has_value());
   EXPECT_TRUE(is_saved.get());
   EXPECT_THAT(store->read_log(1).entries, testing::ElementsAre(StoredValue{2, "failover"}));
 }
