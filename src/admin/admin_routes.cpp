@@ -131,19 +131,28 @@ json set_settings(AdminBackend& backend, const HttpRequest& request) {
   return get_settings(backend, request);
 }
 
-template <RemoveCardsCommand::Mode kMode>
-json remove_cards(AdminBackend& backend, const HttpRequest& request) {
+/// Returns a command that has the `ids` and the `host` of the request.
+template <typename Command>
+Command parse_card_selection(const HttpRequest& request) {
   const json body = parse_body(request);
-  const RemoveCardsCommand command{parse_card_ids(body), body.value("host", ""), kMode};
+  Command command;
+  command.card_ids = parse_card_ids(body);
+  command.host = body.value("host", "");
   if (command.card_ids.empty() && command.host.empty()) {
     throw std::invalid_argument("the request body must have ids or host");
   }
+  return command;
+}
+
+template <RemoveCardsCommand::Mode kMode>
+json remove_cards(AdminBackend& backend, const HttpRequest& request) {
+  auto command = parse_card_selection<RemoveCardsCommand>(request);
+  command.mode = kMode;
   return run_admin_command(backend, request, command).rebalance;
 }
 
 json resume_cards(AdminBackend& backend, const HttpRequest& request) {
-  const json body = parse_body(request);
-  const ResumeCardsCommand command{parse_card_ids(body), body.value("host", "")};
+  const auto command = parse_card_selection<ResumeCardsCommand>(request);
   return run_admin_command(backend, request, command).rebalance;
 }
 

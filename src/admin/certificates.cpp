@@ -5,7 +5,6 @@
 #include <openssl/x509v3.h>
 
 #include <array>
-#include <map>
 #include <memory>
 #include <stdexcept>
 #include <vector>
@@ -51,8 +50,10 @@ void set_organization(X509_NAME* name, const char* organization) {
 }
 
 /// The certificate is valid at any time, so a wrong wall clock cannot stop the control plane.
-Certificate issue_certificate(const char* subject, EVP_PKEY* subject_key, EVP_PKEY* authority_key,
-                              const std::map<int, std::string>& extensions) {
+/// `authority` is null for the authority's own certificate.
+Certificate issue_certificate(const char* subject, EVP_PKEY* subject_key, X509* authority,
+                              EVP_PKEY* authority_key,
+                              std::vector<std::pair<int, std::string>> extensions) {
   Certificate certificate(X509_new(), X509_free);
   X509* const fields = certificate.get();
   check_openssl_call(
@@ -63,9 +64,14 @@ Certificate issue_certificate(const char* subject, EVP_PKEY* subject_key, EVP_PK
       X509_set_pubkey(fields, subject_key) == 1);
   set_organization(X509_get_subject_name(fields), subject);
   set_organization(X509_get_issuer_name(fields), kAuthorityName);
+  // RFC 5280 requires both, and OpenSSL's strict mode, the default of Python 3.13, enforces that.
+  extensions.insert(extensions.end(), {{NID_subject_key_identifier, "hash"},
+                                       {NID_authority_key_identifier, "keyid:always"}});
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, authority != nullptr ? authority : fields, fields, nullptr, nullptr, 0);
   for (const auto& [identifier, value] : extensions) {
     const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
-        X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value.c_str()), X509_EXTENSION_free);
+        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()), X509_EXTENSION_free);
     check_openssl_call(extension && X509_add_ext(fields, extension.get(), -1) == 1);
   }
   check_openssl_call(X509_sign(fields, authority_key, EVP_sha256()) > 0);
@@ -85,12 +91,14 @@ void write_certificate(const std::filesystem::path& path, const Certificate& cer
   write_pem_file(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
-/// Returns whether `path` holds a certificate for `key`.
+/// Returns whether `path` holds a certificate for `key`. Release 0.1.0 wrote certificates
+/// without a key identifier, which do not count.
 bool has_certificate(const std::filesystem::path& path, const PrivateKey& key) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
   const Certificate certificate(
       file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
-  const bool is_match = certificate && X509_check_private_key(certificate.get(), key.get()) == 1;
+  const bool is_match = certificate && X509_check_private_key(certificate.get(), key.get()) == 1 &&
+                        X509_get0_subject_key_id(certificate.get()) != nullptr;
   ERR_clear_error();
   return is_match;
 }
@@ -110,14 +118,15 @@ void write_tls_files(const ClusterKey& key, const std::string& ip_address, const
   write_pem_file(files.private_key, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, host_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  write_certificate(files.authority,
-                    issue_certificate(kAuthorityName, authority_key.get(), authority_key.get(),
-                                      {{NID_basic_constraints, "critical,CA:TRUE"},
-                                       {NID_key_usage, "critical,keyCertSign"}}));
-  write_certificate(files.certificate,
-                    issue_certificate("Flowring host", host_key.get(), authority_key.get(),
-                                      {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                                       {NID_subject_alt_name, "IP:" + ip_address}}));
+  const Certificate authority = issue_certificate(
+      kAuthorityName, authority_key.get(), nullptr, authority_key.get(),
+      {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}});
+  write_certificate(files.authority, authority);
+  write_certificate(
+      files.certificate,
+      issue_certificate("Flowring host", host_key.get(), authority.get(), authority_key.get(),
+                        {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                         {NID_subject_alt_name, "IP:" + ip_address}}));
 }
 
 bool is_loopback_address(const std::string& ip_address) {

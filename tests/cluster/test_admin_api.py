@@ -15,6 +15,7 @@ import pytest
 HEADER_CLIENT_SCRIPT = """
 import http.client, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1])
+context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13 on.
 connection = http.client.HTTPSConnection("192.0.2.1", 7400, context=context)
 connection.connect()
 headers = {f"X-{index}": "x" * 1000 for index in range(int(sys.argv[2]))}
@@ -56,6 +57,7 @@ def test_malformed_requests_are_rejected(cluster):
         ("/v1/settings?timeout_s=x", "{}", 400),
         ("/v1/settings", '{"max_hold_ms": -1}', 409),
         ("/v1/cards/remove", "{}", 400),
+        ("/v1/cards/resume", '{"id": 1}', 400),
         ("/v1/cards/remove", '{"ids": [4294967297]}', 400),
         ("/v1/cards/weight", '{"id": 1, "weight": -1}', 409),
     ]:
