@@ -41,16 +41,25 @@ std::string read_text_file(const std::filesystem::path& path, std::size_t max_by
   return text;
 }
 
+void check_line_ending(std::string_view line) {
+  if (line.find_first_not_of("\r \t", line.find('\r')) != std::string_view::npos) {
+    throw std::invalid_argument("unsupported line ending: save the file with LF or CRLF");
+  }
+}
+
 void write_text_file(const std::filesystem::path& path, std::string_view text) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = ::mkstemp(temporary_path.data());
   if (descriptor < 0) throw_file_error("write", path);
   const File file(::fdopen(descriptor, "w"), std::fclose);
   if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
-      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0) {
+      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0 ||
+      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const int error_number = errno;
+    ::unlink(temporary_path.c_str());
+    errno = error_number;
     throw_file_error("write", path);
   }
-  std::filesystem::rename(temporary_path, path);
 }
 
 void sync_directory(const std::filesystem::path& path) {

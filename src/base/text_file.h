@@ -17,6 +17,10 @@ constexpr std::string_view skip_byte_order_mark(std::string_view text) {
   return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
+/// Throws std::invalid_argument if text follows a carriage return in `line`. A file with CR line
+/// endings would otherwise be read as its first line.
+void check_line_ending(std::string_view line);
+
 /// Replaces `path` atomically with a file of mode 0600. A power loss leaves the old or the new
 /// content; sync_directory() excludes the old. Throws std::runtime_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text);

@@ -44,6 +44,7 @@ SettingValues parse_settings_text(std::string_view text) {
   for (int line_number = 1; std::getline(input, line); ++line_number) {
     const std::string assignment = boost::trim_copy(line.substr(0, line.find('#')));
     try {
+      check_line_ending(line);
       if (!assignment.empty()) add_setting_assignment(assignment, values);
     } catch (const std::invalid_argument& error) {
       throw std::invalid_argument(fmt::format("line {}: {}", line_number, error.what()));

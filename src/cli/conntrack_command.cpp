@@ -230,9 +230,15 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
           ->group(group);
     }
   }
-  add_device_pair_options(*command->add_option_group("Original direction of created records"),
-                          arguments->devices);
-  command->callback([arguments, &options] {
+  CLI::App* device_group = command->add_option_group("Original direction of created records");
+  add_device_pair_options(*device_group, arguments->devices);
+  command->callback([arguments, device_group, &options] {
+    const char operation = arguments->operation;
+    if (device_group->count_all() != 0 && operation != 'I' && operation != 'A' &&
+        operation != 'R') {
+      throw CLI::ValidationError(
+          fmt::format("devices are no filters, so they are not valid with -{}", operation));
+    }
     options.exit_code = run_conntrack(*arguments, options.directory) ? EXIT_SUCCESS : EXIT_FAILURE;
   });
 }

@@ -269,7 +269,8 @@ void set_setting_value(Settings& settings, const std::string& name, const std::s
     }
   }
   std::optional<PortTimeout> timeout = parse_port_setting_name(name);
-  if (!timeout) {
+  // A second spelling, such as port 053, would be a second key for one setting.
+  if (!timeout || format_port_setting_name(*timeout) != name) {
     throw std::invalid_argument(
         fmt::format("unknown setting '{}'; `flowring settings show` lists the names", name));
   }

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/text_file.h"
 #include "inspect/argument.h"
 
 namespace flowring {
@@ -276,6 +277,7 @@ RecordSummary parse_record_arguments(const FilterArguments& arguments, bool is_e
 }
 
 std::optional<RecordSummary> parse_record_line(std::string_view line) {
+  check_line_ending(line);
   const std::string_view first_word = take_word(line);
   if (first_word.empty() || first_word[0] == '#' ||
       ((first_word == "conntrack" || first_word == "flowring") &&

@@ -188,7 +188,8 @@ def test_wrong_key_reads_nothing(cluster, tmp_path):
 @pytest.mark.parametrize(
     "arguments",
     ["", "-L -C", "-L expect", "-L -e NEW", "-L -o xml", "-L --dport 80", "-C -p tcp", "-F -p tcp",
-     "-G -p tcp -s 192.0.2.1", "-D -s 192.0.2.300", "-E -e OLD"],
+     "-G -p tcp -s 192.0.2.1", "-D -s 192.0.2.300", "-E -e OLD", "-D --iifname eth0",
+     "-L --oifgroup 2"],
 )
 def test_usage_errors_exit_with_2(create_cluster, arguments):
     result = create_cluster().run("conntrack", *arguments.split(), check=False)

@@ -28,6 +28,7 @@ def test_invalid_file_changes_nothing(cluster, tmp_path):
         (b"dns_timeout_ms=12000\nmax_hold_ms=1", "max_hold_ms=1"),
         (b'{"dns_timeout_ms": ' + b"[" * 100_000 + b"]" * 100_000 + b"}", "dns_timeout_ms=array"),
         ("dns_timeout_ms=12000".encode("utf-16"), "UTF-16"),
+        (b"dns_timeout_ms=12000 # comment\ricmp_timeout_ms=12000\r", "line ending"),
         (b"# comment", "no setting"),
     ]:
         path.write_bytes(content)

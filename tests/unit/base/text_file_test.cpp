@@ -39,6 +39,14 @@ TEST(TextFileTest, new_content_is_synced_before_it_replaces_the_old) {
   std::filesystem::remove(path);
 }
 
+TEST(TextFileTest, failed_write_leaves_no_temporary_file) {
+  const std::filesystem::path directory =
+      fmt::format("{}text_file_test_{}", testing::TempDir(), ::getpid());
+  std::filesystem::create_directories(directory / "target");
+  EXPECT_THROW(write_text_file(directory / "target", "text"), std::runtime_error);
+  EXPECT_EQ(std::filesystem::remove_all(directory), 2U);
+}
+
 TEST(TextFileTest, sync_directory_syncs_the_directory_itself_or_throws) {
   std::filesystem::path synced_path;
   fsync_observer = [&](int descriptor) {

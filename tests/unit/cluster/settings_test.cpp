@@ -37,6 +37,7 @@ TEST(SettingsTest, error_names_the_setting_and_its_value) {
       {{{"dns_timeout_ms", "-1"}}, "dns_timeout_ms=-1 must be an integer"},
       {{{"dns_timeout_ms", "2147483648"}}, "dns_timeout_ms=2147483648 must be an integer"},
       {{{"udp_port_70000_timeout_ms", "5000"}}, "port=70000"},
+      {{{"udp_port_053_timeout_ms", "5000"}}, "unknown setting 'udp_port_053_timeout_ms'"},
       {{{"udp_port_53_timeout_ms", "10"}}, "udp_port_53_timeout_ms=10 must exceed max_hold_ms"},
       {{{"tcp_closed_timeout_ms", "1000"}}, "tcp_closed_timeout_ms=1000 must exceed max_hold_ms"},
       {{{"sctp_closed_timeout_ms", "900"}}, "sctp_closed_timeout_ms=900 must exceed max_hold_ms"},

@@ -73,6 +73,7 @@ TEST(RecordParser, error_names_the_cause) {
       {"udp 17 9 src=::1 dst=::2 sport=1 dport=2 src=::2 dst=::3 sport=2 dport=1", "no NAT"},
       {"udp 17 9 src=::1 dst=::2 sport=1 dport=2 src=::2 dst=::1 sport=2 dport=5", "no NAT"},
       {R"({"family":"ipv4"})", "starts no line of a text listing"},
+      {"# comment\r-A -s ::1 -d ::2 -p 50 -t 1\r", "line ending"},
       {"-D -s ::1", "operation '-D' must be one of -A"},
       {"-A -s ::1 -d ::2 -p 50", "--timeout is missing"},
       {"-A -s ::1 -d ::2 -p 50 -t", "'-t' requires a value"},
