@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 
-#include <csignal>
 #include <future>
 #include <map>
 #include <random>
@@ -8,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/count.h"
 #include "cli/launcher/cluster_directory.h"
+#include "cli/stop_signal.h"
 #include "traffic/generator/generator.h"
 
 namespace flowring {
@@ -19,13 +19,6 @@ using generator::Profile;
 
 /// The CPU seconds of each card process, by card id and pid. A card that did not answer has none.
 using CpuSample = std::map<std::pair<int, int>, std::optional<double>>;
-
-volatile std::sig_atomic_t is_stop_requested = 0;
-
-void request_stop(int signal_number) {
-  is_stop_requested = 1;
-  std::signal(signal_number, SIG_DFL);
-}
 
 CpuSample fetch_cpu_sample(const std::filesystem::path& directory) {
   const nlohmann::json status = ClusterDirectory(directory).connect().get("/v1/status");
@@ -58,8 +51,7 @@ std::optional<double> subtract_cpu_samples(std::future<CpuSample> start,
 
 int generate_traffic(const GeneratorOptions& options, const std::filesystem::path& directory,
                      bool prints_json) {
-  std::signal(SIGINT, request_stop);
-  std::signal(SIGTERM, request_stop);
+  const std::atomic<bool>& is_stopped = install_stop_signal_handler();
   // The samples cover the whole cluster, so they mean nothing to the generator of one host.
   const bool reads_samples = prints_json && !options.prefers_local_cards;
   const std::launch policy = reads_samples ? std::launch::async : std::launch::deferred;
@@ -67,7 +59,7 @@ int generate_traffic(const GeneratorOptions& options, const std::filesystem::pat
   std::future<CpuSample> end_sample;
   generator::Report report = generator::run_generator(
       options, directory,
-      {.is_stop_requested = [] { return is_stop_requested != 0; },
+      {.is_stop_requested = [&] { return is_stopped.load(); },
        .handle_measurement_start =
            [&] { start_sample = std::async(policy, fetch_cpu_sample, directory); },
        .handle_measurement_end =

@@ -69,7 +69,13 @@ void register_policy_command(CLI::App& app, GlobalOptions& options) {
 
   policy->add_subcommand("show", "Print the active policy")->callback([&options] {
     const nlohmann::json reply = ClusterDirectory(options.directory).connect().get("/v1/policy");
-    fmt::print("{}", reply.at("text").get<std::string>());
+    const auto& text = reply.at("text").get_ref<const std::string&>();
+    fmt::print("{}", text);
+    if (text.find("packets ") != std::string::npos && text.find(" bytes ") != std::string::npos) {
+      fmt::print(stderr,
+                 "warning: the values of counters are those of the loaded file; the metrics have "
+                 "the current packet counts, and bytes are not counted\n");
+    }
   });
 }
 

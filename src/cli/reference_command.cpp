@@ -17,6 +17,24 @@ struct Command {
 /// CLI11 hides a command or option whose group is empty.
 constexpr auto kIsVisible = [](const auto* item) { return !item->get_group().empty(); };
 
+/// CLI11 represents an option group as a subcommand without a name.
+bool is_option_group(const CLI::App* app) { return app->get_name().empty(); }
+
+std::vector<const CLI::App*> list_subcommands(const CLI::App& app) {
+  return app.get_subcommands(
+      [](const CLI::App* child) { return kIsVisible(child) && !is_option_group(child); });
+}
+
+/// Includes the options of `app`'s option groups.
+std::vector<const CLI::Option*> list_options(const CLI::App& app) {
+  std::vector<const CLI::Option*> options = app.get_options(kIsVisible);
+  for (const CLI::App* group : app.get_subcommands(is_option_group)) {
+    std::ranges::remove_copy(group->get_options(kIsVisible), std::back_inserter(options),
+                             group->get_help_ptr());
+  }
+  return options;
+}
+
 /// Returns `app` and all commands below it, in pre-order.
 std::vector<Command> list_commands(const CLI::App& app) {
   std::vector<Command> commands;
@@ -24,7 +42,7 @@ std::vector<Command> list_commands(const CLI::App& app) {
   while (!stack.empty()) {
     const Command& command = commands.emplace_back(std::move(stack.back()));
     stack.pop_back();
-    const std::vector<const CLI::App*> children = command.app->get_subcommands(kIsVisible);
+    const std::vector<const CLI::App*> children = list_subcommands(*command.app);
     std::transform(children.rbegin(), children.rend(), std::back_inserter(stack),
                    [&](const CLI::App* child) {
                      return Command{command.path + " " + child->get_name(), child};
@@ -80,7 +98,7 @@ std::string format_man_section(const Command& command) {
   const CLI::App& app = *command.app;
   std::string usage = command.path;
   std::string options;
-  for (const CLI::Option* option : app.get_options(kIsVisible)) {
+  for (const CLI::Option* option : list_options(app)) {
     if (option == app.get_help_ptr() && app.get_parent() != nullptr) continue;
     options += format_man_option(*option);
     if (!option->nonpositional()) {
@@ -96,11 +114,11 @@ std::string format_man_section(const Command& command) {
 std::string format_completion_items(const Command& command) {
   std::string items;
   std::vector<std::string> words;
-  for (const CLI::App* child : command.app->get_subcommands(kIsVisible)) {
+  for (const CLI::App* child : list_subcommands(*command.app)) {
     words.push_back(child->get_name());
   }
   for (const CLI::App* app = command.app; app != nullptr; app = app->get_parent()) {
-    for (const CLI::Option* option : app->get_options(kIsVisible)) {
+    for (const CLI::Option* option : list_options(*app)) {
       if (app != command.app && option->get_items_expected_max() == 0) continue;
       for (const std::string& name : list_option_names(*option)) {
         words.push_back(name);

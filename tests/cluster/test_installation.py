@@ -179,6 +179,7 @@ def test_man_page_renders_nested_commands(package_prefix):
     assert result.stderr == ""
     for text in ("flowring card set-weight id weight", "--transport auto|udp", "--monitoring"):
         assert text in result.stdout
+    assert source.count(".SS \\&flowring conntrack") == 1
 
 
 @pytest.mark.parametrize("line, expected_words", [
@@ -187,6 +188,7 @@ def test_man_page_renders_nested_commands(package_prefix):
     ("flowring up --no-wait --transport ", ["auto", "udp"]),
     ("flowring up --transport=u", ["udp"]),
     ("flowring card add --count 2 --w", ["--weight"]),
+    ("flowring conntrack --du", ["--dump"]),
     ("flowring policy load ", []),
 ])
 def test_bash_completion(package_prefix, line, expected_words):

@@ -1,4 +1,4 @@
-"""Checks policy files as operators write them. No cluster runs."""
+"""Checks policy files as operators write them."""
 
 import re
 import subprocess
@@ -57,3 +57,14 @@ def test_missing_and_recursive_includes_are_errors(tmp_path):
     assert list_error_positions(main) == [("main.nft", 1), ("main.nft", 3)]
     main.write_text('include "main.nft"\n' * 100)
     assert check_policy(main).stderr.count("nesting_depth=17") == 1
+
+
+def test_policy_show_warns_that_counter_values_are_not_current(cluster, tmp_path):
+    assert cluster.run("policy", "show").stderr == ""
+    path = tmp_path / "policy.nft"
+    path.write_text("table inet t { chain c { type filter hook forward priority 0\n"
+                    "counter packets 7 bytes 420 accept\n}\n}\n")
+    cluster.run("policy", "load", path)
+    result = cluster.run("policy", "show")
+    assert result.stdout == path.read_text()
+    assert "bytes are not counted" in result.stderr
