@@ -13,7 +13,6 @@ build_packages=(
   libcurl4-openssl-dev
   libdpdk-dev
   libfmt-dev
-  libpcap-dev
   libprotobuf-dev
   libspdlog-dev
   libsqlite3-dev
