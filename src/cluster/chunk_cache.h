@@ -27,7 +27,7 @@ class ChunkCache {
   bool add_chunk(std::string bytes);
 
   const Chunks& get_chunks() const { return chunks_; }
-  /// Those of the pending sets come first, because nobody may have those of an outdated state.
+  /// Those of the pending sets come first, because those of an outdated state may be deleted.
   const std::deque<SetChunkId>& get_missing_ids() const { return missing_ids_; }
   /// Returns null if the chunk is missing or not required.
   std::shared_ptr<const std::string> find_bytes(const SetChunkId& id) const;

@@ -41,9 +41,9 @@ class ChunkReplicator {
   NodeId controller_ = kNoNode;
   NodeId source_ = kNoNode;
   RingVersion state_version_ = 0;
-  /// The sources that this fetch has given up.
+  /// The sources that have timed out during this fetch.
   std::size_t failed_source_count_ = 0;
-  /// When it gives up the current one. Empty while nothing is missing.
+  /// When the current one times out. Empty while nothing is missing.
   std::optional<TimePoint> source_deadline_;
   TimePoint request_time_ = TimePoint::min();
 };

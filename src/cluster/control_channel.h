@@ -30,7 +30,7 @@ class ControlChannel {
   /// Returns the message that `segment` completes, unless it is malformed or of another cluster.
   std::optional<proto::ControlMessage> receive_segment(const InboundMessage& segment);
 
-  /// Returns whether output for `peer` waits for room in its link.
+  /// Returns whether output for `peer` is queued because its link is full.
   bool is_blocked(NodeId peer) const { return output_queues_.contains(peer); }
   Duration get_queueing_delay(NodeId peer) const { return sink_.get_queueing_delay(peer); }
   /// Discards the partial input and the queued output of `peer`.

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxRecentBytes = std::size_t{2} << 20U;
 constexpr std::size_t kMaxDirectEntryCount = 96;
 constexpr std::size_t kMaxDirectSnapshotCount = 8;
 
-/// A missing entry is usually already on its way from the controller, whose broadcast takes longer
+/// A missing entry is usually already in flight from the controller, whose broadcast takes longer
 /// in a larger cluster. A snapshot costs the polling thread of its source milliseconds.
 Duration compute_fetch_delay(const ClusterState& state) {
   using namespace std::chrono_literals;

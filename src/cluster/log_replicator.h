@@ -62,7 +62,7 @@ class LogReplicator {
     std::uint32_t attempt_count = 0;
     bool has_dropped_entries = false;
   };
-  /// What is already on its way to a peer, so that a repeated request does not duplicate it.
+  /// What is already in flight to a peer, so that a repeated request does not duplicate it.
   struct Response {
     RingVersion version = 0;
     TimePoint expiry_time;
@@ -90,7 +90,7 @@ class LogReplicator {
   /// Consecutive, and ending at the state's version.
   std::deque<RecentEntry> recent_entries_;
   std::size_t recent_byte_count_ = 0;
-  /// An earlier version needs a snapshot, since entries would activate sets that nobody has kept.
+  /// An earlier version needs a snapshot, since entries would activate sets that were discarded.
   RingVersion min_replay_version_ = 1;
   /// The version at which the active policy was first seen, if it has stored sets.
   RingVersion set_activation_version_ = 0;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxTargetsPerGroup = 30;
 
 std::vector<RelayGroup> make_relay_groups(const std::vector<const Member*>& recipients,
                                           std::size_t max_direct_count) {
-  // The first group lists the recipients that get the entry directly and pass it to nobody.
+  // The first group lists the recipients that get the entry directly and do not relay it.
   std::vector<RelayGroup> groups(1);
   std::map<std::string_view, std::size_t> group_indexes_by_host;
   for (const Member* member : recipients) {

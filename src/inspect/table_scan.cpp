@@ -7,7 +7,7 @@
 namespace flowring {
 namespace {
 
-/// One link has room for a full reply to every cursor.
+/// One link can buffer a full reply to every cursor.
 constexpr RingPosition kMaxCursorCount = 24;
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(100);
 /// The pause between redirects while cards disagree on the owner.

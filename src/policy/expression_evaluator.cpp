@@ -175,7 +175,7 @@ ExpressionEvaluator::Values ExpressionEvaluator::evaluate_values(const Match& ma
     return evaluate_lists({&match.expression, 1}, type, true);
   }
   const NamedSet& set = get_named_set(match);
-  // Each use decides anew whether the classifier has room for a stored set.
+  // Each use decides anew whether a stored set fits into the classifier.
   if (set.declaration->find_stored_set() != nullptr) {
     return evaluate_lists(set.declaration->element_lists, type, true);
   }

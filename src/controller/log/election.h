@@ -21,7 +21,7 @@ class Election {
 
   void handle_state_change(TimePoint now);
 
-  /// `stopped_cards` are those that an operator is removing by force; nobody waits for them.
+  /// `stopped_cards` are those that an operator is removing by force; they do not count.
   bool should_take_over(const std::set<NodeId>& stopped_cards, TimePoint now);
 
   /// Returns whether half of the cards are heard, whichever controller they follow.

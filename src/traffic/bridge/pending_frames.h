@@ -31,7 +31,7 @@ class PendingFrames {
 
   std::size_t get_count() const { return count_; }
 
-  /// Returns kNoFrame if the buffer has no room.
+  /// Returns kNoFrame if the buffer is full.
   FrameId add_frame(PendingFrame frame, DirectionHash hash) {
     if (frame.memory_size > free_bytes_ ||
         (hash == kNoFlow && frame.memory_size > free_fragment_bytes_)) [[unlikely]] {

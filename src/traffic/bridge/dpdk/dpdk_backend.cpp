@@ -11,7 +11,7 @@ namespace flowring::bridge {
 namespace {
 
 /// The frames that a failover has held leave at once, and fill the transmit queue. A frame waits
-/// for room for one to two of these intervals, so a congested device builds no lasting backlog.
+/// for one to two of these intervals, so a congested device builds no lasting backlog.
 constexpr std::chrono::milliseconds kTransmitTimeout(100);
 
 bool is_checksum_verified(const rte_mbuf& buffer) {
@@ -74,7 +74,7 @@ class alignas(64) DpdkQueue final : public FrameQueue {
   }
 
  private:
-  /// Some drivers read every buffer of a burst, also those that they have no room for.
+  /// Some drivers read every buffer of a burst, also those that they cannot enqueue.
   static constexpr std::size_t kMaxTransmitCount = 8 * kBurstSize;
 
   /// Returns how many of the oldest of `waiting_count` frames are to be discarded. The other
