@@ -21,7 +21,7 @@ namespace flowring {
 /// That costs a round trip for each change of direction, so a busy connection falls behind. But
 /// once data has travelled both ways, further data packets leave a record's state as it is, and
 /// their order matters only within a direction. The queue then releases them together, except the
-/// last: an RST is judged by the direction of the packet before it.
+/// last, which keeps the next packet behind all of them.
 ///
 /// A fragment is released only after every earlier packet of the capture. The client then gets the
 /// fragments of a datagram in order and together, however long the queue of its connection is.
