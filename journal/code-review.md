@@ -194,3 +194,55 @@ sessions that Flowring itself starts. 0.1.0 had no `cpu_load_file`, and its dire
 | T6 and T7: no check of etcd's health between rounds; the driver leaves the clients' cores | Yes. They inject no etcd fault |
 | T6: handoff pauses of the events only | It omits those of the fill. The maximum also restarts after 2 s without a transfer, but the count over 5 ms misses none |
 | Generator: overdue packets pass to other workers | Yes. Latency still counts from their due times |
+
+## Fourth review
+
+A reader who wrote none of it read `store`, `policy`, `admin` without the dashboard's scripts, `cluster`, `inspect`,
+`controller/log`, the bridge, the capture reader, the packet parser, the C API, the fragment tracker, the card directory,
+the commands without launcher and supervisor, `packaging/` and `scripts/`, as of 5099e42. The sources opened were the kernel's
+patches to `fanout_add()` and etcd's pull request 12985. `nft` 1.0.6 and `openssl verify` were run. SQLite, DPDK and systemd were
+judged from prior knowledge.
+
+| # | Fault | Evidence | Fix |
+|---|---|---|---|
+| 16 | `conntrack -D --iifname eth0` deleted every record, because the device options were ignored | Reproduced | They are a usage error, except with `-I`, `-A` and `-R` |
+| 17 | Older kernels refuse `PACKET_FANOUT` on a device that is down. A bridge with `--threads 2 --propagate-link-state` leaves its devices down, so it could never restart | This kernel permits it. With a preloaded `setsockopt()` that refuses, the new test failed before the fix | A device's sockets join their group at its first carrier |
+| 18 | Status 400 ended an etcd request. A learner of etcd 3.5 answers with it, so as the first endpoint it kept the store from opening | A mock server | `FAILED_PRECONDITION` moves on to the next member |
+| 19 | The certificates had no key identifiers, so OpenSSL's strict mode rejected the HTTP API. Python 3.13 uses that mode by default | `openssl verify -x509_strict` | Added. `up` replaces older files, which was checked by hand with etcd |
+| 20 | A settings file or a listing with CR line endings loaded as its first line, with status 0. `settings load` then removed the per-port timeouts | Reproduced | One check rejects them in both |
+| 21 | `settings load` lost `udp_port_053_timeout_ms`: it also sent 0 for the name with `53` | Reproduced | Only one spelling is valid |
+| 22 | CLI11 reads `010` as 8, and an empty value as 0 or the default. `card remove 010` named card 8, and `up --policy ""` chose another policy | Reproduced | Every option rejects an empty value, and every integer a leading zero |
+| 23 | A short output, such as a backup by `policy show`, was lost on a full disk with status 0 | `/dev/full` | `main()` checks the flush |
+| 24 | An empty `XDG_STATE_HOME` made the cluster directory relative | Reproduced | It counts as unset |
+| 25 | `POST /v1/cards/resume` with a misspelled field returned 200 | Reproduced | It shares the check of `remove` |
+| 26 | A failed `write_text_file()` left its temporary file | Unit test | It is removed |
+| 27 | Completion lacked the operations of `conntrack`, and the man page had two nameless commands | Their output | Option groups belong to their command |
+| 28 | `flowring.service` stayed failed if its host booted over 15 s before the controller's | Reading | `Restart=on-failure`. Only `systemd-analyze verify` has seen it |
+| 29 | `policy show` printed a file's `packets N bytes N` as if they were counts | Reproduced | It warns. Descriptors have no length, and no metric claims bytes |
+
+`MetadataStore::load_snapshot()` and `libpcap-dev` had no user. `generate` had its own signal handler, and now shares the other
+commands'. All 60 longest duplicates in `src/` match only in shape.
+
+Policies, element lists, keys, and daemon and client files were also saved with other encodings, line endings and spacing. Each
+was read correctly, or rejected with its cause. 87 unusual rules were given to `nft` too: Flowring accepts three that it rejects, with
+the evident meaning, and rejects the unsupported ones by name.
+
+### Suspicions that were wrong
+
+| Suspicion | Why it is safe |
+|---|---|
+| `timeout -s INT flowring generate` loses the report, since the signal comes twice | It printed the report in four of four runs |
+| The exclusion of a negated IPv6 concatenation enters the IPv4 classifier with truncated bounds | It skips only branches that cannot match IPv4, and an inverted box keeps the window's invariant |
+| A chain runs twice if the groups of a concatenation overlap | Rules have no state, and maps with conflicting verdicts are rejected |
+| Two SQLite writers delete each other's snapshot chunks | The one whose chunks are deleted can no longer publish |
+| A datagram stays in the fragment tracker for ever | Each held fragment starts a timer, which ends in its closing |
+| An IP length of 0 bypasses the policy | The policy still sees the real headers, and BIG TCP needs that form |
+
+### Left as it is
+
+- An ICMPv6 redirect is `invalid`. Linux relates one that quotes a known flow. Only a bridge sees them.
+- An empty listing or element file succeeds, although a failed export looks the same. An empty table is legitimate.
+- A last line of `-o save` that is cut within a port number loads with that shorter number.
+- A backup of the settings that is taken during a pickup starts another when it is loaded.
+- `policy show` prints an emptied set as `add element ... { }`, which Flowring loads, but which `nft` was not given.
+- A chain whose `type` line has a typing error is a regular chain. It is skipped with a warning, or is an error if it was the only one.
