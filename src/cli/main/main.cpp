@@ -7,6 +7,8 @@
 
 #include "cli/commands.h"
 #include "cli/launcher/fork_server.h"
+#include "cli/option_checks.h"
+#include "transport/file_descriptor.h"
 
 namespace flowring {
 namespace {
@@ -36,7 +38,8 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
 // clang-format on
 
 std::filesystem::path get_default_directory() {
-  if (const char* state_home = std::getenv("XDG_STATE_HOME")) {
+  const char* state_home = std::getenv("XDG_STATE_HOME");
+  if (state_home != nullptr && *state_home != '\0') {
     return std::filesystem::path(state_home) / "flowring";
   }
   const char* home = std::getenv("HOME");
@@ -54,6 +57,7 @@ int run_command_line(const std::vector<std::string>& arguments) {
   app.fallthrough();  // Subcommands inherit this, so --directory may follow them.
   app.require_subcommand(1);
   for (const RegisterFunction register_command : kCommands) register_command(app, options);
+  add_option_checks(app);
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend() - 1));  // CLI11 takes them reversed.
   } catch (const CLI::RuntimeError& error) {
@@ -62,6 +66,8 @@ int run_command_line(const std::vector<std::string>& arguments) {
     constexpr int kUsageExitCode = 2;
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   }
+  // exit() would ignore the error, and `policy show > FILE` would leave an empty backup.
+  check_system_call(std::fflush(stdout), "cannot write to standard output");
   return options.exit_code;
 }
 
