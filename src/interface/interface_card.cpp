@@ -5,6 +5,13 @@
 #include "steering/cluster_view.h"
 
 namespace flowring {
+namespace {
+
+/// Bounds a duty cycle, for which replies and new packets wait. Only requests gain from waiting,
+/// since they form larger messages. See journal/crowded-hosts.md.
+constexpr std::size_t kMaxSentLinksPerCycle = 128;
+
+}  // namespace
 
 InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sink)
     : sink_(sink),
@@ -14,9 +21,15 @@ InterfaceCard::InterfaceCard(const InterfaceCardConfig& config, MessageSink& sin
       card_list_server_(agent_.get_state(), sink) {}
 
 void InterfaceCard::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
-  for (const InboundMessage& message : messages) {
-    if (driver_.admit_message(message, now)) [[likely]] {
-      handle_held_message(message, now);
+  while (!messages.empty()) {
+    const std::span group =
+        messages.first(std::min(messages.size(), PacketRouter::kPrefetchGroupSize));
+    messages = messages.subspan(group.size());
+    router_.prefetch_reply_state(group);
+    for (const InboundMessage& message : group) {
+      if (driver_.admit_message(message, now)) [[likely]] {
+        handle_held_message(message, now);
+      }
     }
   }
 }
@@ -109,7 +122,7 @@ TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   if (!sessions_.is_busy()) {
     return next_time;
   }
-  const TimePoint output_time = driver_.flush_output(now);
+  const TimePoint output_time = driver_.flush_output(now, kMaxSentLinksPerCycle);
   sessions_.send_output(now);
   return sessions_.is_busy() ? std::min(next_time, output_time) : next_time;
 }

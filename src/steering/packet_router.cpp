@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include <boost/container/static_vector.hpp>
+
 #include "packet/packet_kind.h"
 
 namespace flowring {
@@ -14,6 +16,9 @@ constexpr std::size_t kOpeningShareDivisor = 4;
 
 /// Limits the scans for expired packets, each of which reads every pending packet's handle.
 constexpr int kExpiryScansPerMaxHold = 32;
+
+template <typename Value>
+using PrefetchGroup = boost::container::static_vector<Value, PacketRouter::kPrefetchGroupSize>;
 
 /// All kinds below this one are counted.
 constexpr unsigned kFirstUncountedKind = [] {
@@ -64,23 +69,24 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   coalescing_limit_.record_batch(packet_count == StoredBatch::kCapacity);
   hasher_.make_requests(descriptors, requests.data());
 
-  const std::span narrow_indexes = steering_table_.get_narrow_indexes();
   // A loop of its own overlaps the cache misses in the steering table.
   std::array<LinkIndex, StoredBatch::kCapacity> link_indexes;
   LinkIndex max_link_index = 0;
   std::uint8_t combined_flags = 0;
-  for (std::size_t offset = 0; offset < packet_count; ++offset) {
-    link_indexes[offset] =
-        narrow_indexes[get_partition(requests[offset].id.get_hash(), narrow_indexes.size())];
-    max_link_index = std::max(max_link_index, link_indexes[offset]);
-    combined_flags |= requests[offset].flags;
-  }
-  if (max_link_index == SteeringTable::kWideIndex) {
+  const auto look_up_links = [&](auto indexes) {
+    max_link_index = 0;
     for (std::size_t offset = 0; offset < packet_count; ++offset) {
-      link_indexes[offset] = steering_table_.get_link(
-          get_partition(requests[offset].id.get_hash(), narrow_indexes.size()));
+      link_indexes[offset] = indexes[get_partition(requests[offset].id.get_hash(), indexes.size())];
       max_link_index = std::max(max_link_index, link_indexes[offset]);
+      combined_flags |= requests[offset].flags;
     }
+  };
+  const bool is_narrow = links_.size() <= SteeringTable::kWideIndex;
+  if (is_narrow) {
+    look_up_links(steering_table_.get_narrow_indexes());
+  }
+  if (!is_narrow || max_link_index == SteeringTable::kWideIndex) {
+    look_up_links(steering_table_.get_indexes());
   }
   batch.may_have_uncounted_packets =
       (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
@@ -166,21 +172,82 @@ void PacketRouter::steer_packet(PendingPacket packet) {
   withdrawn_packets_.clear();
 }
 
-void PacketRouter::send_requests(TimePoint now) {
+bool PacketRouter::send_requests(TimePoint now, std::size_t max_link_count) {
   if (!std::exchange(has_unsent_packets_, false)) {
-    return;
+    return true;
   }
   context_.request_flags &= ~RequestsHeader::kBacklogFlag;
   context_.request_flags |= backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
   const std::string_view flags(reinterpret_cast<const char*>(unsent_flags_.data()),
                                unsent_flags_.size());
-  for (std::size_t index = flags.find(1); index != std::string_view::npos;
-       index = flags.find(1, index + 1)) {
+  const std::size_t start_index = std::exchange(next_send_index_, 0);
+  std::size_t sent_link_count = 0;
+  for (const auto& [first_index, range] :
+       {std::pair(start_index, flags), std::pair(std::size_t{0}, flags.substr(0, start_index))}) {
+    for (std::size_t index = range.find(1, first_index); index != std::string_view::npos;) {
+      if (sent_link_count >= max_link_count) {
+        next_send_index_ = index;
+        has_unsent_packets_ = true;
+        return false;
+      }
+      PrefetchGroup<LinkIndex> group;
+      for (; index != std::string_view::npos && group.size() < kPrefetchGroupSize;
+           index = range.find(1, index + 1)) {
+        group.push_back(static_cast<LinkIndex>(index));
+      }
+      sent_link_count += send_link_group({group.data(), group.size()}, now);
+    }
+  }
+  return true;
+}
+
+/// Returns how many of the links have sent all their packets.
+std::size_t PacketRouter::send_link_group(std::span<const LinkIndex> link_indexes, TimePoint now) {
+  prefetch_request_state(link_indexes, now);
+  std::size_t sent_link_count = 0;
+  for (const LinkIndex index : link_indexes) {
     if (links_[index].send_requests(context_, now)) {
       unsent_flags_[index] = 0;
+      ++sent_link_count;
     } else {
       has_unsent_packets_ = true;
     }
+  }
+  return sent_link_count;
+}
+
+void PacketRouter::prefetch_request_state(std::span<const LinkIndex> link_indexes,
+                                          TimePoint now) const {
+  for (const LinkIndex index : link_indexes) {
+    prefetch_object(&links_[index]);
+  }
+  PrefetchGroup<const ServiceLink*> due_links;
+  PrefetchGroup<NodeId> nodes;
+  for (const LinkIndex index : link_indexes) {
+    if (const ServiceLink& link = links_[index]; !link.is_waiting(now)) {
+      link.prefetch_queues();
+      due_links.push_back(&link);
+      nodes.push_back(link.get_node_id());
+    }
+  }
+  context_.sink.prefetch_links({nodes.data(), nodes.size()});
+  for (const ServiceLink* link : due_links) {
+    link->prefetch_requests(context_.pool);
+  }
+}
+
+void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages) const {
+  for (const InboundMessage& message : messages) {
+    prefetch_line(message.bytes.data());
+  }
+  PrefetchGroup<const ServiceLink*> links;
+  for (const InboundMessage& message : messages) {
+    if (const auto found = link_indexes_.find(message.sender); found != link_indexes_.end()) {
+      prefetch_object(links.emplace_back(&links_[found->second]));
+    }
+  }
+  for (const ServiceLink* link : links) {
+    link->prefetch_queues();
   }
 }
 

@@ -29,6 +29,9 @@ class PacketRouter {
   /// Each packet without a verdict takes 33 to 150 bytes, allocated on demand.
   static constexpr std::size_t kDefaultMaxPendingCount = std::size_t{1} << 22U;
 
+  /// The links whose cache misses overlap.
+  static constexpr std::size_t kPrefetchGroupSize = 32;
+
   PacketRouter(const HashKey& hash_key, std::size_t max_pending_packet_count, MessageSink& sink,
                VerdictSink& sessions);
 
@@ -70,6 +73,9 @@ class PacketRouter {
   void restore_descriptors(
       const std::function<std::byte*(std::uint32_t, std::uint32_t)>& get_target);
 
+  /// Starts loading the links of the replies among `messages`, at most kPrefetchGroupSize.
+  void prefetch_reply_state(std::span<const InboundMessage> messages) const;
+
   /// Handles kReplies or kDeferredReplies. Returns false if `message` is malformed or unexpected.
   bool handle_replies(const InboundMessage& message, TimePoint now);
 
@@ -84,7 +90,9 @@ class PacketRouter {
   /// Returns the service cards that have yet to answer or defer a packet older than `arrival_time`.
   std::vector<NodeId> list_delayed_cards(TimePoint arrival_time);
 
-  void send_requests(TimePoint now);
+  /// Sends the packets of each link in turn. Returns false if it has stopped after about
+  /// `max_link_count` links; the next call then continues with the others.
+  bool send_requests(TimePoint now, std::size_t max_link_count = SIZE_MAX);
   /// Passes verdicts to a VerdictSink. Returns the latest time for the next call.
   TimePoint flush_verdicts(TimePoint now) {
     return context_.pool.flush_verdicts(coalescing_limit_.get_max_age(), now);
@@ -115,6 +123,8 @@ class PacketRouter {
                          PendingPacket first_packet, const LinkIndex* link_indexes);
   bool admit_packet(PartitionId partition, PacketKind kind);
   bool has_room_for_batch() const;
+  std::size_t send_link_group(std::span<const LinkIndex> link_indexes, TimePoint now);
+  void prefetch_request_state(std::span<const LinkIndex> link_indexes, TimePoint now) const;
   void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);
   void refuse_unsent_packets(ServiceLink& link, TimePoint max_arrival_time);
   void steer_packet(PendingPacket packet);
@@ -141,6 +151,8 @@ class PacketRouter {
   boost::unordered_flat_map<NodeId, LinkIndex> link_indexes_;
   /// By link index: 1 if the link has unsent packets.
   std::vector<std::uint8_t> unsent_flags_;
+  /// The link at which send_requests() starts.
+  std::size_t next_send_index_ = 0;
   bool has_unsent_packets_ = false;
   /// A link was congested at the last tick.
   bool has_congestion_ = false;

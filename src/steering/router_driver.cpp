@@ -56,13 +56,14 @@ bool RouterDriver::monitor_links(TimePoint now) {
   return is_tick;
 }
 
-TimePoint RouterDriver::flush_output(TimePoint now) {
+TimePoint RouterDriver::flush_output(TimePoint now, std::size_t max_link_count) {
   const Duration omitted_time = router_.get_omitted_time();
   router_.expire_packets(now - omitted_time);
-  router_.send_requests(now - omitted_time);
-  const TimePoint monitoring_time =
-      std::min(silence_timer_.get_next_tick_time(), slow_link_monitor_.get_next_sample_time());
-  return std::min(router_.flush_verdicts(now - omitted_time), monitoring_time - omitted_time) +
+  const TimePoint next_time =
+      router_.send_requests(now - omitted_time, max_link_count)
+          ? std::min(silence_timer_.get_next_tick_time(), slow_link_monitor_.get_next_sample_time())
+          : now;
+  return std::min(router_.flush_verdicts(now - omitted_time), next_time - omitted_time) +
          omitted_time;
 }
 

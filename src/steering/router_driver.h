@@ -35,9 +35,9 @@ class RouterDriver {
   /// Reports overdue and slow service cards. Returns whether a SilenceTimer tick was due.
   bool monitor_links(TimePoint now);
 
-  /// Sends requests and passes verdicts on. Returns the latest time for the next duty cycle, which
-  /// applies only while packets are pending.
-  TimePoint flush_output(TimePoint now);
+  /// Sends requests to about `max_link_count` service cards at most, and passes verdicts on.
+  /// Returns the latest time for the next duty cycle, which applies only while packets are pending.
+  TimePoint flush_output(TimePoint now, std::size_t max_link_count = SIZE_MAX);
 
  private:
   MemberAgent& agent_;

@@ -13,7 +13,6 @@ static_assert(sizeof(RequestsHeader) +
                   kMaxRequestsPerMessage * (kMaxRequestSize + sizeof(DevicePathId)) + 16 <=
               kMaxMessageSize);
 
-constexpr std::size_t kUnpacedPacketCount = 128;
 constexpr int kBatchesPerRoundTrip = 3;
 
 using PacketSpan = std::span<const PendingPacket>;
@@ -47,9 +46,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   if (remainders_.has_unsent_keys() && !remainders_.send_keys(context.sink, node_id_)) {
     return false;
   }
-  // A service card that has yet to answer would not read another small batch any sooner.
-  const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;
-  if ((is_suspended_ || is_paced) && !batch_sizes_.is_empty()) {
+  if (is_waiting(now)) {
     return false;
   }
   if (is_suspended_) [[unlikely]] {

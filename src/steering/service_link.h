@@ -71,6 +71,28 @@ class alignas(64) ServiceLink {
 
   bool has_unsent_keys() const { return remainders_.has_unsent_keys(); }
 
+  /// Returns whether send_requests() would keep the queued packets until a reply or a later time.
+  bool is_waiting(TimePoint now) const {
+    // A service card that has yet to answer would not read another small batch any sooner.
+    const bool is_paced = now < next_send_time_ && get_unsent_count() < kUnpacedPacketCount;
+    return (is_suspended_ || is_paced) && !batch_sizes_.is_empty();
+  }
+
+  /// Starts loading the queues' elements that the next reply or the next batch uses.
+  void prefetch_queues() const {
+    prefetch_line(packets_.get_values().data());
+    prefetch_line(packets_.get_values().data() + sent_count_);
+    prefetch_line(batch_sizes_.get_values().data());
+  }
+  /// Starts loading the first unsent requests. A longer batch overlaps its misses by itself.
+  void prefetch_requests(const RequestPool& pool) const {
+    constexpr std::size_t kMaxCount = 6;
+    for (const PendingPacket packet :
+         packets_.get_values().subspan(sent_count_, std::min(get_unsent_count(), kMaxCount))) {
+      prefetch_line(&pool.get_request(packet).sequence);
+    }
+  }
+
   /// Sends the queued packets and keys. Returns false if some remain.
   bool send_requests(Context& context, TimePoint now);
 
@@ -142,6 +164,8 @@ class alignas(64) ServiceLink {
   bool process_tick(Context& context, TimePoint now);
 
  private:
+  static constexpr std::size_t kUnpacedPacketCount = 128;
+
   /// A batch's id is the attempt number of its first request. An empty batch uses one number.
   static std::uint32_t get_id_count(std::size_t packet_count) {
     return std::max<std::uint32_t>(packet_count, 1);

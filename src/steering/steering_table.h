@@ -21,6 +21,7 @@ class SteeringTable {
 
   std::uint32_t get_partition_count() const { return indexes_.size(); }
   LinkIndex get_link(PartitionId partition) const { return indexes_[partition]; }
+  std::span<const LinkIndex> get_indexes() const { return indexes_; }
   std::span<const std::uint8_t> get_narrow_indexes() const { return narrow_indexes_; }
 
   void set_link(PartitionId partition, LinkIndex link_index) {

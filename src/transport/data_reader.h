@@ -21,18 +21,9 @@ template <typename LinkType, bool kReadsInRounds = false>
 class DataReader {
  public:
   /// See TransportConfig::has_long_cycles.
-  explicit DataReader(bool has_long_cycles = false) : has_long_cycles_(has_long_cycles) {
-    set_link_count(0);
-  }
-
-  /// A long cycle divides its input among all links, and each message that it sends has a fixed
-  /// cost. So its budget grows with `link_count`, or a backlogged card could never catch up.
-  void set_link_count(std::size_t link_count) {
-    if (has_long_cycles_) {
-      cycle_byte_budget_ = std::max(2 * kCycleByteBudget, link_count * kLongCycleBytesPerLink);
-      link_byte_budget_ = cycle_byte_budget_;
-    }
-  }
+  explicit DataReader(bool has_long_cycles = false)
+      : cycle_byte_budget_(has_long_cycles ? 2 * kCycleByteBudget : kCycleByteBudget),
+        link_byte_budget_(has_long_cycles ? cycle_byte_budget_ : kChannelByteBudget) {}
 
   struct ReadyLink {
     LinkType* link;
@@ -85,8 +76,6 @@ class DataReader {
   /// Each link may deliver this much beyond the cycle's budget, so that writes and acknowledgements
   /// never wait behind a backlog of requests.
   static constexpr std::size_t kMinLinkByteBudget = 2048;
-  /// About 36 descriptors. See journal/crowded-hosts.md.
-  static constexpr std::size_t kLongCycleBytesPerLink = 1536;
   /// With longer turns, a saturated card reaches each link so rarely that its peers report it.
   static constexpr std::size_t kTurnByteBudget = 4096;
 
@@ -108,9 +97,8 @@ class DataReader {
     return true;
   }
 
-  bool has_long_cycles_;
-  std::size_t cycle_byte_budget_ = kCycleByteBudget;
-  std::size_t link_byte_budget_ = kChannelByteBudget;
+  std::size_t cycle_byte_budget_;
+  std::size_t link_byte_budget_;
   boost::container::vector<ReadyLink> ready_links_;
   /// The link at which the last cycle ran out of budget. Only compared, so it may be stale.
   const LinkType* first_deferred_link_ = nullptr;

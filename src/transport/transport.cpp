@@ -207,6 +207,14 @@ bool Transport::send_message(NodeId peer, Channel channel, std::initializer_list
   return true;
 }
 
+void Transport::prefetch_links(std::span<const NodeId> peers) const {
+  for (const NodeId peer : peers) {
+    if (const auto route = state_->routes.find(peer); route != state_->routes.end()) {
+      prefetch_bytes(reinterpret_cast<const std::byte*>(route->second), 2 * kQueueLineSize);
+    }
+  }
+}
+
 Duration Transport::get_queueing_delay(NodeId peer) const {
   return std::max(state_->get_link_delay(peer), state_->get_host_delay(peer));
 }

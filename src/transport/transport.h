@@ -41,6 +41,7 @@ class Transport final : public MessageSink {
   void remove_peer(NodeId peer) override;
   void discover_peer(const NodeAddress& address) override;
   bool send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) override;
+  void prefetch_links(std::span<const NodeId> peers) const override;
   Duration get_queueing_delay(NodeId peer) const override;
   bool is_congested(NodeId peer, Duration timeout) const override;
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -96,6 +97,9 @@ class MessageSink {
   /// channel has no room or `peer` is unknown; the caller retries later.
   virtual bool send_message(NodeId peer, Channel channel,
                             std::initializer_list<ByteSpan> parts) = 0;
+
+  /// Starts loading the state that send_message() needs for each of `peers`.
+  virtual void prefetch_links(std::span<const NodeId> /*peers*/) const {}
 
   /// Returns how much longer than on an idle network an exchange of data with `peer` now takes.
   /// The result is 0 within a host, and for a link that is idle or cut.

@@ -25,7 +25,6 @@ class LinkPoller {
 
   /// Makes the next read_messages() read `link`, and later ones answer its doorbells.
   void schedule_read(SharedMemoryLink& link);
-  void set_link_count(std::size_t link_count) { data_reader_.set_link_count(link_count); }
   /// Call before `link` is destroyed.
   void remove_link(SharedMemoryLink& link);
 

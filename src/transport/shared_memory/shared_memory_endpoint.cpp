@@ -84,7 +84,6 @@ void SharedMemoryEndpoint::remove_peer(NodeId peer) {
     std::erase(open_links_, link);
     std::erase(output_.written_links, link);
     poller_.remove_link(*link);
-    poller_.set_link_count(open_links_.size());
   }
 }
 
@@ -283,7 +282,6 @@ SharedMemoryLink& SharedMemoryEndpoint::add_link(NodeId peer, SharedMemoryLink::
   SharedMemoryLink& link =
       links_.emplace_value(index, peer, index, side, std::move(socket), std::move(memory), output_);
   open_links_.push_back(&link);
-  poller_.set_link_count(open_links_.size());
   links_by_peer_.emplace(peer, &link);
   links_by_socket_.emplace(link.get_socket().get(), &link);
   return link;

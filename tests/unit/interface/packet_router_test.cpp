@@ -11,6 +11,36 @@ using testing::Pair;
 
 constexpr Verdict kOverload = make_verdict(Action::kRefused, Reason::kOverload);
 
+TEST_F(RouterTest, limited_sending_serves_all_links_in_turn_and_ends_despite_blocked_ones) {
+  constexpr std::uint32_t kCardCount = 512;  // More than the narrow steering table can name.
+  constexpr NodeId kFirstCard = 1000;
+  std::vector<Assignment> owners(kCardCount);
+  for (PartitionId partition = 0; partition < kCardCount; ++partition) {
+    owners[partition].owner.holder = kFirstCard + partition;
+  }
+  router.apply_assignments(
+      ++ring_version, kCardCount, {{{0, kCardCount}}},
+      [&](PartitionId partition) -> const Assignment& { return owners[partition]; });
+  const auto submit_packets = [&](PartitionId end_partition) {
+    for (PartitionId partition = 0; partition < end_partition; ++partition) {
+      submit_packet(partition, PacketKind::kData, kCardCount);
+    }
+  };
+  submit_packets(kCardCount);
+  for (PartitionId first = 0; first < kCardCount; first += 128) {
+    EXPECT_FALSE(router.send_requests(now, 128));
+    for (PartitionId partition = 0; partition < kCardCount; ++partition) {
+      EXPECT_EQ(sink.take_messages(kFirstCard + partition).size(), partition / 128 == first / 128);
+    }
+    submit_packets(128);  // These links must wait for their next turn.
+  }
+  submit_packets(kCardCount);
+  for (PartitionId partition = 0; partition < kCardCount; ++partition) {
+    sink.blocked_peers.insert(kFirstCard + partition);
+  }
+  EXPECT_TRUE(router.send_requests(now, 128));
+}
+
 TEST_F(RouterTest, steers_by_partition_and_matches_replies_of_both_families) {
   submit_packet(0);
   submit_packet(2);

@@ -69,11 +69,12 @@ class RouterTest : public testing::Test {
   }
 
   template <typename Address = Ipv4Address>
-  std::uint32_t submit_packet(PartitionId partition, PacketKind kind = PacketKind::kData) {
+  std::uint32_t submit_packet(PartitionId partition, PacketKind kind = PacketKind::kData,
+                              std::uint32_t partition_count = kTestPartitionCount) {
     Descriptor<Address> descriptor{};
     descriptor.kind = kind;
     descriptor.sequence = packet_count;
-    while (get_partition(hasher.make_request(descriptor).id.get_hash(), kTestPartitionCount) !=
+    while (get_partition(hasher.make_request(descriptor).id.get_hash(), partition_count) !=
            partition) {
       ++descriptor.source_port;
     }
