@@ -28,7 +28,12 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
   DaemonRuntime runtime(config);
   // A yield forfeits the rest of the time slice, so a long one starves a card that shares its core.
   constexpr std::uint64_t kTimeSliceNs = 400'000;
-  set_time_slice(kTimeSliceNs);
+  // A packet passes its interface card twice. This gives that card three turns in each round of its
+  // CPU. See journal/cpu-balancing.md.
+  constexpr std::uint64_t kInterfaceTimeSliceNs = 130'000;
+  set_time_slice(config.role == MemberRole::kInterfaceCard && !config.shared_cpus.empty()
+                     ? kInterfaceTimeSliceNs
+                     : kTimeSliceNs);
   retain_freed_heap();
   card_config.member = runtime.make_member_config();
   prefault_heap_under_load(heap_reserve_size, card_config.member);

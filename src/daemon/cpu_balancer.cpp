@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 /// A card that waits less than this for its turn stays. A move costs it about 150 us, so with a
 /// lower limit the delays of moves cause further moves.
 constexpr Duration kMinWaitTime = 150us;
+/// A longer yield has run another thread.
+constexpr Duration kMaxUnsharedWaitTime = 5us;
 /// The round time of a target CPU, relative to the card's present waiting time.
 constexpr int kMaxTargetPercent = 60;
 constexpr Duration kLockDuration = 700us;
@@ -48,9 +50,12 @@ Duration update_mean(Duration mean, Duration sample) {
 std::optional<int> CpuBalancer::record_cycle(Duration busy_time, Duration wait_time,
                                              TimePoint now) {
   CpuLoad& load = loads_[cpu_];
-  load.round_time.store(
-      update_mean(load.round_time.load(std::memory_order_relaxed), busy_time + wait_time),
-      std::memory_order_relaxed);
+  // An interface card has several turns in a round, so only its neighbours can measure one.
+  if (!is_interface_card_ || wait_time <= kMaxUnsharedWaitTime) {
+    load.round_time.store(
+        update_mean(load.round_time.load(std::memory_order_relaxed), busy_time + wait_time),
+        std::memory_order_relaxed);
+  }
   load.update_time.store(now, std::memory_order_relaxed);
   mean_wait_time_ = update_mean(mean_wait_time_, wait_time);
   const bool may_leave = !is_interface_card_ || record_interface_cycle(now);

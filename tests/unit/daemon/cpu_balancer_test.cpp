@@ -64,6 +64,15 @@ TEST_F(CpuBalancerTest, one_of_two_interface_cards_leaves_for_a_cpu_without_one)
   EXPECT_EQ(moves.front().second, 1);
 }
 
+TEST_F(CpuBalancerTest, interface_card_reports_a_round_only_while_it_is_alone) {
+  const std::atomic<Duration>& round_time = loads_->front().round_time;
+  CpuBalancer interface_card = make_card(0, true);
+  interface_card.record_cycle(80us, 40us, now_);
+  EXPECT_EQ(round_time.load(), 0us);
+  interface_card.record_cycle(80us, 1us, now_);
+  EXPECT_GT(round_time.load(), 0us);
+}
+
 TEST_F(CpuBalancerTest, one_stall_causes_no_move) {
   EXPECT_EQ(run_cycles(5ms, {20us, 20us, 1us, 1us}), Moves{});
   EXPECT_EQ(run_cycles(100us, {15ms, 20us, 1us, 1us}), Moves{});
