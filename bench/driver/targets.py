@@ -5,6 +5,7 @@ from collections.abc import Callable
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
 from .block_list import measure_block_list
+from .card_scaling import measure_card_scaling
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
 from .frames import measure_frames
 from .maintenance import measure_maintenance
@@ -92,6 +93,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T7": measure_failovers,
     "T6-T7": measure_all_events,
     "T9": flood.measure_floods,
+    "T10": measure_card_scaling,
     "T13": measure_frames,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
