@@ -109,6 +109,7 @@ int run_benchmark(int argument_count, char** arguments) {
   int cycle_period_us = 90;
   const std::map<std::string, Profile> profiles{{"mobile", Profile::kMobile},
                                                 {"first-packets", Profile::kFirstPackets},
+                                                {"misses", Profile::kMisses},
                                                 {"short-tcp", Profile::kShortTcp}};
   CLI::App app("Prints the time of the service cards for each packet");
   app.option_defaults()->always_capture_default();

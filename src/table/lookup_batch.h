@@ -26,6 +26,8 @@ struct Lookup {
   bool is_ipv6;
   /// See LookupBatch::add_requests().
   bool is_authorized;
+  /// `slot` was empty at the end of the probe.
+  bool is_miss = false;
 
   bool is_reversed() const { return (flags & request_format::kReversed) != 0; }
   bool is_resent() const { return (flags & FlowKey<Ipv4Address>::kResentFlag) != 0; }
@@ -218,6 +220,7 @@ class LookupBatch {
                                 Lookup** unfinished_end) {
     const std::ptrdiff_t is_missing = is_found ? 0 : 1;
     const std::ptrdiff_t continues = is_missing & (bucket[1].is_empty() ? 0 : 1);
+    lookup.is_miss = !is_found;
     lookup.slot += continues - (is_missing & (bucket[0].is_empty() ? 1 : 0));
     prefetch_line(lookup.slot);
     prefetch_line(lookup.slot + continues * kSlotsPerBucket);

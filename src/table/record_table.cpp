@@ -88,7 +88,10 @@ void RecordTable::shrink_if_sparse() {
 
 bool RecordTable::resize_to_plan() {
   const std::uint32_t planned_count = context_->get_planned_slot_count(is_ipv6_);
-  const bool has_room = entry_count_ + 1 < 0.85 * planned_count * context_->get_max_load_factor();
+  constexpr double kMaxFraction =
+      1.02 * TableContext::kFinalLoadFactor / TableContext::kMaxLoadFactor;
+  const bool has_room =
+      entry_count_ + 1 < kMaxFraction * planned_count * context_->get_max_load_factor();
   if (has_room) {
     resize_table(planned_count);
   }

@@ -21,7 +21,9 @@ class TableContext {
   static constexpr double kPlanStartOccupancy = 0.05;
   static constexpr double kPlanEndOccupancy = 0.01;
   /// The load factor of a table of the planned size at `entry_limit`.
-  static constexpr double kFinalLoadFactor = 0.75;
+  static constexpr double kFinalLoadFactor = 0.8;
+  /// The load factor above which a table grows at `entry_limit`.
+  static constexpr double kMaxLoadFactor = 0.9;
   /// No table grows below this load.
   static constexpr std::uint32_t kMinGrowthLoadPercent = 62;
 
@@ -35,9 +37,10 @@ class TableContext {
   /// that make the card exceed 1.5 slots per entry at `entry_limit`.
   bool deviates_from_plan(const TableView& table, bool is_ipv6) const {
     constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
+    constexpr double kMinPlanFraction = 1.01 * kFinalLoadFactor / kMaxLoadFactor;
     const double planned_count = get_planned_slot_count(is_ipv6);
     const double slot_count = table.get_home_slot_count();
-    return slot_count < 0.84 * planned_count ||
+    return slot_count < kMinPlanFraction * planned_count ||
            (has_plan_ && slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount &&
             static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_);
   }
@@ -52,7 +55,7 @@ class TableContext {
 
   /// Returns the load factor above which a table grows.
   double get_max_load_factor() const {
-    return std::max(kMinGrowthLoadPercent / 100.0, 0.9 * get_occupancy());
+    return std::max(kMinGrowthLoadPercent / 100.0, kMaxLoadFactor * get_occupancy());
   }
   /// Returns the load factor for a table that grows by one step.
   double choose_growth_load_factor();
@@ -63,7 +66,10 @@ class TableContext {
     Family& family = families_[static_cast<std::size_t>(is_ipv6)];
     family.entry_count += entry_count;
     family.slot_count += slot_count;
+    resize_count_ += slot_count != 0 ? 1 : 0;
   }
+  /// Changes whenever a table allocates or frees its slots.
+  std::uint64_t get_resize_count() const { return resize_count_; }
   const FlowHasher& get_hasher() const { return hasher_; }
   std::pmr::memory_resource& get_memory() const {
     return arena_ != nullptr ? *arena_ : *std::pmr::new_delete_resource();
@@ -103,6 +109,7 @@ class TableContext {
 
   /// IPv4, then IPv6.
   std::array<Family, 2> families_;
+  std::uint64_t resize_count_ = 0;
   std::uint64_t entry_limit_;
   double occupancy_per_entry_;
   Arena* arena_;

@@ -93,6 +93,7 @@ struct TableView {
     prefetch_line(std::bit_cast<const void*>(first + kSize - 1));
   }
 
+  /// As find_slot(), from a `slot` between the home slot of `id` and the result.
   static Slot& continue_probe(Slot* slot, const FlowId& id) {
     while (!slot->is_empty() && slot->id != id) {
       ++slot;

@@ -57,6 +57,12 @@ auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
   };
 }
 
+/// Returns true for a TCP data segment without an entry, which normally writes nothing.
+bool is_unknown_segment(const Lookup& lookup) {
+  return ((lookup.flags & ~request_format::kReversed) == 0) & (lookup.sequence != 0) &
+         lookup.is_miss;
+}
+
 bool awaits_revalidation(const Lookup& lookup) {
   return (lookup.slot->value.local_flags & RecordValue::kSteadyFlag) != 0;
 }
@@ -160,13 +166,13 @@ void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
   if (const std::optional<Reason> reason = heavy_addresses_.get_reason(now)) [[unlikely]] {
     refuse_flood_lookups(*reason);
   }
-  const WriteNumber lookup_write_number = peers_.get_sent_item_count();
+  const std::uint64_t resize_count = store_.get_table_context().get_resize_count();
   const Batch* batch = &first_batch;
   visit_groups([&](std::span<const Lookup> group) {
     prefetch_group(group);
     batch = find_batch(batch, group.front());
-    execute_group(ipv6_area_, batch, lookup_write_number, now);
-    execute_group(ipv4_area_, batch, lookup_write_number, now);
+    execute_group(ipv6_area_, batch, resize_count, now);
+    execute_group(ipv4_area_, batch, resize_count, now);
   });
   lookups_.clear();
 }
@@ -238,15 +244,17 @@ void BatchProcessor::refuse_flood_lookups(Reason reason) {
   });
 }
 
-/// Also divides `lookups` between the staging areas. Branch-free: the families are unpredictable.
+/// Also divides `lookups` between the staging areas, without a branch on the family.
 void BatchProcessor::prefetch_group(std::span<const Lookup> lookups) {
   std::size_t ipv4_count = 0;
   std::size_t ipv6_count = 0;
   for (const Lookup& lookup : lookups) {
-    store_.prefetch_partition(store_.to_partition(*lookup.id));
-    executor_.prefetch_write_state(*lookup.id);
     prefetch_line(lookup.slot);  // The lines of a large chunk have left the first-level cache.
-    store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
+    if (!is_unknown_segment(lookup)) {
+      store_.prefetch_partition(store_.to_partition(*lookup.id));
+      executor_.prefetch_write_state(*lookup.id);
+      store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
+    }
     ipv4_area_.lookups[ipv4_count] = ipv6_area_.lookups[ipv6_count] = &lookup;
     ipv4_count += static_cast<std::size_t>(!lookup.is_ipv6);
     ipv6_count += static_cast<std::size_t>(lookup.is_ipv6);
@@ -264,17 +272,16 @@ inline const BatchProcessor::Batch* BatchProcessor::find_batch(const Batch* batc
   return batch;
 }
 
+/// `resize_count` is that of the lookups. Since then, only requests have run, which erase no entry.
 template <typename Address>
 [[gnu::flatten]] void BatchProcessor::execute_group(StagingArea<Address>& area, const Batch* batch,
-                                                    WriteNumber lookup_write_number,
-                                                    TimePoint now) {
+                                                    std::uint64_t resize_count, TimePoint now) {
+  const bool has_resized = store_.get_table_context().get_resize_count() != resize_count;
   StagedRequest<Address>* staged = area.requests.data();
   for (const Lookup* lookup : std::span(area.lookups).first(area.count)) {
     Partition* partition = store_.find_partition(store_.to_partition(*lookup->id));
-    Slot* slot = lookup->slot;
-    if (partition != nullptr && partition->get_last_write_number() > lookup_write_number) {
-      slot = &store_.find_slot(*lookup->id, kIsIpv6<Address>);
-    }
+    Slot* slot = has_resized ? &store_.find_slot(*lookup->id, kIsIpv6<Address>)
+                             : &TableView::continue_probe(lookup->slot, *lookup->id);
     batch = find_batch(batch, *lookup);
     const std::uint32_t index = lookup->tag - batch->first_index;
     staged->has_key = restore_request(*lookup, *slot, staged->request);

@@ -73,8 +73,8 @@ class BatchProcessor {
   void refuse_flood_lookups(Reason reason);
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
-  void execute_group(StagingArea<Address>& area, const Batch* batch,
-                     WriteNumber lookup_write_number, TimePoint now);
+  void execute_group(StagingArea<Address>& area, const Batch* batch, std::uint64_t resize_count,
+                     TimePoint now);
 
   template <typename Visitor>
   void visit_groups(const Visitor& visit) const;

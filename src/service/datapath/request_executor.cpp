@@ -17,7 +17,9 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
   return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
 }
 
-bool is_same_value(const RecordValue& left, const RecordValue& right) {
+template <typename Value>
+bool has_same_bytes(const Value& left, const Value& right) {
+  static_assert(std::has_unique_object_representations_v<Value>);
   return std::memcmp(&left, &right, sizeof left) == 0;
 }
 
@@ -77,10 +79,17 @@ template <typename Address>
 [[gnu::flatten]] void RequestExecutor::execute_requests(std::span<StagedRequest<Address>> requests,
                                                         TimePoint now) {
   for (StagedRequest<Address>& staged : requests) {
-    if (staged.is_authorized && staged.has_key) [[likely]] {
-      const PeerIndex replica = staged.partition->get_remote_copies().front().peer;
+    staged.decided_view = store_.get_view(staged.request.id, kIsIpv6<Address>);
+    const PeerIndex replica = staged.decided_view.tags[0];
+    // A hold removes the tags.
+    staged.is_authorized = staged.is_authorized && staged.has_key && replica != kNoPeer;
+    if (staged.is_authorized) [[likely]] {
       peers_.get_peer(replica).stream.prefetch_chunk();
       output_commit_.prefetch_queue_end(replica);
+    }
+  }
+  for (StagedRequest<Address>& staged : requests) {
+    if (staged.is_authorized) [[likely]] {
       decide_request(staged, now);
     }
   }
@@ -134,8 +143,10 @@ void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint n
     slot.value = partition.get_current_value(slot.value, now);
   }
   staged.decided_value = slot.value;
-  const DevicePathIds path_ids{staged.origin.device_path_id,
-                               partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  const DevicePathIds path_ids{
+      staged.origin.device_path_id,
+      slot.is_empty() ? DevicePathId{0}
+                      : partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
   // A copy of the result would load its fields while their stores are pending.
   ::new (&staged.decision) Decision(decide_packet(staged.request, is_live ? &slot.value : nullptr,
                                                   policy_.get_rules(), to_tick_ms(now), path_ids));
@@ -196,11 +207,12 @@ bool RequestExecutor::find_key(Ipv6Request& request) const {
 template <typename Address>
 bool RequestExecutor::is_decision_current(const StagedRequest<Address>& staged,
                                           WriteNumber write_number) const {
-  // Only a write moves the entries of an owned partition while requests run.
-  return staged.is_authorized && staged.has_key &&
-         staged.partition->get_hold_state() == HoldState::kNone &&
-         staged.partition->get_last_write_number() <= write_number &&
-         is_same_value(staged.slot->value, staged.decided_value) &&
+  // No entry is erased while requests run. A miss that changes nothing never loads its partition.
+  return staged.is_authorized &&
+         has_same_bytes(store_.get_view(staged.request.id, kIsIpv6<Address>),
+                        staged.decided_view) &&
+         has_same_bytes(staged.slot->value, staged.decided_value) &&
+         (staged.slot->is_empty() || staged.partition->get_last_write_number() <= write_number) &&
          !(kIsIpv6<Address> && unkeyed_.may_have_requests(staged.request.id));
 }
 
@@ -229,7 +241,7 @@ Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, WriteNum
       return *reply;
     }
   }
-  const bool has_replica = !partition.get_remote_copies().empty();
+  const bool has_replica = staged.is_authorized || !partition.get_remote_copies().empty();
   if (decision.change == RecordChange::kCreate && has_replica) {
     if (const Verdict refusal = check_admission(staged, now); refusal != kAdmitted) [[unlikely]] {
       if (refusal == kDeferredReply) {

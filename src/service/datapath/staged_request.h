@@ -16,19 +16,21 @@ struct StagedRequest {
   Verdict* reply;
   /// nullptr if the card has no live copy.
   Partition* partition;
-  /// The result of find_slot(), until the next write to `partition`.
+  /// The result of find_slot(), until the next insertion into its table.
   Slot* slot;
   /// Otherwise it is a short IPv6 request without an entry, and only the flags of its key are
   /// valid.
   bool has_key;
-  /// The card is the complete owner for the request's ring version, holds no request of the
-  /// partition, and has a replica and its leases. Otherwise the executor checks each of these.
+  /// At its lookup, the card was the complete owner for the request's ring version, held no request
+  /// of the partition, and had a replica and its leases. Otherwise the executor checks each of
+  /// these.
   bool is_authorized;
   /// It has waited, so it precedes all requests that still do.
   bool was_held;
 
   // Set by the executor.
-  /// The value of `slot` from which `decision` follows.
+  /// The view of its table and the value of `slot` from which `decision` follows.
+  TableView decided_view;
   RecordValue decided_value;
   Decision decision;
 };

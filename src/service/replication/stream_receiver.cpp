@@ -36,8 +36,7 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
   for (std::size_t count = kGroupSize; count != 0; --count) {
     const std::size_t size = read_item_size(bytes);
     if (size >= sizeof(EntryItem)) [[likely]] {
-      const auto* item = *pending_end++ = reinterpret_cast<const EntryItem*>(bytes.data());
-      prefetch_line(&store_.get_view(item->id, false));
+      *pending_end++ = reinterpret_cast<const EntryItem*>(bytes.data());
     } else if (size == 0) {
       break;
     }
@@ -49,6 +48,9 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
 // One loop loads all lines of an item. A loop without page walks would issue more prefetches than
 // the core can keep outstanding, and it drops the excess. See journal/write-path.md.
 [[gnu::noinline]] void StreamReceiver::prefetch_slots() {
+  for (const EntryItem* item : pending_items_.get_values()) {
+    prefetch_line(&store_.get_view(item->id, false));
+  }
   for (const EntryItem* item : pending_items_.get_values()) {
     const ItemHeader& header = item->header;
     const TableView& view = store_.get_view(item->id, header.is_ipv6 != 0);

@@ -22,8 +22,8 @@ class StreamReceiver {
         sender_(sender),
         reporter_(reporter) {}
 
-  /// Starts loading the views of the first items. Call it for all messages of a cycle, then
-  /// prefetch_slots(), so that the cache misses of many small messages overlap.
+  /// Queues the first items for prefetch_slots(), which loads their partitions and slots. Call it
+  /// for all messages of a cycle first, so that the cache misses of many small messages overlap.
   void prefetch_partitions(ByteReader reader);
   void prefetch_slots();
 
