@@ -84,6 +84,22 @@ FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
           static_cast<std::uint32_t>(header.fragment_data_offset - kOmittedLength)};
 }
 
+constexpr std::size_t kRedirectHeaderLength = 40;
+/// After the header of the option that holds the packet.
+constexpr std::size_t kRedirectQuoteOffset = kRedirectHeaderLength + 8;
+
+/// Returns true for an ICMPv6 redirect that Linux tracks as an error. `addresses` starts with the
+/// source address.
+bool is_quoting_redirect(const TransportSegment& segment, PacketView addresses,
+                         std::uint8_t hop_limit) {
+  constexpr std::uint8_t kRedirectedHeaderOption = 4;
+  return segment.is_ipv6 && segment.protocol == ip_protocol::kIcmpv6 &&
+         segment.bytes.read_uint16(0) == make_icmp_port(137, 0) && hop_limit == 255 &&
+         (addresses.read_uint16(0) & 0xFFC0U) == 0xFE80 &&
+         segment.bytes.read_uint8(kRedirectHeaderLength) == kRedirectedHeaderOption &&
+         segment.bytes.read_uint8(kRedirectHeaderLength + 1) != 0;
+}
+
 /// Returns the steps of the ICMP error `error`, whose payload is `quoted_packet`.
 template <typename Address>
 PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quoted_packet) {
@@ -135,6 +151,12 @@ template <typename Address>
   }
   const PacketView addresses =
       packet.get_prefix(header.kFixedLength).get_suffix(header.kFixedLength - 2 * sizeof(Address));
+  // No router forwards a packet from a link-local address.
+  const bool is_redirect = transport.kind == PacketKind::kInvalid && !frame.is_routed &&
+                           is_quoting_redirect(segment, addresses, header.hop_limit);
+  if (is_redirect) {
+    transport.kind = PacketKind::kRelated;
+  }
   if (transport.kind != PacketKind::kTruncated &&
       ((frame.is_routed && header.hop_limit <= 1) ||
        (needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
@@ -148,7 +170,8 @@ template <typename Address>
   }
   PacketSteps<Address> steps(descriptor);
   if (transport.kind == PacketKind::kRelated) {
-    steps = make_error_steps(descriptor, segment.bytes.get_suffix(kIcmpHeaderLength));
+    steps = make_error_steps(descriptor, segment.bytes.get_suffix(is_redirect ? kRedirectQuoteOffset
+                                                                              : kIcmpHeaderLength));
   } else if (transport.kind == PacketKind::kSctpInitAck) {
     // An INIT ACK has two tags, and a descriptor holds one.
     steps.get_descriptor().kind = PacketKind::kSctpTagLookup;

@@ -20,7 +20,7 @@ from random_flows import (
     generate_tcp_flags,
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
-from synthetic_packets import RST, pack_capture
+from synthetic_packets import RST, Direction, pack_capture, pack_icmp
 from test_devices import ESTABLISHED_RULE, load_rules
 
 requires_kernel = pytest.mark.skipif(
@@ -133,6 +133,33 @@ def test_device_rules_get_the_kernel_verdicts(cluster, run_kernel):
     devices = "--iifname=ingress0", "--iifgroup=0", "--oifname=sink0"
     assert not find_differences(kernel_output, replay_packets(cluster, packets, *devices))
     assert find_differences(kernel_output, replay_packets(cluster, packets, "--zone=1"))
+
+
+def build_redirect(quote, source="fe80::1", destination="2001:db8:1000::1", code=0, hop_limit=255,
+                   option=b"\4\7"):
+    message = pack_icmp(137, code, 0, bytes(32) + option + bytes(6) + quote)
+    return Direction(source, destination).build_ip(58, message, hop_limit=hop_limit)
+
+
+@requires_kernel
+def test_bridged_icmpv6_redirects_get_the_kernel_states(permissive_cluster, run_kernel, tmp_path):
+    """The kernel routes no packet from a link-local address, so it logs these before routing."""
+    cluster, _ = permissive_cluster
+    policy = tmp_path / "prerouting.nft"
+    rules = "".join(f'icmpv6 type 137 ct state {state} log group 4242 prefix "{state}" drop\n'
+                    for state in ("related", "invalid"))
+    policy.write_text(f"table inet t {{\nchain c {{\ntype filter hook prerouting priority 0\n"
+                      f"{rules}}}\n}}\n")
+    quote = Direction("2001:db8:1000::1", "2001:db8:2::2").build_udp()
+    variants = [{}, {"source": "febf::1"}, {"source": "fec0::1"}, {"source": "2001:db8::9"},
+                {"destination": "2001:db8:1000::9"}, {"code": 1}, {"hop_limit": 254},
+                {"option": b"\4\0"}, {"option": b"\2\1"}]
+    packets = [quote, *(build_redirect(quote, **fields) for fields in variants),
+               build_redirect(b""), build_redirect(quote.replace(b"\2", b"\3"))]
+    kernel_output = run_kernel(packets, policy)[0].replace("drop\trelated", "accept\trelated")
+    assert kernel_output.count("related") == 2 and "skip" not in kernel_output
+    assert not find_differences(kernel_output, replay_packets(cluster, packets, "--bridged"))
+    assert "accept related" not in replay_packets(cluster, packets, "--zone=1")
 
 
 def move_every_record(cluster):

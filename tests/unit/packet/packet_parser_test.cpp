@@ -147,6 +147,29 @@ TYPED_TEST(PacketParserTest, fragments_cannot_hide_or_overwrite_tcp_flags) {
   EXPECT_EQ(std::get<Verdict>(parse_bytes(overlap)), kMalformedVerdict);
 }
 
+TEST(IcmpRedirectTest, only_a_redirect_from_a_neighbor_looks_up_its_quoted_packet) {
+  Bytes packet = make_ip_packet<Ipv6Address>(
+      {.protocol = 58, .destination_host = 1, .hop_limit = 255},
+      join_bytes({{137, 0},
+                  Bytes(38),
+                  {4, 7},
+                  Bytes(6),
+                  make_ip_packet<Ipv6Address>({}, make_udp_header(7, 53))}));
+  const auto parse_descriptor = [](const Bytes& bytes) {
+    return std::get<Ipv6PacketSteps>(parse_bytes(bytes)).get_descriptor();
+  };
+  packet[8] = 0xFE;
+  packet[9] = 0x80;
+  EXPECT_EQ(parse_descriptor(packet).kind, PacketKind::kRelatedLookup);
+  EXPECT_EQ(parse_descriptor(packet).destination_port, 53);
+  // The hop limit, the source address, the code, and the option's type and length.
+  for (const auto& [offset, value] : {std::pair(7, 254), {9, 0xC0}, {41, 1}, {80, 2}, {81, 0}}) {
+    Bytes changed_packet = packet;
+    changed_packet[offset] = static_cast<std::uint8_t>(value);
+    EXPECT_EQ(parse_descriptor(changed_packet).kind, PacketKind::kInvalid) << offset;
+  }
+}
+
 TEST(IpHeaderTest, skips_ipv4_options_and_ipv6_extension_headers) {
   Bytes ipv4_packet =
       make_ip_packet<Ipv4Address>({}, join_bytes({Bytes(8, 1), make_udp_header(7, 53)}));
