@@ -35,6 +35,15 @@ std::string describe_rejection(const RecordSummary& record, Verdict verdict) {
              : fmt::format("the record was refused: {}", to_string(get_reason(verdict)));
 }
 
+/// A prefix of a line can describe another record, so a line without a line feed is an error.
+std::string_view remove_line_feed(std::string_view line) {
+  if (!line.ends_with('\n')) {
+    check_line_ending(line);
+    throw std::invalid_argument("the last line has no line feed, so the file may be truncated");
+  }
+  return line.substr(0, line.size() - 1);
+}
+
 /// Divides a file into blocks of whole lines. Thread-safe.
 class BlockReader {
  public:
@@ -47,7 +56,7 @@ class BlockReader {
   const std::string& get_name() const { return name_; }
 
   /// Replaces `block` and `lines`, which point into it and are empty at the end of the file.
-  /// Returns the number of the first line.
+  /// The lines include their line feeds. Returns the number of the first line.
   std::uint64_t read_lines(std::string& block, std::vector<std::string_view>& lines) {
     const std::lock_guard lock(mutex_);
     block = partial_line_;
@@ -79,7 +88,7 @@ class BlockReader {
     lines.clear();
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;
          text.remove_prefix(end + 1)) {
-      lines.push_back(text.substr(0, end));
+      lines.push_back(text.substr(0, end + 1));
     }
     if (is_finished_ && !text.empty()) {
       lines.push_back(std::exchange(text, {}));
@@ -127,7 +136,7 @@ class FileLoader {
     records.reserve(lines.size());
     for (const std::string_view line : lines) {
       try {
-        const std::optional<RecordSummary> record = parse_record_line(line);
+        const std::optional<RecordSummary> record = parse_record_line(remove_line_feed(line));
         if (record && filter_.matches_record(*record)) {
           records.push_back(*record);
           line_numbers.push_back(line_number);

@@ -82,7 +82,7 @@ def test_saved_table_survives_a_round_trip_through_linux(cluster):
 
 
 def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
-    text = f"\ufeff# Saved\r\n\r\n-A {WEB.replace('443', '23')}\r\n-A -t x\r\n-A {WEB}"
+    text = f"\ufeff# Saved\r\n\r\n-A {WEB.replace('443', '23')}\r\n-A -t x\r\n-A {WEB}\n"
     result = load_content(cluster, text.encode())
     assert result.returncode == 1
     for message in ("listing:3: the policy denies", "listing:4: --src is missing",
@@ -97,6 +97,16 @@ def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
     assert load_content(cluster, b"").returncode == 0
     assert load_content(cluster, build_listing(10).encode(), "-f", "ipv6").returncode == 0
     assert len(list_records(cluster)) == 6
+
+
+def test_truncated_last_line_is_rejected(cluster):
+    """Each prefix would be valid, with another port or zone."""
+    for line in (f"-A -t 99 {ADDRESSES} -p udp --sport 1 --dport 53",
+                 build_listing(1).replace("use=1\n", "zone=12")):
+        result = load_content(cluster, f"-A {WEB}\n{line[:-1]}".encode())
+        assert result.returncode == 1
+        assert "listing:2: the last line has no line feed, so the file may be" in result.stderr
+    assert len(list_records(cluster)) == 1
 
 
 def test_policy_sees_the_devices_of_a_loaded_record(start_cluster, tmp_path):
