@@ -19,7 +19,7 @@ def measure_card_scaling(options: Options) -> Result:
     for card_count in card_counts:
         benchmark = Benchmark(replace(options, service_card_count=None),
                               replace(LAYOUT, service_card_count=card_count))
-        load = Load(duration_s=2, warm_up_s=1.5, awaits_resizing=True,
+        load = Load(duration_s=2, warm_up_s=2, awaits_resizing=True,
                     connection_count=benchmark.layout.connection_count)
         rates[benchmark.layout.service_card_count] = benchmark.measure_main_load(load).packet_rate
         measurements += benchmark.measurements

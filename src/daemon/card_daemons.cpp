@@ -61,7 +61,10 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
 void run_service_card(const DaemonConfig& config) {
   ServiceCardConfig card_config;
   card_config.uses_background_threads = true;
-  run_card<ServiceCard>(config, card_config, kMaxHeapReserveSize / 4);
+  // The reserve shortens a failover by milliseconds. A crowded host waits far longer than that to
+  // suspect a card, and its hundreds of reserves would take gigabytes and seconds of page faults.
+  const bool is_crowded = config.polling_interval_factor > 1;
+  run_card<ServiceCard>(config, card_config, is_crowded ? 0 : kMaxHeapReserveSize / 4);
 }
 
 void run_interface_card(const DaemonConfig& config) {
