@@ -42,6 +42,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+    prefetch_table_views(messages);
     while (!messages.empty()) {
       const std::size_t message_count = prefetch_stream_state(messages);
       for (const InboundMessage& message : messages.first(message_count)) {
@@ -147,6 +148,22 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   const PartitionStore& get_store() const { return store_; }
 
  private:
+  /// The cache misses of a message's lookups overlap only with each other, which is not enough for
+  /// the small messages of a large cluster.
+  void prefetch_table_views(std::span<const InboundMessage> messages) const {
+    constexpr std::size_t kMaxRequestCount = 32;
+    for (const InboundMessage& message : messages) {
+      ByteReader reader(message.bytes);
+      const auto* header = reader.read_value<RequestsHeader>();
+      if (header != nullptr && header->header.type == MessageType::kRequests &&
+          header->count <= kMaxRequestCount && agent_.is_joined()) {
+        for (const FlowId& id : reader.read_array<FlowId>(header->count)) {
+          prefetch_line(&store_.get_view(id, false));
+        }
+      }
+    }
+  }
+
   /// The table evicts each peer's and each partition's state between two of its messages.
   /// Returns how many of `messages` it has covered: no more than stay in the L1 cache.
   std::size_t prefetch_stream_state(std::span<const InboundMessage> messages) {
