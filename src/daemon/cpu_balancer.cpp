@@ -17,7 +17,7 @@ constexpr Duration kMaxUnsharedWaitTime = 5us;
 constexpr int kMaxTargetPercent = 60;
 constexpr Duration kLockDuration = 700us;
 /// Limits a sample, because one stall of the host is no reason to move.
-constexpr Duration kMaxSampleTime = 400us;
+constexpr Duration kMaxSampleTime = 1ms;
 constexpr int kMeanSampleCount = 8;
 constexpr Duration kSearchInterval = 500us;
 /// A CPU without an update is taken to be stalled, and much later to have no busy card.

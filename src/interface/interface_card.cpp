@@ -9,7 +9,7 @@ namespace {
 
 /// Bounds a duty cycle, for which replies and new packets wait. Only requests gain from waiting,
 /// since they form larger messages. See journal/crowded-hosts.md.
-constexpr std::size_t kMaxSentLinksPerCycle = 128;
+constexpr std::size_t kMaxSentLinksPerCycle = 64;
 
 }  // namespace
 
