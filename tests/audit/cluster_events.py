@@ -18,7 +18,7 @@ from recording import JsonObject
 COMMAND_TIMEOUT_S = 90
 REBALANCING_EVENTS = ("resize", "resize-interface", "reweight", "restart")
 FAULT_EVENTS = tuple(f"{action}-{role}" for action in ("kill", "pause", "throttle")
-                     for role in ("service-card", "interface-card", "controller", "etcd"))
+                     for role in ("service-card", "interface-card", "controller", "etcd", "relay"))
 POLICY_EVENTS = ("reload-policy", "deny-ports", "deny-ports-twice")
 EVENT_NAMES = (*REBALANCING_EVENTS, *FAULT_EVENTS, *POLICY_EVENTS, "idle")
 # A throttled process stays live, with about a tenth of its CPU time.

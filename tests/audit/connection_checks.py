@@ -18,6 +18,8 @@ SUBSCRIBERS = (ip_network("100.64.0.0/10"), ip_network("2001:db8:1000::/36"))
 PUBLIC_SERVERS = (ip_network("198.51.100.0/28"), ip_network("2001:db8:f000::/124"))
 BLOCKED_TCP_PORTS = (23, 445)
 LOAD_REASONS = ("overload", "table_full", "replica_full", "unconfirmed_quota")
+# These packets must not change the connection's state, whatever their verdicts.
+PASSIVE_KINDS = ("later_fragment", "wrong_rst")
 # A card's clock may run 1% faster than the client's.
 MIN_NS_PER_CARD_MS = 990_000
 
@@ -67,7 +69,7 @@ class ConnectionChecker:
     """Call `check_verdicts` once and exhaust it, then `check_record`."""
 
     def __init__(self, packets: Sequence[Packet], settings: Mapping[str, int]) -> None:
-        self._packets = sorted(packet for packet in packets if packet.kind != "later_fragment")
+        self._packets = sorted(packet for packet in packets if packet.kind not in PASSIVE_KINDS)
         self._later_fragments = [packet for packet in packets if packet.kind == "later_fragment"]
         self._settings = settings
         # The upper bound: the time after which each stage is possible.

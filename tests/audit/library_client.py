@@ -6,10 +6,9 @@ from ctypes import c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint16, c_uint
 from pathlib import Path
 from typing import NamedTuple
 
-KIND_NUMBERS = {"data": 0, "syn": 1, "syn_ack": 2, "fin": 3, "rst": 4}
+KIND_NUMBERS = {"data": 0, "syn": 1, "syn_ack": 2, "fin": 3, "rst": 4, "wrong_rst": 4}
 PROTOCOL_NUMBERS = {"tcp": 6, "udp": 17}
 LINK_TYPE_RAW_IP = 101
-SEQUENCE_NUMBER = 1000
 # The IPv4 header's flags and offset for the two fragments of a datagram.
 FRAGMENT_FIELDS = {"first_fragment": 0x2000, "later_fragment": 1}
 
@@ -21,6 +20,7 @@ class Descriptor(NamedTuple):
     destination_port: int
     protocol: str
     kind: str
+    sequence: int = 1000
 
 
 class Frame(ctypes.Structure):
@@ -70,7 +70,7 @@ class LibraryClient:
         else:
             data = packet.source_address + packet.destination_address + struct.pack(
                 "=3H2B2I", packet.source_port, packet.destination_port, 0,
-                PROTOCOL_NUMBERS[packet.protocol], KIND_NUMBERS[packet.kind], SEQUENCE_NUMBER, 0)
+                PROTOCOL_NUMBERS[packet.protocol], KIND_NUMBERS[packet.kind], packet.sequence, 0)
             submit = (self._library.flowring_submit_ipv4 if len(packet.source_address) == 4
                       else self._library.flowring_submit_ipv6)
             count = submit(*prefix, data, c_size_t(1), c_uint64(packet_id))

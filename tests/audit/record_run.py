@@ -58,7 +58,8 @@ def run_events(runner: EventRunner, options: argparse.Namespace) -> list[JsonObj
 def record_scripted_traffic(options: argparse.Namespace, settings_json: str) -> Iterator[None]:
     command = [sys.executable, Path(__file__).with_name("scripted_traffic.py"),
                f"--library={options.library}", f"--cluster-directory={options.cluster_directory}",
-               f"--settings={settings_json}", f"--seed={options.seed}"]
+               f"--settings={settings_json}", f"--seed={options.seed}",
+               *({"--embedded"} & set(options.generate_arguments))]
     with (options.output_directory / "scripted-history.tsv").open("w") as history, subprocess.Popen(
             command, stdout=history) as process:
         try:

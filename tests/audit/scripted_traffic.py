@@ -2,7 +2,7 @@
 """Sends what `flowring generate` does not, until SIGINT, and prints it as a history.
 
 That is idle times close to each timeout, packets after an expiry or a close, repeated first
-packets, handshakes that do not wait for verdicts, and reordered fragments.
+packets, handshakes that do not wait for verdicts, RSTs with wrong numbers, and reordered fragments.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from ipaddress import ip_address, ip_network
 from pathlib import Path
 from threading import Event
 
-from library_client import SEQUENCE_NUMBER, Descriptor, LibraryClient
+from library_client import Descriptor, LibraryClient
 from policy_loads import DENIABLE_PORTS
 from recording import HISTORY_COLUMNS
 
@@ -30,7 +30,7 @@ TIMEOUT_FRACTIONS = (0, 0, 0, 0.05, 0.3, 0.9, 0.97, 1.02)
 NETWORKS = [(ip_network("100.64.0.0/10"), ip_network("198.18.0.0/15")),
             (ip_network("2001:db8:1000::/36"), ip_network("2001:db8:a000::/36"))]
 # A step is the packets that are sent together, ">" from the client and "<" from the server, and
-# the timeout of the record after them.
+# the timeout of the record after them. A packet's sequence number may follow a colon.
 HANDSHAKES = [[(">syn <syn_ack >data", "tcp_established")],
               *([(">syn", "tcp_half_open")] * syn_count
                 + [("<syn_ack", "tcp_half_open"), (">data", "tcp_established")]
@@ -40,6 +40,11 @@ CLOSES = [[(">rst", "tcp_closed")],
 SCRIPTS = [
     *(("tcp", 8443, handshake + [("<data", "tcp_established")] * 2 + close
        + [(">data", "tcp_closed")] * 2) for handshake in HANDSHAKES for close in CLOSES),
+    # The replica has the number 2000, because only the first advance is a write.
+    *(("tcp", 8443, HANDSHAKES[0] + [("<data:2000 <data:3000", "tcp_half_closed"),
+                                     (f">wrong_rst:{sequence}", "tcp_established"),
+                                     ("<data:3000", "tcp_established")])
+      for sequence in (2000, 3100)),
     ("udp", 8443, [(">data", "udp_unreplied")] * 3 + [("<data", "udp_replied")] * 4),
     ("udp", 8443, [(">data <data", "udp_replied")] + [("<data", "udp_replied")] * 4),
     ("udp", 53, [(">data", "dns")] + [("<data", "dns")] * 4),
@@ -60,9 +65,12 @@ def run_connection(generator: random.Random, settings: Mapping[str, int]) -> Con
     client_port = generator.randrange(1024, 65536)
     endpoints = {">": (client, server, client_port, port), "<": (server, client, port, client_port)}
     for names, timeout_name in steps:
-        packets = [Descriptor(*endpoints[name[0]], protocol, name[1:]) for name in names.split()]
+        packets = [Descriptor(*endpoints[name[0]], protocol, name[1:], *map(int, sequence))
+                   for name, *sequence in (word.split(":") for word in names.split())]
         idle_ms = settings[f"{timeout_name}_timeout_ms"] * generator.choice(TIMEOUT_FRACTIONS)
         verdicts = yield packets, int(idle_ms * 1e6)
+        if packets[0].kind == "wrong_rst":
+            continue
         if verdicts == {"drop"}:
             for _ in range(3):
                 yield [Descriptor(*endpoints["<"], protocol, "data")], 300_000_000
@@ -106,7 +114,7 @@ class Scheduler:
                 send_ns, send_ns, time.monotonic_ns(), ingress, packet.protocol,
                 ip_address(packet.source_address), packet.source_port,
                 ip_address(packet.destination_address), packet.destination_port, packet.kind,
-                SEQUENCE_NUMBER, "scripted", "data", verdict, reason))))
+                packet.sequence, "scripted", "data", verdict, reason))))
             due_ns, packet_ids, verdicts = self._open_steps[connection]
             packet_ids.remove(packet_id)
             verdicts.add(verdict)
@@ -121,13 +129,15 @@ def main() -> None:
     parser.add_argument("--cluster-directory", type=Path, required=True)
     parser.add_argument("--settings", type=json.loads, required=True)
     parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--embedded", action="store_true")
     options = parser.parse_args()
     # A collection would scan every open connection, and stall the client meanwhile.
     gc.disable()
     stop_event = Event()
     signal.signal(signal.SIGINT, lambda *_: stop_event.set())
     generator = random.Random(options.seed)
-    scheduler = Scheduler(LibraryClient(options.library, options.cluster_directory), generator)
+    client = LibraryClient(options.library, options.cluster_directory, options.embedded)
+    scheduler = Scheduler(client, generator)
     print("\t".join(HISTORY_COLUMNS))
     open_ns = time.monotonic_ns()
     while not stop_event.is_set():
@@ -138,6 +148,7 @@ def main() -> None:
         scheduler.record_results()
     while scheduler.pending_packets:
         scheduler.record_results()
+    client.close()
 
 
 if __name__ == "__main__":

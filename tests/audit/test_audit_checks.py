@@ -19,6 +19,7 @@ SYN = ["0 1 out syn accept new"]
 HANDSHAKE = [*SYN, "1 2 in syn_ack accept established", "2 3 out data accept established"]
 HALF_CLOSED = [*HANDSHAKE, "3 4 out fin accept established"]
 RESET = [*HANDSHAKE, "3 4 out rst accept established"]
+WRONG_RESET = [*HANDSHAKE, "3 4 out wrong_rst accept established"]
 EXCHANGE = ["0 1 out data accept new", "1 2 in data accept established"]
 EXPIRED_DNS = [*EXCHANGE, "60000 60001 in data drop policy"]
 FRAGMENT = "0 1 out first_fragment accept new"
@@ -67,6 +68,9 @@ def run_checks(tmp_path):
     (["0 5 out syn accept new", "1 2 in syn_ack drop unknown"], ["SYN_SENT"], None),
     ([*RESET, "5 6 in data drop unknown"], ["CLOSE"], "saved_packet_dropped"),
     ([*RESET, "11000 11001 in data drop unknown"], [], None),
+    ([*HANDSHAKE, "3 4 out wrong_rst drop invalid"], ["ESTABLISHED"], None),
+    (WRONG_RESET, ["CLOSE"], "record_without_cause"),
+    ([*WRONG_RESET, "11000 11001 in data drop unknown"], ["ESTABLISHED"], "saved_packet_dropped"),
     ([*HANDSHAKE, "5 6 in data refused overload"], ["ESTABLISHED"], "saved_packet_refused"),
     ([*HANDSHAKE, "5 6 in data timeout unavailable"], ["ESTABLISHED"], "packet_timed_out"),
     ([*HANDSHAKE, "5 6 in data missing missing"], ["ESTABLISHED"], "result_missing"),
