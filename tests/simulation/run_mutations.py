@@ -35,8 +35,13 @@ MUTATIONS = {
         "service/replication/lease_fences.cpp", "peer->granted_lease.get_expiry() <= now",
         "now == now"),
     "output_commit": Edit(
-        "service/datapath/request_executor.cpp", "if (output_commit_.defer_verdict(",
-        "return decision.verdict; if (output_commit_.defer_verdict("),
+        "service/datapath/request_executor.cpp",
+        "FLOWRING_CHECK(defer_verdict(partition.get_last_write_number())); return kDeferredReply;",
+        "return decision.verdict;"),
+    "output_commit_of_reads": Edit(
+        "service/datapath/request_executor.cpp",
+        "(slot.value.local_flags & RecordValue::kDirtyFlag) != 0 && defer_verdict(",
+        "false && defer_verdict("),
     "rule_4_tombstone": Edit(
         "service/replication/stream_receiver.cpp",
         "RecordState::kTombstone && partition->is_complete()", "RecordState::kTombstone"),
@@ -62,8 +67,30 @@ MUTATIONS = {
         "return state_.is_confirmed_dead(retired.copy.holder);",
         "return retired.copy.holder != kNoNode;"),
     "dirty_during_backfill": Edit(
+        "service/datapath/request_executor.cpp", "(is_deferred ? RecordValue::kDirtyFlag : 0)",
+        "(is_deferred ? slot.value.local_flags & RecordValue::kDirtyFlag : 0)"),
+    "decision_after_hold": Edit(
         "service/datapath/request_executor.cpp",
-        "slot.value.local_flags |= RecordValue::kDirtyFlag; } else {", "} else {"),
+        "has_same_bytes(store_.get_view(staged.request.id, kIsIpv6<Address>),",
+        "has_same_bytes(staged.decided_view,"),
+    "decision_after_write": Edit(
+        "service/datapath/request_executor.cpp",
+        "<= write_number) &&", "<= write_number + UINT32_MAX) &&"),
+    "decision_after_local_change": Edit(
+        "service/datapath/request_executor.cpp",
+        "has_same_bytes(staged.slot->value, staged.decided_value)",
+        "has_same_bytes(staged.decided_value, staged.decided_value)"),
+    "decision_before_unkeyed": Edit(
+        "service/datapath/request_executor.cpp",
+        "unkeyed_.may_have_requests(staged.request.id)", "false"),
+    "slot_after_resize": Edit(
+        "service/datapath/batch_processor.cpp", "!= resize_count;", "< resize_count;"),
+    "slot_after_insertion": Edit(
+        "service/datapath/batch_processor.cpp",
+        "&TableView::continue_probe(lookup->slot, *lookup->id)", "lookup->slot"),
+    "steady_packet_order": Edit(
+        "service/datapath/batch_processor.cpp",
+        "value.local_flags &= ~RecordValue::kSteadyFlag;", "return false;"),
     "late_merge_data": Edit(
         "service/replication/stream_receiver.cpp",
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
@@ -128,8 +155,8 @@ MUTATIONS = {
     "unkeyed_order": Edit(
         "service/datapath/request_executor.cpp", "unkeyed_.may_have_requests(request.id)", "false"),
     "unkeyed_fence": Edit(
-        "service/datapath/unkeyed_requests.h", "cancel_requests(interface_card);",
-        "cancel_requests(interface_card * 0);"),
+        "service/datapath/unkeyed_requests.h", "cancel_requests(link);",
+        "cancel_requests({link.index, UINT16_MAX});"),
     "session_fence": Edit(
         "service/datapath/fenced_cards.h", "unconfirmed_fences_.empty() ||", "true ||"),
     "fence_in_stream": Edit(
