@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/failure/slow_part.h"
+
 namespace flowring {
 namespace {
 
@@ -35,13 +37,7 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     // A card that is still applying the entries that it missed would grant its leases late.
     const bool is_current =
         peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
-    const auto displaces_member = [&](const Member& other) {
-      return other.state != MemberState::kDead && is_suspected_for_slowness(other) &&
-             slow_card_monitor_.displaces_card(other, member);
-    };
-    const bool is_displaced =
-        is_suspected_for_slowness(member) &&
-        std::ranges::any_of(builder.get_members().get_members(), displaces_member);
+    const bool is_displaced = has_later_slow_part(member, builder.get_members());
     if (is_needed || (is_current && (is_displaced || has_backoff_elapsed(history, now)))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
@@ -68,6 +64,22 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
   history.transition_time = now;
   history.transition_version = state_.get_version();
   return history;
+}
+
+/// Returns whether `member` is out for slowness, and another part has since replaced it.
+bool RejoinPolicy::has_later_slow_part(const Member& member, const MemberTable& members) const {
+  const auto is_later_part = [&](const Member& other) {
+    if (other.state == MemberState::kDead || !is_suspected_for_slowness(other) ||
+        (other.address.host == member.address.host && is_host_a_part(state_, other.address.host))) {
+      return false;
+    }
+    const auto history = histories_.find(other.node_id);
+    return state_.is_reachable(other.node_id) ||
+           (history != histories_.end() &&
+            history->second.transition_version > histories_.at(member.node_id).transition_version);
+  };
+  return is_suspected_for_slowness(member) &&
+         std::ranges::any_of(members.get_members(), is_later_part);
 }
 
 bool RejoinPolicy::has_backoff_elapsed(const History& history, TimePoint now) const {

@@ -41,6 +41,7 @@ class RejoinPolicy {
   };
 
   const History& track_suspicion(const Member& member, TimePoint now);
+  bool has_later_slow_part(const Member& member, const MemberTable& members) const;
   bool has_backoff_elapsed(const History& history, TimePoint now) const;
 
   const ClusterState& state_;

@@ -23,13 +23,15 @@ constexpr double kMinSevereRateFraction = 0.9;
 /// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
 constexpr int kMinLostTimeFactor = 3;
 constexpr int kMaxMeasurementFactor = 10;
-/// Multiplies both if a failover would itself make packets wait.
+/// Multiplies both if a failover would itself make packets wait, or the cause may soon end.
 constexpr int kCostlyFailoverFactor = 3;
 /// Of the shortest response time. A regulated queue gets short within it, unlike a path.
 constexpr int kResponseIntervalFactor = 6;
 constexpr double kPeakHalfLifeSeconds = 5;
 constexpr Duration kRecurrenceInterval = 1s;
 constexpr Duration kMaxBacklogExtension = 10s;
+/// For this long, a new card faults in its memory and fills, on the cores of its host.
+constexpr Duration kCardStartDuration = 5s;
 
 /// The clients of such a card would cross the network twice without it.
 bool is_sole_interface_card_of_host(const ClusterState& state, const Member& card) {
@@ -85,6 +87,9 @@ void SlowCardMonitor::handle_message(NodeId sender, const proto::ControlMessage&
 
 void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sample) {
   CardRecord& record = records_[card.node_id];
+  if (card.joined_version > initial_version_ && record.heartbeat.time == TimePoint::min()) {
+    record.first_heartbeat_time = sample.time;
+  }
   const double seconds = sample.clock_seconds - record.heartbeat.clock_seconds;
   // An extra heartbeat would make one burst look like a rate.
   if (seconds < to_seconds(state_.get_settings().heartbeat_interval) / 2) {
@@ -110,6 +115,12 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   // A distant card waits for all others, which would otherwise look like an overloaded cluster.
   if (backlog.node() != reporter && is_backlogged(reporter, now) && answers_late(reporter)) {
     return;
+  }
+  // An overloaded cluster always has a backlog somewhere, so any overload has ended.
+  if (std::exchange(last_report_time_, now) < now - kRecurrenceInterval) {
+    for (auto& [node, other_record] : records_) {
+      other_record.extended_backlog_end_time = TimePoint::min();
+    }
   }
   const TimePoint start_time = now - backlog.duration_ms() * 1ms;
   if (backlog.is_severe()) {
@@ -183,6 +194,18 @@ bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
          now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
 }
 
+// A card without load shows no rate, so `suspect` may have recovered, whereas `node` does harm now.
+// Two parts that have been slow together must not alternate, because each failover adds a repair.
+bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect) const {
+  if (answers_late(suspect) || answers_late(node) || !records_.contains(suspect)) {
+    return !answers_late(suspect);
+  }
+  const CardRecord& record = records_.at(node);
+  const TimePoint suspicion_time = records_.at(suspect).slow_suspicion_start_time;
+  return record.first_report_time > suspicion_time + kRecurrenceInterval &&
+         record.slow_suspicion_end_time + kRecurrenceInterval < suspicion_time;
+}
+
 std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : records_) {
@@ -197,7 +220,9 @@ void SlowCardMonitor::send_probes(TimePoint now) {
   std::erase_if(records_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
   for (auto& [node, record] : records_) {
     const Member& card = *state_.find_member(node);
-    if (is_suspected_for_slowness(card)) {
+    const bool was_out = std::exchange(record.is_out_for_slowness, is_suspected_for_slowness(card));
+    if (record.is_out_for_slowness) {
+      record.slow_suspicion_start_time = was_out ? record.slow_suspicion_start_time : now;
       record.slow_suspicion_end_time = now;
     }
     // A suspected card is probed once per heartbeat, so a silent one is not probed.
@@ -279,6 +304,15 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
          });
 }
 
+bool SlowCardMonitor::is_card_starting_beside(const Member& card, TimePoint now) const {
+  return std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
+    const auto record = records_.find(peer.node_id);
+    return record != records_.end() &&
+           record->second.first_heartbeat_time > now - kCardStartDuration &&
+           peer.joined_version > card.joined_version && peer.address.host == card.address.host;
+  });
+}
+
 /// Returns 0 if every card with `role` is backlogged.
 double SlowCardMonitor::find_healthy_median(double CardRecord::*field, MemberRole role,
                                             TimePoint now) const {
@@ -304,7 +338,8 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const Member& card = *state_.find_member(node);
   const Duration slow_delay = state_.get_settings().slow_delay;
   const bool is_saturated = is_rest_saturated(card, now);
-  const bool is_costly = is_saturated || is_sole_interface_card_of_host(state_, card);
+  const bool is_costly = is_saturated || is_sole_interface_card_of_host(state_, card) ||
+                         is_card_starting_beside(card, now);
   const Duration time_unit = slow_delay * (is_costly ? kCostlyFailoverFactor : 1);
   const auto first = std::ranges::lower_bound(
       record.replies, std::max(record.backlog_start_time, now - kMaxMeasurementFactor * time_unit),
@@ -313,8 +348,14 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
     return {};
   }
   const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
-  const double rate =
-      (record.replies.back().packet_count - first->packet_count) / card.weight / seconds;
+  const auto compute_rate = [&](const LoadSample& start) {
+    return (record.replies.back().packet_count - start.packet_count) / card.weight /
+           (record.replies.back().clock_seconds - start.clock_seconds);
+  };
+  // A card that has its speed back empties its queue sooner than a failover would.
+  const auto recent = std::ranges::lower_bound(first, record.replies.end() - 2, now - slow_delay,
+                                               {}, &LoadSample::time);
+  const double rate = std::max(compute_rate(*first), compute_rate(*recent));
   // A rate that cards have recently reached, or a saturated network would make one look slow. The
   // others must also still have the time for it, or a change to costlier packets would.
   const double healthy_rate = std::min(
@@ -322,12 +363,17 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
       find_healthy_median(&CardRecord::busy_rate, card.role, now));
   const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
   const bool is_severe = record.severe_report_time > now - slow_delay;
-  // A card that is filling or draining gets few packets, and its copies can make those wait.
+  // A card that is filling or draining gets few packets, and its copies can make those wait. If
+  // it is still slow, however, full client windows may keep it from both filling and severe waits.
+  const bool is_still_slow =
+      was_recently_slow(node, now) &&
+      now - record.backlog_start_time >= kCostlyFailoverFactor * kMaxMeasurementFactor * slow_delay;
   const bool is_far_behind =
       rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds) &&
-      (is_severe || was_recently_slow(node, now) || !is_below_share(state_, card));
+      (is_severe || is_still_slow || !is_below_share(state_, card));
   const bool is_failing =
-      is_severe && !is_saturated && seconds >= to_seconds(2 * kMinLostTimeFactor * slow_delay) &&
+      is_severe && !is_saturated &&
+      seconds >= std::max(min_seconds, to_seconds(2 * kMinLostTimeFactor * slow_delay)) &&
       rate < kMinSevereRateFraction * find_healthy_median(&CardRecord::rate, card.role, now);
   if (!is_far_behind && !is_failing) {
     return {};

@@ -42,16 +42,14 @@ class SlowCardMonitor {
     return compute_excess_response_time(node) - channel_.get_queueing_delay(node) >
            state_.get_settings().slow_delay;
   }
-  /// Returns whether `card` takes the place of `suspect` as the one part that is out for slowness.
-  /// A long round trip is certain to do harm, whereas a low rate may have ended.
-  bool displaces_card(const Member& card, const Member& suspect) const {
-    return card.address.host != suspect.address.host && answers_late(card.node_id) &&
-           !answers_late(suspect.node_id);
-  }
+  /// Returns whether the slow card `node` replaces `suspect` as the one part that is out for
+  /// slowness.
+  bool displaces_card(NodeId node, NodeId suspect) const;
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
   /// Returns whether it had a lasting backlog within the last second. With `is_extended`, one that
-  /// has recurred for several seconds counts for as long again.
+  /// has recurred for several seconds counts for as long again, or until a second has passed
+  /// without a backlog of any card.
   bool has_recent_backlog(NodeId node, bool is_extended, TimePoint now) const;
   /// Returns whether it has returned from a failover for slowness, and its back-off has not ended.
   bool was_recently_slow(NodeId node, TimePoint now) const;
@@ -68,6 +66,8 @@ class SlowCardMonitor {
   };
 
   struct CardRecord {
+    /// Only of a card that has joined under this leader.
+    TimePoint first_heartbeat_time = TimePoint::min();
     LoadSample heartbeat;
     // Packets per unit of weight.
     double rate = 0;
@@ -87,7 +87,10 @@ class SlowCardMonitor {
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
     TimePoint severe_report_time = TimePoint::min();
+    /// Of its latest suspicion for slowness. The end advances while that lasts.
+    TimePoint slow_suspicion_start_time = TimePoint::min();
     TimePoint slow_suspicion_end_time = TimePoint::min();
+    bool is_out_for_slowness = false;
     /// The healthy card that is probed for comparison.
     NodeId reference = kNoNode;
 
@@ -107,13 +110,17 @@ class SlowCardMonitor {
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
   Duration compute_excess_response_time(NodeId node) const;
+  bool is_card_starting_beside(const Member& card, TimePoint now) const;
   bool is_rest_saturated(const Member& card, TimePoint now) const;
   double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
 
   NodeId self_;
   const ClusterState& state_;
   ControlChannel& channel_;
+  RingVersion initial_version_ = state_.get_version();
   std::map<NodeId, CardRecord> records_;
+  /// Of any card's backlog.
+  TimePoint last_report_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

@@ -54,20 +54,18 @@ bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
 Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
                      const Member& slow_card, const std::string& reason,
                      const std::vector<NodeId>& backlogged_nodes) {
-  const auto shares_host = [&](const Member& member) {
-    return member.address.host == slow_card.address.host;
-  };
-  const bool is_host = count_majority(state, MemberRole::kServiceCard, shares_host) < 0;
+  const bool is_host = is_host_a_part(state, slow_card.address.host);
   // The low rate of a card that is filling or draining says nothing about its host.
   const bool implicates_host = !is_below_share(state, slow_card);
   Suspicions part{{slow_card.node_id, reason}};
   for (const Member& member : state.get_members()) {
-    if (is_host && shares_host(member)) {
+    if (is_host && member.address.host == slow_card.address.host) {
       if (implicates_host && std::ranges::binary_search(backlogged_nodes, member.node_id)) {
         part.emplace(member.node_id,
                      fmt::format("{} on its host is slow", format_member_name(slow_card)));
       }
-    } else if (is_suspected_for_slowness(member) && !monitor.displaces_card(slow_card, member)) {
+    } else if (is_suspected_for_slowness(member) &&
+               !monitor.displaces_card(slow_card.node_id, member.node_id)) {
       return {};
     }
   }
@@ -75,6 +73,11 @@ Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
 }
 
 }  // namespace
+
+bool is_host_a_part(const ClusterState& state, const std::string& host) {
+  return count_majority(state, MemberRole::kServiceCard,
+                        [&](const Member& member) { return member.address.host == host; }) < 0;
+}
 
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
                             TimePoint now) {

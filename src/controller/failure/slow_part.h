@@ -5,8 +5,10 @@
 
 namespace flowring {
 
-/// Returns the cards to fail over for slowness: one slow card and the backlogged cards of its part.
 /// A **part** is a host with under half of the service cards, or else a single card.
+bool is_host_a_part(const ClusterState& state, const std::string& host);
+
+/// Returns the cards to fail over for slowness: one slow card and the backlogged cards of its part.
 ///
 /// Returns none if the whole cluster is backlogged, if another part stays suspected for slowness,
 /// or if a partition would be left without a complete copy.

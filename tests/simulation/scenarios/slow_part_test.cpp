@@ -44,6 +44,17 @@ class SlowPartTest : public LoadedScenario {
                (environment_.get_time() - start_time) / 1ms);
     return environment_.get_time() - start_time;
   }
+
+  void slow_down_until_suspected(Cluster& cluster, CardId card_id) {
+    cluster.get_member(card_id).slowdown_factor = 6;
+    wait_for_suspicion(card_id);
+    cluster.get_member(card_id).slowdown_factor = 1;
+  }
+
+  static void cap_bandwidth(Process& card) {
+    card.host.outbound.bytes_per_second = card.host.inbound.bytes_per_second =
+        200e6 / 8 / LoadedCluster::kScale;
+  }
 };
 
 class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<CardId> {
@@ -97,8 +108,7 @@ TEST_P(SlowHostTest, host_with_added_delay_loses_its_load) {
 }
 
 TEST_P(SlowHostTest, host_with_capped_bandwidth_loses_its_load) {
-  card_.host.outbound.bytes_per_second = card_.host.inbound.bytes_per_second =
-      200e6 / 8 / LoadedCluster::kScale;
+  cap_bandwidth(card_);
   check_failover();
 }
 
@@ -213,14 +223,84 @@ TEST_F(SlowPartTest, short_slowdowns_in_a_saturated_cluster_fail_over_no_host) {
 
 TEST_F(SlowPartTest, distant_host_replaces_a_part_that_is_out_for_its_rate) {
   Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.5);
-  cluster.get_member(2).slowdown_factor = 6;
-  wait_for_suspicion(2);
-  cluster.get_member(2).slowdown_factor = 1;
+  slow_down_until_suspected(cluster, 2);
   environment_.run_for(2s);
   Process& card = cluster.get_member(3);
   card.host.outbound.added_latency = 100ms;
   wait_for_suspicion(3);
   EXPECT_FALSE(is_suspected(2));
+  environment_.run_for(1s);
+  check_saved_packets(1s, card.address.host);
+}
+
+TEST_F(SlowPartTest, slow_host_replaces_a_part_that_is_out_for_its_rate) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.6);
+  slow_down_until_suspected(cluster, 2);
+  environment_.run_for(2s);
+  Process& card = cluster.get_member(3);
+  // As behind a relay with too little bandwidth, its probe replies stay prompt.
+  card.slowdown_factor = cluster.get_member(3 + cluster.config.host_count).slowdown_factor = 10;
+  EXPECT_LE(wait_for_suspicion(3), 500ms);
+  EXPECT_FALSE(is_suspected(2));
+  environment_.run_for(2s);
+  check_saved_packets(1s, card.address.host);
+}
+
+TEST_F(SlowPartTest, two_cards_that_stay_slow_replace_each_other_only_once) {
+  ClusterConfig config = LoadedCluster::make_config(1);
+  config.settings = LoadedCluster::make_config(6).settings;
+  Cluster& cluster = start_load(config, 0.3);
+  cluster.get_member(2).slowdown_factor = 10;
+  wait_for_suspicion(2);
+  environment_.run_for(2s);
+  cluster.get_member(3).slowdown_factor = 10;
+  environment_.run_for(2500ms);
+  EXPECT_THAT(get_suspected_ids(), ElementsAre(2, 3));
+  EXPECT_FALSE(is_suspected(2));
+}
+
+TEST_F(SlowPartTest, recovered_card_behind_a_short_queue_is_not_failed_over_again) {
+  ClusterConfig config = LoadedCluster::make_config(6);
+  config.settings.slow_rejoin_delay = 1500ms;
+  Cluster& cluster = start_load(config, 0.3);
+  slow_down_until_suspected(cluster, 2);
+  wait_for_suspicion(2, false, 5s);
+  environment_.run_for(50ms);
+  const Network::CutId cut_id =
+      cut_data(cluster, [&](const Process& sender) { return &sender == &cluster.get_member(2); });
+  environment_.run_for(240ms);
+  cluster.network.remove_cut(cut_id);
+  environment_.run_for(500ms);
+  EXPECT_THAT(get_suspected_ids(), ElementsAre(2));
+}
+
+TEST_F(SlowPartTest, card_is_not_failed_over_while_new_cards_start_on_its_cores) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.5);
+  const CardId new_id = cluster.add_member(MemberRole::kServiceCard).get_config().card_id;
+  Process& card = cluster.get_member(new_id - cluster.config.host_count);
+  card.slowdown_factor = 6;
+  environment_.run_for(350ms);
+  card.slowdown_factor = 1;
+  environment_.run_for(1s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+  check_saved_packets(500ms);
+}
+
+TEST_F(SlowPartTest, overload_that_has_ended_delays_no_failover) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6));
+  const auto set_slowdown_factors = [&](int factor) {
+    for (Process* card : cluster.list_live_members()) {
+      card->slowdown_factor = factor;
+    }
+  };
+  set_slowdown_factors(4);
+  environment_.run_for(6s);
+  set_slowdown_factors(1);
+  loaded_->set_packet_rate(0.6 * peak_rate_);
+  environment_.run_for(2s);
+  Process& card = cluster.get_member(2);
+  cap_bandwidth(card);
+  EXPECT_LE(wait_for_suspicion(2, true, 5s), 500ms);
   environment_.run_for(1s);
   check_saved_packets(1s, card.address.host);
 }
