@@ -5,6 +5,7 @@ import signal
 import socket
 import stat
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -37,6 +38,16 @@ def test_cluster_serves_and_holds_two_copies(start_cluster, transport):
     assert all(card["packet_count"] and card["busy_seconds"] for card in cards)
     assert {member["pid"] for member in cluster.get_members()} == set(cluster.get_pids().values())
     assert "controller (leader)" in cluster.run("status").stdout
+
+
+def test_cards_share_one_address_layout_and_have_their_own_command_lines(cluster):
+    first_mappings = set()
+    for name, pid in cluster.get_pids().items():
+        if "card" in name:
+            first_mappings.add(Path(f"/proc/{pid}/maps").read_text().split()[0])
+            assert f"/{name}.toml\0" in Path(f"/proc/{pid}/cmdline").read_text()
+            assert os.getpgid(pid) == pid
+    assert len(first_mappings) == 1
 
 
 def test_directory_is_private(cluster):

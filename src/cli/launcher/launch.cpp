@@ -119,7 +119,9 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
     card.record_limit = scale_record_limit(state_.record_limit, weight);
   }
   assign_cpus(state_.cpu_layout, existing_daemons, cards);
+  fork_server_ = std::make_unique<ForkServer>();
   for (const DaemonConfig& card : cards) start_daemon(card);
+  fork_server_.reset();
 }
 
 void Launch::restart_process(const std::string& name) {
@@ -206,8 +208,9 @@ void Launch::start_subcommand(const std::string& name, std::vector<std::string> 
 void Launch::replace_process(const std::string& name, const std::string& program,
                              std::vector<std::string> arguments, bool has_own_session) {
   stop_processes({read_pid_file(directory_.get_pid_path(name))});
-  processes_[name] = start_process({program, std::move(arguments), directory_.get_log_path(name),
-                                    directory_.get_pid_path(name), has_own_session});
+  processes_[name] =
+      start_process({program, std::move(arguments), directory_.get_log_path(name),
+                     directory_.get_pid_path(name), has_own_session, fork_server_.get()});
 }
 
 void Launch::check_processes() const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/launcher/cluster_directory.h"
+#include "cli/launcher/fork_server.h"
 #include "cli/launcher/network.h"
 #include "cli/launcher/relays.h"
 
@@ -74,6 +75,8 @@ class Launch {
   PortAllocator ports_;
   std::map<std::string, ProcessHandle> processes_;
   std::map<CardId, pid_t> daemon_pids_;
+  /// Only during start_cards().
+  std::unique_ptr<ForkServer> fork_server_;
   bool is_committed_ = false;
 };
 
