@@ -62,6 +62,16 @@ void remove_local_daemons(const ClusterDirectory& directory, const std::set<Card
   directory.remove_processes(list_local_names(directory, ids));
 }
 
+/// Makes the exit a routine event. A restart must also work while no controller can commit.
+void announce_controller_restart(AdminClient& client, CardId id) {
+  try {
+    client.call_any_controller("/v1/cards/prepare-restart", json{{"ids", {id}}}.dump(),
+                               std::chrono::seconds(1));
+  } catch (const HttpError& /*error*/) {
+    // The exit may then be listed as a failure.
+  }
+}
+
 json post_card_command(AdminClient& client, const std::string& operation,
                        const CardSelection& selection) {
   return client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
@@ -245,9 +255,10 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   const HostState state = load_compatible_host_state(directory);
   const DaemonConfig daemon = find_local_daemon(directory, id);
   std::uint64_t drained_record_count = 0;
-  if (daemon.role != MemberRole::kController &&
-      directory.is_process_running(get_process_name(daemon)) &&
-      find_member(client.get("/v1/members"), id).value("reachable", false)) {
+  if (daemon.role == MemberRole::kController) {
+    announce_controller_restart(client, id);
+  } else if (directory.is_process_running(get_process_name(daemon)) &&
+             find_member(client.get("/v1/members"), id).value("reachable", false)) {
     drained_record_count =
         client.post("/v1/cards/prepare-restart", {{"ids", {id}}}).at("copied_record_count");
   }

@@ -207,7 +207,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
       if (member.state != MemberState::kDead && is_forced()) {
         member.state = MemberState::kDead;
         member.failure_reason = "an operator removed it by force";
-      } else if (member.state != MemberState::kDead && member.role != MemberRole::kController) {
+      } else if (member.state != MemberState::kDead) {
         member.state = MemberState::kDraining;
       }
     });

@@ -79,6 +79,17 @@ TEST_F(EventHistoryTest, exit_of_a_drained_card_is_no_failure) {
   EXPECT_TRUE(list_events(Kind::kFailure).empty());
 }
 
+TEST_F(EventHistoryTest, only_an_unannounced_restart_of_a_controller_is_a_failure) {
+  start_cluster(5);
+  run_command(RemoveCardsCommand{{kControllerId}, "", RemoveCardsCommand::Mode::kRestart});
+  restart_controller();
+  network_.run_for(1s);
+  EXPECT_TRUE(list_events(Kind::kFailure).empty());
+  restart_controller();
+  network_.run_for(1s);
+  EXPECT_EQ(list_events(Kind::kFailure).size(), 1);
+}
+
 TEST_F(EventHistoryTest, double_failure_reports_its_loss) {
   start_cluster(4);
   get_card(1).crash_process(false);
