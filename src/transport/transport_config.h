@@ -35,9 +35,6 @@ struct TransportConfig {
   /// interface card then sends larger messages and gains 10%. Other nodes need short cycles for
   /// their timers. See journal/interface-and-client-speed.md.
   bool has_long_cycles = false;
-  /// Multiplies the intervals at which sockets, control channels and idle links are checked. On a
-  /// crowded host every cycle would otherwise check them all. See journal/crowded-hosts.md.
-  std::uint32_t polling_interval_factor = 1;
   /// If true, UDP round trips omit the time that a datagram waits in this node's socket, so a
   /// client that polls rarely keeps its windows. For a daemon, that time is a sign of load, to
   /// which its peers' timers must adapt. See journal/udp-link.md.
