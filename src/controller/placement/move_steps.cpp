@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace flowring {
 namespace {
@@ -35,14 +36,40 @@ std::int64_t compute_backfill_budget(const ClusterState& state, const Assignment
 
 class MovePlanner {
  public:
-  MovePlanner(const ClusterState& state, const PeerRecordTable& peers,
+  MovePlanner(const ClusterState& state, const TargetMap& targets, const PeerRecordTable& peers,
               PromotionPacer& promotion_pacer, AssignmentSummary& summary, EntryBuilder& builder)
       : state_(state),
+        targets_(targets),
         peers_(peers),
         promotion_pacer_(promotion_pacer),
         summary_(summary),
         builder_(builder) {}
 
+  void add_steps(const boost::dynamic_bitset<>& moving_partitions) {
+    for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
+      const auto partition = static_cast<PartitionId>(index);
+      const AssignmentRun& run = state_.get_assignments().get_run(partition);
+      const TargetRun& target = targets_.get_runs({partition, partition + 1}).front();
+      const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
+      // The partitions of a target run start their moves in order, so the rest would be refused
+      // too.
+      const bool has_capacity = add_next_step(range, run.assignment, target);
+      index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
+    }
+  }
+
+  /// Cards can wait for each other in a cycle. If nothing else will change their counts, this lets
+  /// the next add_steps() exceed one limit by one partition, and returns true.
+  bool allow_excess_if_blocked() {
+    const auto has_open_step = [](const auto& item) {
+      return item.second.backfill_count != 0 || item.second.open_transfer_count != 0;
+    };
+    allows_excess_ = has_deferred_gain_ && !has_paced_step_ && builder_.is_empty() &&
+                     std::ranges::none_of(summary_.usage_by_node, has_open_step);
+    return allows_excess_;
+  }
+
+ private:
   /// Returns false if a limit on backfills has been reached.
   bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
     if (assignment.transfer_source != kNoNode || !state_.is_reachable(assignment.owner.holder)) {
@@ -66,7 +93,6 @@ class MovePlanner {
     return true;
   }
 
- private:
   /// The result's preconditions are false while the partition waits for a backfill.
   PartitionStep select_step(const Assignment& assignment, const TargetRun& target) const {
     const bool has_target = target.replica != kNoNode;
@@ -92,15 +118,28 @@ class MovePlanner {
     return get_rank(first) < get_rank(second) ? first.holder : second.holder;
   }
 
-  /// Returns false if a pacing limit forbids `step` for one more partition.
+  /// Returns false if a pacing or gain limit forbids `step` for one more partition.
   bool reserve_capacity(const PartitionStep& step, const Assignment& assignment) {
     if (step.kind == StepKind::kRemoveReplica) {
       return true;
     }
     CardUsage& receiver = summary_.usage_by_node[step.node];
     CardUsage& sender = summary_.usage_by_node.at(assignment.owner.holder);
-    return step.kind == StepKind::kTransfer ? reserve_transfer(sender, receiver, assignment)
-                                            : reserve_backfill(sender, receiver);
+    const bool is_transfer = step.kind == StepKind::kTransfer;
+    const GainLimits& limits = targets_.get_gain_limits(step.node);
+    std::uint32_t& count = is_transfer ? receiver.owned_count : receiver.copy_count;
+    if (count >= (is_transfer ? limits.owned_count : limits.copy_count) &&
+        !assignment.replicas.empty() && !std::exchange(allows_excess_, false)) {
+      has_deferred_gain_ = true;
+      return false;
+    }
+    if (!(is_transfer ? reserve_transfer(sender, receiver, assignment)
+                      : reserve_backfill(sender, receiver))) {
+      has_paced_step_ = true;
+      return false;
+    }
+    ++count;
+    return true;
   }
 
   bool reserve_transfer(CardUsage& sender, CardUsage& receiver, const Assignment& assignment) {
@@ -149,12 +188,16 @@ class MovePlanner {
   }
 
   const ClusterState& state_;
+  const TargetMap& targets_;
   const PeerRecordTable& peers_;
   PromotionPacer& promotion_pacer_;
   AssignmentSummary& summary_;
   EntryBuilder& builder_;
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
   std::uint64_t connection_count_ = peers_.count_connections();
+  bool has_deferred_gain_ = false;
+  bool has_paced_step_ = false;
+  bool allows_excess_ = false;
 };
 
 }  // namespace
@@ -173,15 +216,10 @@ void add_move_steps(const ClusterState& state, const TargetMap& targets,
                     const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
                     PromotionPacer& promotion_pacer, AssignmentSummary& summary,
                     EntryBuilder& builder) {
-  MovePlanner planner(state, peers, promotion_pacer, summary, builder);
-  for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
-    const auto partition = static_cast<PartitionId>(index);
-    const AssignmentRun& run = state.get_assignments().get_run(partition);
-    const TargetRun& target = targets.get_runs({partition, partition + 1}).front();
-    const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
-    // The partitions of a target run start their moves in order, so the rest would be refused too.
-    const bool has_capacity = planner.add_next_step(range, run.assignment, target);
-    index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
+  MovePlanner planner(state, targets, peers, promotion_pacer, summary, builder);
+  planner.add_steps(moving_partitions);
+  if (planner.allow_excess_if_blocked()) {
+    planner.add_steps(moving_partitions);
   }
 }
 

@@ -17,7 +17,7 @@ namespace flowring {
 bool is_at_target(const Assignment& assignment, const TargetRun& target);
 
 /// Adds the next step toward `targets` for each of `moving_partitions` that has no step yet, within
-/// the pacing limits. Adds the transfers and backfills that it starts to `summary`.
+/// the pacing and gain limits. Adds the transfers and backfills that it starts to `summary`.
 void add_move_steps(const ClusterState& state, const TargetMap& targets,
                     const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
                     PromotionPacer& promotion_pacer, AssignmentSummary& summary,

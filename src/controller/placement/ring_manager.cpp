@@ -1,6 +1,7 @@
 #include "controller/placement/ring_manager.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include <fmt/core.h>
@@ -11,6 +12,34 @@
 
 namespace flowring {
 namespace {
+
+/// Packets wait until both of their cards have an entry, and cards that wait fetch it from each
+/// other. So a plan is committed in parts of about one message. See journal/scale-out.md.
+constexpr std::size_t kMaxTokenChangeCount = 2048;
+/// Marks the tokens of an incomplete plan as stale.
+constexpr std::uint64_t kPartialInputHash = 0;
+
+/// Returns `current` with its first kMaxTokenChangeCount differences from `planned` resolved.
+std::vector<Token> advance_tokens(const std::vector<Token>& current,
+                                  const std::vector<Token>& planned) {
+  constexpr PartitionId kNoPosition = std::numeric_limits<PartitionId>::max();
+  auto old_token = current.begin();
+  auto new_token = planned.begin();
+  for (std::size_t change_count = 0; change_count < kMaxTokenChangeCount &&
+                                     (old_token != current.end() || new_token != planned.end());) {
+    const PartitionId position =
+        std::min(old_token != current.end() ? old_token->position : kNoPosition,
+                 new_token != planned.end() ? new_token->position : kNoPosition);
+    const bool has_old = old_token != current.end() && old_token->position == position;
+    const bool has_new = new_token != planned.end() && new_token->position == position;
+    change_count += has_old && has_new && *old_token == *new_token ? 0 : 1;
+    old_token += has_old ? 1 : 0;
+    new_token += has_new ? 1 : 0;
+  }
+  std::vector<Token> tokens(planned.begin(), new_token);
+  tokens.insert(tokens.end(), old_token, current.end());
+  return tokens;
+}
 
 std::uint64_t compute_input_hash(std::vector<RingCard> cards, const Settings& settings) {
   std::sort(cards.begin(), cards.end(),
@@ -84,7 +113,9 @@ void RingManager::update_tokens(EntryBuilder& builder, TimePoint now) {
 }
 
 void RingManager::add_planned_tokens(const RingPlan& plan, EntryBuilder& builder) {
-  builder.set_tokens(plan.tokens, plan.input_hash);
+  std::vector<Token> tokens = advance_tokens(state_.get_tokens(), plan.tokens);
+  const std::uint64_t input_hash = tokens == plan.tokens ? plan.input_hash : kPartialInputHash;
+  builder.set_tokens(std::move(tokens), input_hash);
   record_factors_ = plan.record_factors;
 }
 
@@ -100,6 +131,7 @@ void RingManager::shift_load(const PeerRecordTable& peers, const AssignmentSumma
     const bool is_usable = plan->load_version == state_.get_version() && !plan->tokens.empty();
     if (is_usable) {
       add_planned_tokens(*plan, builder);
+      plan_ = plan;  // update_tokens() adds any further parts.
     }
     load_monitor_.handle_plan_result(is_usable, now);
   } else if (load_monitor_.is_sample_due(now)) {

@@ -42,6 +42,32 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
        compute_placement_runs(ring_cards, tokens, partition_count, down_card_ids)) {
     runs_.push_back({{begin, end}, get_node(cards.owner), get_node(cards.replica)});
   }
+  update_gain_limits(partition_count);
+}
+
+/// A card above its target has partitions to lose, so it can wait for those moves.
+void TargetMap::update_gain_limits(std::uint32_t partition_count) {
+  constexpr double kMaxShareFactor = 1.1;
+  gain_limits_.clear();
+  for (const auto& [range, owner, replica] : runs_) {
+    const std::uint32_t count = range.end - range.begin;
+    gain_limits_[owner].owned_count += count;
+    gain_limits_[owner].copy_count += count;
+    gain_limits_[replica].copy_count += count;
+  }
+  double total_weight = 0;
+  for (const Member& card : service_cards_) {
+    total_weight += gain_limits_.contains(card.node_id) ? card.weight : 0;
+  }
+  for (const Member& card : service_cards_) {
+    if (const auto entry = gain_limits_.find(card.node_id); entry != gain_limits_.end()) {
+      const auto max_count = static_cast<std::uint32_t>(kMaxShareFactor * partition_count *
+                                                        card.weight / total_weight);
+      GainLimits& limits = entry->second;
+      limits = {std::max(limits.owned_count + 1, max_count),
+                std::max(limits.copy_count + 2, 2 * max_count)};
+    }
+  }
 }
 
 std::span<const TargetRun> TargetMap::get_runs(PartitionRange range) const {

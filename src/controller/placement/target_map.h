@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "cluster/member_table.h"
 
 namespace flowring {
@@ -14,6 +16,12 @@ struct TargetRun {
   PartitionRange range;
   NodeId owner = kNoNode;
   NodeId replica = kNoNode;
+};
+
+/// A move gives a card no partition while it has this many.
+struct GainLimits {
+  std::uint32_t owned_count = 0;
+  std::uint32_t copy_count = 0;
 };
 
 /// The ring's placement on the available service cards, as runs of incarnations.
@@ -27,13 +35,18 @@ class TargetMap {
   const std::vector<TargetRun>& get_runs() const { return runs_; }
   /// Returns the runs that overlap `range`.
   std::span<const TargetRun> get_runs(PartitionRange range) const;
+  /// Requires that `node` is in a run.
+  const GainLimits& get_gain_limits(NodeId node) const { return gain_limits_.at(node); }
   /// Returns a number that changes whenever the runs are recomputed.
   std::uint64_t get_generation() const { return generation_; }
 
  private:
+  void update_gain_limits(std::uint32_t partition_count);
+
   std::vector<Member> service_cards_;
   std::vector<Token> tokens_;
   std::vector<TargetRun> runs_;
+  boost::unordered_flat_map<NodeId, GainLimits> gain_limits_;
   std::uint64_t generation_ = 0;
 };
 

@@ -1,9 +1,72 @@
+#include "controller/placement/assignment_summary.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring::test {
 namespace {
 
-class MovePacingTest : public ClusterFixture {};
+class MovePacingTest : public ClusterFixture {
+ protected:
+  /// Runs a rebalance, and returns the most partitions that any card owned or held meanwhile, as a
+  /// multiple of the mean of `card_count` cards.
+  double measure_max_load(std::uint32_t card_count) {
+    double max_count = 0;
+    for (int step = 0; step < 5 || get_status().is_rebalancing; ++step) {
+      for (int sample = 0; sample < 20; ++sample) {
+        network_.run_for(2ms);
+        AssignmentSummary summary;
+        for (const auto& [range, assignment] : get_state().get_assignments().get_runs()) {
+          summary.add_usage(assignment, static_cast<std::int32_t>(range.end - range.begin));
+        }
+        for (const auto& [node, usage] : summary.usage_by_node) {
+          max_count = std::max({max_count, 1.0 * usage.owned_count, usage.copy_count / 2.0});
+        }
+      }
+    }
+    return max_count * card_count / get_state().get_partition_count();
+  }
+};
+
+TEST_F(MovePacingTest, card_that_sheds_slowly_gains_nothing_beyond_15_percent_over_the_mean) {
+  host_count_ = 3;
+  config_.partition_count = 1024;
+  fill_card_statistics_ = [](CardId card_id, CardStatistics& statistics) {
+    const Duration partition_duration = card_id % 3 == 1 ? 400ms : 0ms;
+    statistics.network_entry_interval = partition_duration / FakeCard::kRecordsPerPartition;
+  };
+  start_cluster(6);
+  network_.run_for(1s);
+  start_card(7);
+  EXPECT_LE(measure_max_load(6), 1.15);
+  run_command(RemoveCardsCommand{{5}, ""});
+  const std::vector<CardId> card_ids{3, 6};
+  get_leader().submit_command(RemoveCardsCommand{card_ids, "", RemoveCardsCommand::Mode::kDrain});
+  EXPECT_LE(measure_max_load(4), 1.15);
+  get_leader().submit_command(ResumeCardsCommand{card_ids, ""});
+  EXPECT_LE(measure_max_load(4), 1.15);
+}
+
+TEST_F(MovePacingTest, tokens_of_a_mass_join_are_committed_in_parts_before_any_move) {
+  host_count_ = 8;
+  has_traffic_ = false;
+  config_.partition_count = 16384;
+  start_cluster(16);
+  const AssignmentTable old_assignments = get_state().get_assignments();
+  std::size_t token_count = get_state().get_tokens().size();
+  for (CardId card_id = 17; card_id <= 40; ++card_id) {
+    start_card(card_id);
+  }
+  get_leader().submit_command(SetSettingsCommand{{{"virtual_node_count", "200"}}});
+  int part_count = 0;
+  for (int step = 0; step < 5000 && token_count < 7000; ++step) {
+    network_.run_for(1ms);
+    const std::size_t old_count = std::exchange(token_count, get_state().get_tokens().size());
+    EXPECT_LE(token_count, old_count + 2048);
+    part_count += token_count != old_count ? 1 : 0;
+  }
+  EXPECT_GE(part_count, 4);
+  EXPECT_EQ(get_state().get_assignments().get_runs().size(), old_assignments.get_runs().size());
+  wait_until_balanced({40});
+}
 
 TEST_F(MovePacingTest, a_joining_card_receives_a_bounded_number_of_records_at_a_time) {
   constexpr std::uint64_t kRecordsPerPartition = 8192;
