@@ -13,6 +13,7 @@ build_packages=(
   libcurl4-openssl-dev
   libdpdk-dev
   libfmt-dev
+  libipsec-mb-dev
   libprotobuf-dev
   libspdlog-dev
   libsqlite3-dev

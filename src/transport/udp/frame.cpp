@@ -1,6 +1,7 @@
 #include "transport/udp/frame.h"
 
-#include <openssl/evp.h>
+#include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,12 +11,24 @@
 namespace flowring {
 namespace {
 
-constexpr int kAesBlockSize = 16;
+static_assert(alignof(gcm_key_data) == 64, "intel-ipsec-mb.h needs the macro LINUX");
 
-void encrypt_block(const unsigned char* input, unsigned char* output, const void* cipher) {
-  int output_size = 0;
-  FLOWRING_CHECK(EVP_EncryptUpdate(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(cipher)), output,
-                                   &output_size, input, kAesBlockSize) == 1);
+/// Returns the library's functions for this CPU. Its GCM functions keep no state in the manager, so
+/// all threads share one.
+const IMB_MGR* get_cipher_manager() {
+  static const IMB_MGR* const kManager = [] {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    FLOWRING_CHECK(manager != nullptr);
+    init_mb_mgr_auto(manager, nullptr);
+    FLOWRING_CHECK(imb_get_errno(manager) == 0);
+    return manager;
+  }();
+  return kManager;
+}
+
+void destroy_key_schedule(gcm_key_data* key_schedule) {
+  OPENSSL_cleanse(key_schedule, sizeof(*key_schedule));
+  delete key_schedule;
 }
 
 bool is_consistent(const FrameHeader& header, std::size_t body_size) {
@@ -46,39 +59,37 @@ ParsedFrame parse_frame(ByteSpan datagram) {
   return frame;
 }
 
-// The CRYPTO_gcm128 functions avoid the parameter look-ups that EVP makes for every nonce and tag
-// (journal/udp-link.md).
+// With VPCLMULQDQ, intel-ipsec-mb is three times as fast as OpenSSL 3.0 (journal/udp-link.md).
 FrameAuthenticator::FrameAuthenticator(const ClusterKey& cluster_key, const FrameHeader& header)
-    : cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), gcm_(nullptr, CRYPTO_gcm128_release) {
+    : key_schedule_(new gcm_key_data, destroy_key_schedule) {
   const std::array<std::uint64_t, 3> context{header.sender, header.receiver, header.sender_epoch};
   const DerivedKey key = derive_key(cluster_key, "udp frame", to_bytes(context));
-  FLOWRING_CHECK(cipher_ != nullptr);
-  FLOWRING_CHECK(
-      EVP_EncryptInit_ex(cipher_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) == 1);
-  gcm_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
-  FLOWRING_CHECK(gcm_ != nullptr);
+  IMB_AES128_GCM_PRE(get_cipher_manager(), key.data(), key_schedule_.get());
 }
 
-void FrameAuthenticator::hash_frame(std::uint64_t frame_number, ByteSpan datagram) {
-  std::array<unsigned char, 12> nonce{};
+/// GMAC is GCM with an empty plaintext.
+FrameAuthenticator::Tag FrameAuthenticator::compute_tag(std::uint64_t frame_number,
+                                                        ByteSpan datagram) const {
+  std::array<std::uint8_t, 12> nonce{};
   std::memcpy(nonce.data(), &frame_number, sizeof(frame_number));
-  CRYPTO_gcm128_setiv(gcm_.get(), nonce.data(), nonce.size());
-  FLOWRING_CHECK(CRYPTO_gcm128_aad(gcm_.get(),
-                                   reinterpret_cast<const unsigned char*>(datagram.data()),
-                                   datagram.size() - kFrameTagSize) == 0);
+  gcm_context_data context{};
+  Tag tag{};
+  IMB_AES128_GCM_ENC(get_cipher_manager(), key_schedule_.get(), &context, nullptr, nullptr, 0,
+                     nonce.data(), reinterpret_cast<const std::uint8_t*>(datagram.data()),
+                     datagram.size() - kFrameTagSize, tag.data(), tag.size());
+  return tag;
 }
 
-void FrameAuthenticator::sign_frame(const FrameHeader& header, std::span<std::byte> datagram) {
+void FrameAuthenticator::sign_frame(const FrameHeader& header,
+                                    std::span<std::byte> datagram) const {
   std::memcpy(datagram.data(), &header, sizeof(header));
-  hash_frame(header.frame_number, datagram);
-  auto* tag = reinterpret_cast<unsigned char*>(datagram.last(kFrameTagSize).data());
-  CRYPTO_gcm128_tag(gcm_.get(), tag, kFrameTagSize);
+  const Tag tag = compute_tag(header.frame_number, datagram);
+  std::memcpy(datagram.last(kFrameTagSize).data(), tag.data(), tag.size());
 }
 
-bool FrameAuthenticator::verify_frame(const FrameHeader& header, ByteSpan datagram) {
-  hash_frame(header.frame_number, datagram);
-  const auto* tag = reinterpret_cast<const unsigned char*>(datagram.last(kFrameTagSize).data());
-  return CRYPTO_gcm128_finish(gcm_.get(), tag, kFrameTagSize) == 0;  // Constant-time comparison.
+bool FrameAuthenticator::verify_frame(const FrameHeader& header, ByteSpan datagram) const {
+  const Tag tag = compute_tag(header.frame_number, datagram);
+  return CRYPTO_memcmp(datagram.last(kFrameTagSize).data(), tag.data(), tag.size()) == 0;
 }
 
 bool ReplayWindow::accept_frame(std::uint64_t frame_number) {

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <openssl/modes.h>
-#include <openssl/types.h>
-
 #include <array>
 #include <bitset>
 #include <cstdint>
@@ -13,6 +10,8 @@
 #include "wire/message.h"
 
 // A frame is one UDP datagram: a FrameHeader, a body, and the AES-GMAC tag of both.
+
+struct gcm_key_data;
 
 namespace flowring {
 
@@ -66,15 +65,16 @@ class FrameAuthenticator {
   FrameAuthenticator(const ClusterKey& cluster_key, const FrameHeader& header);
 
   /// Writes `header` to the start of `datagram` and the tag to its end.
-  void sign_frame(const FrameHeader& header, std::span<std::byte> datagram);
+  void sign_frame(const FrameHeader& header, std::span<std::byte> datagram) const;
   /// `header` is the result of parse_frame() for `datagram`.
-  bool verify_frame(const FrameHeader& header, ByteSpan datagram);
+  bool verify_frame(const FrameHeader& header, ByteSpan datagram) const;
 
  private:
-  void hash_frame(std::uint64_t frame_number, ByteSpan datagram);
+  using Tag = std::array<std::uint8_t, kFrameTagSize>;
 
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_;
-  std::unique_ptr<GCM128_CONTEXT, void (*)(GCM128_CONTEXT*)> gcm_;
+  Tag compute_tag(std::uint64_t frame_number, ByteSpan datagram) const;
+
+  std::unique_ptr<gcm_key_data, void (*)(gcm_key_data*)> key_schedule_;
 };
 
 /// Accepts each frame number at most once.
