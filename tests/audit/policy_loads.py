@@ -77,8 +77,9 @@ class DenialChecker:
         creation_ns = max((other.receive_ns for other in self._packets
                            if (other.reason == "new" or other.verdict == "timeout")
                            and other.send_ns < packet.receive_ns), default=math.inf)
-        if any(other.verdict == "drop" and creation_ns <= other.send_ns
-               and other.receive_ns <= packet.send_ns for other in self._packets):
+        if any(other.verdict == "drop" and other.kind != "wrong_rst"
+               and creation_ns <= other.send_ns and other.receive_ns <= packet.send_ns
+               for other in self._packets):
             return True
         return any(creation_ns <= load["start_ns"] and load["end_ns"] <= packet.send_ns
                    for load in self._denying_loads)

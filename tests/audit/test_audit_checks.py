@@ -146,6 +146,9 @@ REVERSAL = (30, 40, [])
 
 @pytest.mark.parametrize("loads, later_packets, states, expected", [
     ([DENIAL], ["15 25 in data accept established"], [], None),
+    ([DENIAL], ["5 6 out wrong_rst drop invalid", "15 25 in data accept established"], [], None),
+    ([DENIAL], ["11 12 in data drop unknown", "15 25 in data accept established"], [],
+     "record_returned"),
     ([DENIAL], ["9 11 in data drop unknown"], [], None),
     ([DENIAL], ["8 9 in data drop unknown"], [], "saved_packet_dropped"),
     ([(10, 20, [80])], ["21 22 in data drop unknown"], ["ESTABLISHED"], "saved_packet_dropped"),
