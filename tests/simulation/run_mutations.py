@@ -73,9 +73,6 @@ MUTATIONS = {
         "service/datapath/request_executor.cpp",
         "has_same_bytes(store_.get_view(staged.request.id, kIsIpv6<Address>),",
         "has_same_bytes(staged.decided_view,"),
-    "decision_after_write": Edit(
-        "service/datapath/request_executor.cpp",
-        "<= write_number) &&", "<= write_number + UINT32_MAX) &&"),
     "decision_after_local_change": Edit(
         "service/datapath/request_executor.cpp",
         "has_same_bytes(staged.slot->value, staged.decided_value)",

@@ -136,7 +136,9 @@ class PeerProcessTest : public testing::Test {
 TEST_F(PeerProcessTest, exit_is_reported_on_a_polled_link) { kill_child_and_expect_exit(); }
 
 TEST_F(PeerProcessTest, exit_is_reported_on_an_idle_link) {
-  node->duty_cycle.run_or_wait_until(Clock::now() + 50ms);
+  for (const TimePoint deadline = Clock::now() + 50ms; Clock::now() < deadline;) {
+    node->duty_cycle.run_or_wait_until(deadline);
+  }
   kill_child_and_expect_exit();
 }
 
