@@ -83,6 +83,13 @@ SettingValues read_settings_file(const std::string& path) {
   try {
     SettingValues values = parse_settings_text(skip_byte_order_mark(text));
     if (values.empty()) throw std::invalid_argument("the file has no setting");
+    // Pickup admits connections without a handshake, so restoring a backup must not start it.
+    if (const auto pickup = values.find("tcp_pickup_duration_ms");
+        pickup != values.end() && pickup->second != "0") {
+      fmt::print(stderr, "warning: {}: skipped {}={}; only `settings set` or --set starts pickup\n",
+                 path, pickup->first, pickup->second);
+      values.erase(pickup);
+    }
     return values;
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path, error.what()));

@@ -102,9 +102,13 @@ bool run_operation(const ConntrackArguments& arguments, const Query& query,
       Client client = connect_client();
       return print_load_summary(load_record(client, query.filter.value));
     }
-    case 'R':
-      return print_load_summary(
-          load_record_file(arguments.load_path, query.filter, connect_client));
+    case 'R': {
+      const LoadCounts counts = load_record_file(arguments.load_path, query.filter, connect_client);
+      if (counts.created_count + counts.existing_count + counts.rejected_count == 0) {
+        fmt::print(stderr, "warning: the file has no matching record; did its export fail?\n");
+      }
+      return print_load_summary(counts);
+    }
     case 'G':
       return print_summary(show_record_details(query), "entries", "shown");
     case 'D':

@@ -99,6 +99,14 @@ def test_rejected_lines_are_reported_and_the_others_are_loaded(cluster):
     assert len(list_records(cluster)) == 6
 
 
+def test_listing_without_a_record_gives_a_warning(cluster):
+    for content in (b"", b"# Saved\n"):
+        result = load_content(cluster, content)
+        assert result.returncode == 0
+        assert "warning: the file has no matching record" in result.stderr
+    assert "warning" not in load_content(cluster, f"-A {WEB}\n".encode()).stderr
+
+
 def test_truncated_last_line_is_rejected(cluster):
     """Each prefix would be valid, with another port or zone."""
     for line in (f"-A -t 99 {ADDRESSES} -p udp --sport 1 --dport 53",

@@ -20,6 +20,18 @@ def test_output_of_show_loads_back(cluster, create_cluster, tmp_path, show_optio
     assert other_cluster.run_json("settings", "show") == settings | {"dns_timeout_ms": 14000}
 
 
+def test_backup_from_a_pickup_starts_no_pickup(cluster, create_cluster, tmp_path):
+    path = tmp_path / "settings.txt"
+    cluster.run("settings", "set", "tcp_pickup_duration_ms=600000")
+    path.write_text(cluster.run("settings", "show").stdout)
+    cluster.run("settings", "set", "tcp_pickup_duration_ms=0")
+    assert "skipped tcp_pickup_duration_ms=600000" in cluster.run("settings", "load", path).stderr
+    other_cluster = create_cluster()
+    other_cluster.run_up("--settings", path)
+    for restored_cluster in (cluster, other_cluster):
+        assert restored_cluster.run_json("settings", "show")["tcp_pickup_duration_ms"] == 0
+
+
 def test_invalid_file_changes_nothing(cluster, tmp_path):
     settings = cluster.run_json("settings", "show")
     path = tmp_path / "settings.txt"
