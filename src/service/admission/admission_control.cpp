@@ -116,22 +116,28 @@ void AdmissionControl::update_quota_if_due(const Occupancy& occupancy, TimePoint
 // Every partition must admit equally much of a flood, or the cards' records become uneven. A
 // partition that moves during a flood has had its initial part. So the threshold then rises as
 // slowly as the counts decay, and only the rate of admission changes. It falls at once, with the
-// counts.
+// counts. The initial count is not added to the rise: the card admits no more until that passes it.
 void AdmissionControl::update_overload_heavy_count(TimePoint now) {
   const double target_count =
       std::max(partition_heavy_count_ * owned_partition_count_, kMinHeavyCount);
   if (target_count < overload_heavy_count_) {
-    sketch_.scale_counts(target_count / std::exchange(overload_heavy_count_, target_count));
+    sketch_.scale_counts(target_count / overload_heavy_count_);
   }
   const Duration elapsed = now - std::min(std::exchange(heavy_count_update_time_, now), now);
   const double fraction =
       backlog_.is_flood_refused(now)
           ? std::min(to_seconds(elapsed) / to_seconds(AddressSketch::kSlowTimeConstant), 1.0)
           : 1.0;
+  rising_heavy_count_ =
+      std::min(std::lerp(rising_heavy_count_, target_count, fraction), target_count);
   overload_heavy_count_ =
-      std::max({std::lerp(overload_heavy_count_, target_count, fraction),
+      std::max({rising_heavy_count_,
                 kInitialOverloadHeavyCount * owned_partition_count_ / mean_partition_count_,
                 kMinHeavyCount});
+  // A small card takes about as many samples as the others, so its share is no more random.
+  const double size_factor = std::min(2 * owned_partition_count_ / mean_partition_count_, 1.0);
+  overload_sample_period_ = std::bit_floor(static_cast<std::uint32_t>(std::clamp(
+      kMaxOverloadSamplePeriod * size_factor, 1.0, overload_heavy_count_ / kMinHeavyCount)));
 }
 
 bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,
@@ -156,9 +162,7 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
     limit.address_count = refuses_all ? 0
                                       : static_cast<std::int64_t>(overload_heavy_count_) +
                                             sketch_.get_mean_count() / kSamplingNoiseDivisor;
-    sample_period_ = std::min(
-        kMaxOverloadSamplePeriod,
-        std::bit_floor(static_cast<std::uint32_t>(overload_heavy_count_ / kMinHeavyCount)));
+    sample_period_ = overload_sample_period_;
   }
 
   const std::int64_t quota_room = get_quota_room(occupancy);

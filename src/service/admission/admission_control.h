@@ -225,6 +225,9 @@ class AdmissionControl {
   std::int64_t quota_ = 0;
   TimePoint next_quota_update_time_ = TimePoint::min();
   double overload_heavy_count_ = 0;
+  /// `overload_heavy_count_` without its lower bounds.
+  double rising_heavy_count_ = 0;
+  std::uint32_t overload_sample_period_ = 1;
   TimePoint heavy_count_update_time_ = TimePoint::max();
   /// Unconfirmed records that arrived with partitions, and do not count against the quota.
   std::int64_t inherited_count_ = 0;

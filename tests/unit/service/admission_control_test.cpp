@@ -362,6 +362,19 @@ TEST_F(AdmissionControlTest, small_card_that_joins_during_a_flood_starts_from_it
   EXPECT_LE(flood_expiry_times_.size(), 128 / 8 + 1);
 }
 
+TEST_F(AdmissionControlTest, initial_count_of_a_joining_card_is_deducted_from_its_rate) {
+  queue_length_ = 2000;
+  legitimate_count_per_ms_ = 0;
+  flood_timeout_ = 3s;
+  remove_record_limits();
+  backlog_.record_peer_refusal(UINT8_MAX, now_);
+  owned_partition_count_ = kOwnedPartitionCount / 8;
+  run_traffic(2900ms, 40, make_spoofed_flood(16));
+  const auto early_count = static_cast<double>(flood_expiry_times_.size());
+  run_traffic(10s, 40, make_spoofed_flood(16));
+  EXPECT_LT(early_count, 1.05 * static_cast<double>(flood_expiry_times_.size()));
+}
+
 TEST_F(AdmissionControlTest, quota_of_a_card_of_low_weight_is_its_share) {
   EXPECT_NEAR(admission_.get_quota(2), get_quota() / 32.0, 1);
 }
