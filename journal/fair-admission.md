@@ -96,6 +96,18 @@ reweighted after 4 s, another is killed after 14 s, and it is killed itself afte
 the unit tests of the first two had passed. With all fixes the peaks after the return were 1.10, 1.11 and 1.17, for one timeout: the
 16 initial connections of 16 addresses are 12% of that card's 2,100 records. A lower start would refuse a resolver's queries.
 
+The rest had two causes. A returning card admitted its initial count on top of its rate, and counted one connection in 8, so
+chance moved its share by several percent. The cells are that card's records over its share after the return, in a run like the one above.
+
+| Version | Runs | Peak | Mean of the first 5 s |
+|---|---|---|---|
+| As above | 4 | 1.10-1.13 | 1.05-1.08 |
+| The initial count is deducted from the following admissions | 8 | 1.00-1.14 | 0.97-1.03 |
+| That, with half the initial count. A unit test then had legitimate connections refused | 8 | 1.01-1.15 | 0.95-1.05 |
+| **The deduction, and a sampling period in proportion to the card's size** | 12 | 1.01-1.10 | 0.96-1.02 |
+
+After the change of weight, the last version's peaks were 1.01 to 1.13, and the first one's 1.00 to 1.08. So that phase did not improve.
+
 ## A stall made the resolver heavy
 
 The queries that pile up during a stall are all counted before any reply. In `AdmissionControlTest`, with 20,000

@@ -102,3 +102,27 @@ trips either, so the state lasts.
 
 A backlogged card can now be the reference if there is no other, and a reporter that itself answers late is ignored. With all reports starting together, the host was
 failed over within 4 s in 19 of 40 runs before, and in 40 of 40 afterwards.
+
+## Guards that kept a slow host, and failovers that were needless
+
+Runs on real hosts showed four faults, whose logs were not kept. Each row is a simulated scenario that has the symptom, with three seeds.
+So it shows one cause, which need not be the one of the real run.
+
+| Symptom on real hosts | Cause in the simulator | Change | Before | After |
+|---|---|---|---|---|
+| A host with 200 Mbit/s stayed, because another card was out: 1.9 M saved packets refused | Only a late probe reply let one part replace another, and a relay keeps probes out of its queue | A low rate does too, if that backlog began over a second after the other failover. A part never replaces the one that replaced it | 81,000-106,000 packets failed | None; suspected after 295-305 ms |
+| On 64 hosts, 100 ms of delay took 2 s to fail over | An overload, such as opening connections in a closed loop, was remembered for as long again | It is forgotten after a second without any backlog | With a capped host: 3.6 s, and 152,000 packets failed | 315-320 ms; none |
+| That host's cards were failed over again while they refilled | A card that had been slow lost the protection of a filling card | It keeps it, unless its backlog lasts 1.5 s | 3 of 3 | 0 of 3 |
+| A card was failed over while eight new cards started on its cores | It was slow for a few hundred ms, and was judged by its mean rate after it had recovered | Its last 50 ms must be slow too, and for 5 s after a start on its host it needs three times the lost time | 3 of 3, with a worst delay of 465-544 ms | 0 of 3, with 260-265 ms |
+
+The third change has a cost. A card that returns and is still slow now goes after 1.6 s, not 1.0 s, and the worst delay is 396-454 ms, not 294-310.
+
+What did not work:
+
+- The size of the cluster is not the cause of the second row. On 32 simulated hosts with 96 cards, a distant host went after 380 ms.
+- For the last row, more evidence only while another card of the host is below its share. A small table fills long before its process has stopped faulting in memory.
+  More lost time alone was not enough either, because the rule for a severe backlog fired instead. The check of the last 50 ms was not measured alone.
+
+Overload of the network still fails over a host in 2 of 16 seeds, with and without the first three changes.
+
+**Not explained:** on many hosts, 14 cards were once suspected in the first second of opening connections in a closed loop.
