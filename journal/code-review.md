@@ -246,3 +246,30 @@ the evident meaning, and rejects the unsupported ones by name.
 - A backup of the settings that is taken during a pickup starts another when it is loaded.
 - `policy show` prints an emptied set as `add element ... { }`, which Flowring loads, but which `nft` was not given.
 - A chain whose `type` line has a typing error is a regular chain. It is skipped with a warning, or is an error if it was the only one.
+
+## Fifth review
+
+A reader who wrote none of it read the changes from e4c2952 to 97206e3 in the tracker, the parser, the request path, replication,
+admission, steering, shared memory, relays and the fork server. **It found no wrong verdict, lost record or lost wake-up.**
+The ICMPv6 redirect and the truncated last line, which the fourth review left, were fixed before it.
+
+| # | Fault | Fix |
+|---|---|---|
+| 30 | A settings backup from a pickup started another pickup, which admits connections without a handshake | A file's value is skipped with a warning unless it is 0 |
+| 31 | An empty listing loaded like a successful export | A warning. An empty table is legitimate, so the status stays 0 |
+| 32 | No test noticed if two new connections of one duty cycle took the same empty slot | A scenario, and the mutation `slot_after_insertion` |
+| 33 | `docs/guarantees.md` named a test that had been renamed | Corrected |
+
+No seed or scenario detects the removal of the write-number test in `is_decision_current()`. The other tests of that function cover
+all but a record that one group of requests deletes and creates again with equal bytes, or a table that it reallocates at the same address.
+The test stays, without a mutation.
+
+| Changed test | As strict as before? |
+|---|---|
+| TCP across an owner change: the undisturbed run is split in two too | Yes. Each `replay` starts without segment ends, so only equal splits isolate the owner change. The tolerance against the kernel is unchanged. An RST at the end of a segment from before the change is covered only by `reset_at_the_segment_end_closes_near_an_outdated_number` and the simulator |
+| RST unit tests, scenarios and the connection model | Stricter: fewer RSTs may close, and a failover may lose fewer numbers |
+| Relays: delivery across a restart became "only a reset interrupts the sequence" | A weaker contract, by design. `link_reset_loses_no_write` and the audit's relay faults cover the layers above |
+| `test_card_that_reaches_only_its_own_host` turns relays off | Yes: those were its conditions. A network fault that matches no packet fails its test, so the new default emptied no other |
+| `exit_is_reported_on_an_idle_link` waited once for any input | **No.** It could end before the link was idle. It now waits for 50 ms |
+| A growing queue refuses only the 257th SYN | It follows the change, and a new test requires that ordinary SYNs pass |
+| A re-sent deletion answers (accept, unknown) | Stricter: it no longer claims a record |
