@@ -18,13 +18,15 @@ class RemainderSender {
   }
 
   /// Call after the replies to `request_count` requests. If 1/16 of a window's requests miss,
-  /// those of the next windows all carry their remainder. See journal/flow-ids.md.
+  /// those of the next windows all carry their remainder. The count adds up, because a long
+  /// queue takes many short requests before the first miss returns. See journal/flow-ids.md.
   void record_replies(std::uint32_t request_count) {
     window_request_count_ += request_count;
     if (window_request_count_ >= kWindowRequestCount) {
-      full_window_count_ = 16 * miss_count_ >= window_request_count_
-                               ? kFullWindowCount
-                               : full_window_count_ - std::min(full_window_count_, 1U);
+      full_window_count_ =
+          16 * miss_count_ >= window_request_count_
+              ? std::min(full_window_count_ + kFullWindowCount, kMaxFullWindowCount)
+              : full_window_count_ - std::min(full_window_count_, 1U);
       window_request_count_ = miss_count_ = 0;
     }
   }
@@ -51,6 +53,7 @@ class RemainderSender {
  private:
   static constexpr std::uint32_t kWindowRequestCount = 64;
   static constexpr std::uint32_t kFullWindowCount = 64;
+  static constexpr std::uint32_t kMaxFullWindowCount = 4096;
 
   Fifo<SplitKey> unsent_keys_;
   std::uint32_t window_request_count_ = 0;

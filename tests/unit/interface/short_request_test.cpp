@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "unit/interface/router_fixture.h"
 
 namespace flowring {
@@ -59,6 +61,26 @@ TEST_F(RouterTest, link_sends_all_remainders_only_while_many_requests_miss) {
     exchange_batch(kDrop);
   }
   EXPECT_EQ(exchange_batch(kDrop), 0);
+}
+
+TEST(RemainderSenderTest, few_requests_are_short_however_late_the_misses_return) {
+  constexpr std::uint32_t kBatchSize = 100;
+  constexpr int kBatchCount = 20'000;
+  RemainderSender sender;
+  std::deque<bool> unanswered_batches(50, false);
+  int short_count = 0;
+  for (int index = 0; index < kBatchCount; ++index) {
+    unanswered_batches.push_back(!sender.sends_all_remainders());
+    if (unanswered_batches.front()) {
+      ++short_count;
+      for (std::uint32_t count = 0; count < kBatchSize; ++count) {
+        sender.add_request({});
+      }
+    }
+    unanswered_batches.pop_front();
+    sender.record_replies(kBatchSize);
+  }
+  EXPECT_LT(short_count, kBatchCount / 50);
 }
 
 TEST(RequestColumnsTest, short_requests_take_17_or_21_bytes_and_truncation_is_detected) {
