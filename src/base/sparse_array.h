@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <memory_resource>
 #include <utility>
 #include <vector>
 
@@ -14,15 +15,19 @@ namespace flowring {
 template <typename Value>
 class SparseArray {
  public:
-  SparseArray() = default;
+  /// `memory` must outlive the array.
+  explicit SparseArray(std::pmr::memory_resource& memory = *std::pmr::new_delete_resource()) : memory_(&memory) {}
   SparseArray(const SparseArray&) = delete;
   SparseArray& operator=(const SparseArray&) = delete;
-  ~SparseArray() { erase_all(); }
+  ~SparseArray() { reset_size(0); }
 
   /// Erases all values.
   void reset_size(std::size_t size) {
     erase_all();
-    cells_ = std::make_unique_for_overwrite<Cell[]>(size);
+    if (cells_ != nullptr) {
+      memory_.deallocate(cells_, get_size());
+    }
+    cells_ = size != 0 ? memory_.allocate(size) : nullptr;
     is_present_.assign(size, false);
   }
   std::size_t get_size() const { return is_present_.size(); }
@@ -60,7 +65,8 @@ class SparseArray {
     }
   }
 
-  std::unique_ptr<Cell[]> cells_;
+  std::pmr::polymorphic_allocator<Cell> memory_;
+  Cell* cells_ = nullptr;
   std::vector<bool> is_present_;
 };
 

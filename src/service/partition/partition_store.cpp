@@ -9,11 +9,21 @@ std::size_t compute_arena_size(std::uint64_t record_limit) {
   return (std::size_t{1} << 30U) + record_limit * 16 * get_slot_size(true);
 }
 
+/// Huge pages shorten the page walks of each write, but make all 18 MiB of the partitions and the
+/// views resident. That is under 4% of the tables of a large card. See journal/write-path.md.
+std::pmr::memory_resource& select_index_memory(const TableContext& context) {
+  constexpr std::uint64_t kMinRecordLimit = 8'000'000;
+  return context.get_entry_limit() >= kMinRecordLimit ? context.get_memory()
+                                                      : *std::pmr::new_delete_resource();
+}
+
 }  // namespace
 
 PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena)
     : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
-      context_(arena_.get(), hash_key, record_limit) {}
+      context_(arena_.get(), hash_key, record_limit),
+      partitions_(select_index_memory(context_)),
+      views_(&select_index_memory(context_)) {}
 
 void PartitionStore::set_partition_count(std::uint32_t partition_count) {
   if (std::exchange(partition_count_, partition_count) == partition_count) {

@@ -108,9 +108,8 @@ class PartitionStore {
   /// an insertion into an IPv6 table reads `*remainder`.
   Slot& store_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
                     const KeyRemainder* remainder, const RecordValue& value) {
-    const RecordCounts change{
-        int{value.is_live()} - int{slot.value.is_live()},
-        int{is_unconfirmed(value.state)} - int{is_unconfirmed(slot.value.state)}};
+    RecordCounts change = get_record_counts(value.state);
+    change.add_counts(get_record_counts(slot.value.state), -1);
     partition.add_record_counts(change);
     get_role_counts(partition.get_role()).add_counts(change);
     if (!slot.is_empty()) {
@@ -174,6 +173,19 @@ class PartitionStore {
   double get_resident_headroom() const { return context_.get_resident_headroom(); }
 
  private:
+  /// Returns what one entry counts for. Branch-free: the states of writes are unpredictable.
+  static const RecordCounts& get_record_counts(RecordState state) {
+    static constexpr auto kCounts = [] {
+      std::array<RecordCounts, 256> counts;
+      for (std::size_t index = 0; index < counts.size(); ++index) {
+        const auto counted_state = static_cast<RecordState>(index);
+        counts[index] = {counted_state > RecordState::kTombstone ? 1 : 0,
+                         is_unconfirmed(counted_state) ? 1 : 0};
+      }
+      return counts;
+    }();
+    return kCounts[static_cast<std::size_t>(state)];
+  }
   RecordCounts& get_role_counts(PartitionRole role) {
     return is_assigned_owner(role) ? owned_counts_ : replica_counts_;
   }
@@ -182,7 +194,7 @@ class PartitionStore {
   TableContext context_;
   std::uint32_t partition_count_ = 0;
   SparseArray<Partition> partitions_;
-  std::vector<TableView> views_;
+  std::pmr::vector<TableView> views_;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
