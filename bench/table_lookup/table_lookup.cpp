@@ -46,7 +46,7 @@ class FlowringTable {
       }
       RecordTable& table = tables_[get_partition(stored.id.get_hash(), kTableCount)];
       table.insert_entry(table.get_view().find_slot(stored.id), stored.id, remainder,
-                         {{}, 0, RecordState::kReplied, 0, 0, 0});
+                         {{}, 0, RecordState::kReplied, 0, RecordValue::kSteadyFlag, 0});
     }
     for (const RecordTable& table : tables_) {
       views_.insert(views_.end(), 2, table.get_view());
@@ -74,21 +74,18 @@ class FlowringTable {
   }
 
   std::size_t update_records(std::span<const DpdkRequest<Address>> trace, std::uint32_t now_ms) {
-    const auto make_visitor = [now_ms](const std::byte* next_messages) {
-      return [=](const Lookup& lookup) {
-        prefetch_line(next_messages + lookup.tag * kRequestSize);
-        update_steady_record(lookup.slot->value, lookup.is_reversed(), lookup.sequence, now_ms);
-        return true;
-      };
-    };
+    const TimePoint deadline = TimePoint::max();
+    const ProbeArguments arguments{views_, {{&deadline, 1}, {}}, {now_ms, UINT32_MAX, {}}};
     ByteReader reader(messages_);
     std::size_t hit_count = 0;
     for (std::size_t start = 0; start < trace.size(); start += kBatchSize) {
       for (std::uint32_t tag = 0; tag < kBatchSize; tag += kMessageRequestCount) {
-        batch_.add_requests(read_request_columns(reader, kMessageRequestCount).value(), views_, tag,
-                            [](const FlowId&, const TableTags&) { return true; });
+        batch_.add_requests(read_request_columns(reader, kMessageRequestCount).value(), views_,
+                            tag);
       }
-      batch_.run_lookups(make_visitor(reader.get_remaining_bytes().data()));
+      // As a link does for the messages that it has received.
+      prefetch_bytes(reader.get_remaining_bytes().data(), kBatchSize * kRequestSize);
+      batch_.run_lookups(arguments, [](const Lookup& /*lookup*/) { return false; });
       hit_count += kBatchSize - batch_.get_lookups().size();
       batch_.clear();
     }

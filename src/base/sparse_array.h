@@ -16,7 +16,8 @@ template <typename Value>
 class SparseArray {
  public:
   /// `memory` must outlive the array.
-  explicit SparseArray(std::pmr::memory_resource& memory = *std::pmr::new_delete_resource()) : memory_(&memory) {}
+  explicit SparseArray(std::pmr::memory_resource& memory = *std::pmr::new_delete_resource())
+      : memory_(&memory) {}
   SparseArray(const SparseArray&) = delete;
   SparseArray& operator=(const SparseArray&) = delete;
   ~SparseArray() { reset_size(0); }

@@ -8,8 +8,6 @@ namespace {
 
 using namespace request_format;
 
-constexpr std::uint64_t kEachByte = 0x0101010101010101;
-
 std::byte* write_details(const ShortRequest& request, std::byte* output) {
   *output++ = std::byte{request.flags};
   if ((request.format & kIpv6) == 0) {
@@ -62,10 +60,8 @@ std::optional<RequestColumns> read_request_columns(ByteReader& reader, std::size
   std::size_t sequence_count = 0;
   std::size_t detail_size = 0;
   for (const std::uint64_t formats : format_words) {
-    const std::uint64_t full_bits = formats / kFull & kEachByte;
     sequence_count += std::popcount(formats & kHasSequence * kEachByte);
-    detail_size += std::popcount(full_bits) +
-                   std::popcount(full_bits & formats / kIpv6) * sizeof(KeyRemainder);
+    detail_size += get_detail_sizes(formats) * kEachByte >> 56U;
   }
   const auto sequences = reader.read_array<std::uint32_t>(sequence_count);
   const auto details = reader.read_array<std::uint8_t>(detail_size + detail_size % 2);

@@ -22,6 +22,14 @@ namespace flowring {
 inline constexpr std::size_t kMaxRequestSize = sizeof(FlowId) + 1 + 4 + 1 + sizeof(KeyRemainder);
 inline constexpr std::size_t kMaxRequestsPerMessage = 340;
 
+inline constexpr std::uint64_t kEachByte = 0x0101010101010101;
+
+/// Returns the size of a request's details, for each byte of `formats`.
+constexpr std::uint64_t get_detail_sizes(std::uint64_t formats) {
+  const std::uint64_t full_bits = formats / request_format::kFull & kEachByte;
+  return full_bits + (full_bits & formats / request_format::kIpv6) * sizeof(KeyRemainder);
+}
+
 struct RequestColumns {
   std::span<const FlowId> ids;
   const std::uint8_t* formats;

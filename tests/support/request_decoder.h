@@ -12,9 +12,10 @@ namespace flowring {
 inline std::vector<Lookup> decode_requests(const RequestsHeader& header, ByteReader& reader) {
   const std::array<TableView, 2> views;
   LookupBatch batch;
-  batch.add_requests(read_request_columns(reader, header.count).value(), views, 0,
-                     [](const FlowId& /*id*/, const TableTags& /*tags*/) { return true; });
-  batch.run_lookups([](const Lookup& /*lookup*/) { return false; });
+  batch.add_requests(read_request_columns(reader, header.count).value(), views, 0);
+  const TimePoint deadline = TimePoint::max();
+  batch.run_lookups({views, {{&deadline, 1}, {}}, {}},
+                    [](const Lookup& /*lookup*/) { return false; });
   return {batch.get_lookups().begin(), batch.get_lookups().end()};
 }
 

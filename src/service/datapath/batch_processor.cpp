@@ -9,6 +9,7 @@ constexpr Verdict kSteadyVerdict = make_verdict(Action::kAccept, Reason::kEstabl
 
 /// The lookups that run together. More would evict each other's lines and translations.
 constexpr std::size_t kChunkSize = 512;
+static_assert(kChunkSize + kMaxMessageSize / sizeof(FlowId) <= kMaxLookupCount);
 
 /// Rule 15 then makes a re-sent request a write. The partition of `id` must have a replica.
 [[gnu::noinline]] bool may_lack_fence(const PartitionStore& store, const PeerTable& peers,
@@ -16,6 +17,14 @@ constexpr std::size_t kChunkSize = 512;
   return std::ranges::any_of(store.get_view(id, false).tags, [&](PeerIndex peer) {
     return peers.may_lack_session_fence(peer, now);
   });
+}
+
+/// Selects most of the requests that make_steady_visitor() would answer.
+SteadyFilter make_steady_filter(const TrackerRules& rules, TimePoint now) {
+  return {to_tick_ms(now),
+          std::min(get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp),
+                   get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp)),
+          {rules.policy_generation, rules.staged_policy_generation}};
 }
 
 /// Returns a visitor for run_lookups() that applies data packets to steady records. It captures by
@@ -27,7 +36,6 @@ auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp);
   const std::uint32_t other_timeout_ms =
       get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp);
-  const std::uint32_t min_timeout_ms = std::min(tcp_timeout_ms, other_timeout_ms);
   const std::uint32_t now_ms = to_tick_ms(now);
   const std::uint8_t generation = rules.policy_generation;
   return [=, &rules, &store, &peers](const Lookup& lookup) {
@@ -35,13 +43,9 @@ auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
     const bool is_reversed = lookup.is_reversed();
     const std::uint32_t sequence = lookup.sequence;
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
-    const auto has_timeout_passed = [&] {
-      return idle_ms >=
-             (value.state == RecordState::kEstablished ? tcp_timeout_ms : other_timeout_ms);
-    };
     if (lookup.is_authorized && (lookup.flags & FlowKey<Ipv4Address>::kKindMask) == 0 &&
         is_steady_sequence(value, is_reversed, sequence) &&
-        (__builtin_expect(idle_ms < min_timeout_ms, 1) || !has_timeout_passed()) &&
+        idle_ms < (value.state == RecordState::kEstablished ? tcp_timeout_ms : other_timeout_ms) &&
         !(lookup.is_resent() && may_lack_fence(store, peers, *lookup.id, now))) [[likely]] {
       if (value.policy_generation != generation && !rules.is_validated(value)) [[unlikely]] {
         return false;
@@ -118,9 +122,9 @@ void BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
       std::ranges::fill(get_verdicts(batch), is_late ? kLateReply : kRedirectReply);
       replies_.count_verdict(kRedirectReply, batch.get_request_count());
     } else {
-      add_lookups(batch, latest_term, now);
+      add_lookups(batch, latest_term);
     }
-    if (lookup_count_ >= kChunkSize || &batch == &batches.back()) {
+    if (lookups_.get_request_count() >= kChunkSize || &batch == &batches.back()) {
       run_lookups(*std::exchange(first_batch, &batch + 1), now);
     }
   }
@@ -133,22 +137,15 @@ void BatchProcessor::process_batches(RingVersion latest_term, TimePoint now) {
 }
 
 /// A lookup's tag is its index in `verdicts_`.
-void BatchProcessor::add_lookups(const Batch& batch, RingVersion latest_term, TimePoint now) {
-  const auto add_requests = [&](auto is_authorized) {
-    lookups_.add_requests(batch.requests, store_.get_views(), batch.first_index, is_authorized);
-  };
-  const auto has_fresh_leases = peers_.make_lease_check(now);
+void BatchProcessor::add_lookups(const Batch& batch, RingVersion latest_term) {
+  lookups_.add_requests(batch.requests, store_.get_views(), batch.first_index);
   if (const RingVersion version = batch.header->header.ring_version; version < latest_term)
       [[unlikely]] {
-    add_requests([&](const FlowId& id, const TableTags& tags) {  // Rule 12.
-      return has_fresh_leases(tags) && version >= store_.get_term(store_.to_partition(id));
+    lookups_.restrict_authorization(batch.requests.ids, [&](const FlowId& id) {  // Rule 12.
+      return version >= store_.get_term(store_.to_partition(id));
     });
-  } else {
-    add_requests(
-        [=](const FlowId& /*id*/, const TableTags& tags) { return has_fresh_leases(tags); });
   }
   sampler_.sample_requests(batch.requests);
-  lookup_count_ += batch.get_request_count();
 }
 
 /// Calls `visit(std::span<const Lookup>)` for the unanswered lookups, kGroupSize at a time.
@@ -179,11 +176,15 @@ void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
 
 /// Leaves the other lookups in `lookups_`, in order.
 void BatchProcessor::answer_steady_lookups(TimePoint now) {
-  lookups_.run_lookups(make_steady_visitor(policy_.get_rules(), store_, peers_, now));
+  const TrackerRules& rules = policy_.get_rules();
+  const std::size_t request_count = lookups_.get_request_count();
+  lookups_.run_lookups(
+      {store_.get_views(), {peers_.get_renewal_deadlines(), now}, make_steady_filter(rules, now)},
+      make_steady_visitor(rules, store_, peers_, now));
   if (std::ranges::any_of(lookups_.get_lookups(), awaits_revalidation)) [[unlikely]] {
     revalidate_lookups(now);
   }
-  const std::size_t steady_count = std::exchange(lookup_count_, 0) - lookups_.get_lookups().size();
+  const std::size_t steady_count = request_count - lookups_.get_lookups().size();
   replies_.count_verdict(kSteadyVerdict, steady_count);
   policy_.count_rule_hits(policy_.get_established_rule_index(), steady_count);
 }

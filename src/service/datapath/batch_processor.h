@@ -66,7 +66,7 @@ class BatchProcessor {
   };
 
   // The stages, in order.
-  void add_lookups(const Batch& batch, RingVersion latest_term, TimePoint now);
+  void add_lookups(const Batch& batch, RingVersion latest_term);
   void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups(TimePoint now);
@@ -98,7 +98,6 @@ class BatchProcessor {
   Fifo<Batch> batches_;
   std::uint32_t request_count_ = 0;
   LookupBatch lookups_;
-  std::size_t lookup_count_ = 0;
   StagingArea<Ipv4Address> ipv4_area_;
   StagingArea<Ipv6Address> ipv6_area_;
   std::vector<Verdict> verdicts_;

@@ -28,13 +28,9 @@ class PeerTable {
   /// Removes the peers that are no longer members.
   void remove_former_members();
 
-  /// Returns a predicate: the leases that a view's TableTags name are valid and need no renewal.
-  /// Otherwise call acquire_lease(). Adding a peer invalidates the predicate.
-  auto make_lease_check(TimePoint now) const {
-    return [times = renewal_deadlines_.data(), now](const TableTags& tags) {
-      return now < times[tags[0]] && now < times[tags[1]];
-    };
-  }
+  /// Returns, by PeerIndex, the time until which a lease is valid and needs no renewal. From then
+  /// on, call acquire_lease(). Adding a peer invalidates the result.
+  std::span<const TimePoint> get_renewal_deadlines() const { return renewal_deadlines_; }
   /// Requests or renews the lease if that is due. Returns whether it is valid.
   bool acquire_lease(PeerIndex index, TimePoint now) {
     return now < renewal_deadlines_[index] || renew_used_lease(get_peer(index), now);

@@ -65,8 +65,6 @@ class RecordTableTest : public testing::Test {
     const std::array<std::uint32_t, 1> sequences{};
     std::array<TableView, 2> views;
     views[get_table_index(0, kIsIpv6<Address>)] = table.get_view();
-    batch.add_requests({ids, formats.data(), sequences.end(), nullptr}, views, 0,
-                       [](const FlowId& /*id*/, const TableTags& /*tags*/) { return true; });
     std::map<std::uint32_t, std::uint32_t> found;
     const auto visit = [&](const Lookup& lookup) {
       EXPECT_EQ(lookup.slot, &table.get_view().find_slot(*lookup.id));
@@ -84,7 +82,13 @@ class RecordTableTest : public testing::Test {
       return lookup.slot->value.is_live() &&
              found.emplace(lookup.tag, lookup.slot->value.last_seen_ms).second;
     };
-    batch.run_lookups(visit);
+    const TimePoint deadline = TimePoint::max();
+    for (std::size_t first = 0; first < ids.size(); first += kMaxLookupCount) {
+      const auto chunk =
+          std::span(ids).subspan(first, std::min(kMaxLookupCount, ids.size() - first));
+      batch.add_requests({chunk, formats.data(), sequences.end(), nullptr}, views, first);
+      batch.run_lookups({views, {{&deadline, 1}, {}}, {}}, visit);
+    }
     EXPECT_EQ(found, expected);
     EXPECT_EQ(batch.get_lookups().size(), requests.size() - expected.size());
     EXPECT_TRUE(std::ranges::is_sorted(batch.get_lookups(), {}, &Lookup::tag));
