@@ -40,7 +40,7 @@ std::byte* write_request_columns(std::span<const ShortRequest* const> requests,
       word = std::rotr(word | format, 8);
     }
     word = std::rotl(word, static_cast<int>(8 * group.size()));
-    word |= (word & forced_bits) / kIpv6 * kFull;
+    word |= ((word & forced_bits) / kIpv6 & ~(word / kFull)) * (kFull | kExpanded);
     std::memcpy(formats + first_index, &word, sizeof word);
   }
   for (std::size_t first_index = 0; first_index < count; first_index += 8) {

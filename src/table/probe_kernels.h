@@ -25,8 +25,8 @@ struct TagDeadlines {
   }
 };
 
-/// Selects the authorized short requests to which the batch applies update_steady_record() itself.
-/// The default selects none.
+/// Selects the authorized short or expanded requests to which the batch applies
+/// update_steady_record() itself. The default selects none.
 struct SteadyFilter {
   std::uint32_t now_ms = 0;
   std::uint32_t min_timeout_ms = 0;
@@ -118,8 +118,9 @@ const ProbeKernels& select_probe_kernels();
 /// Applies a request that `filter` selects to its record, and passes any other to `handler`.
 inline void answer_hit(ProbeRequest request, Slot* slot, const SteadyFilter& filter,
                        HitHandler& handler) {
-  const bool is_reversed = (request.format & request_format::kReversed) != 0;
-  if ((request.format & request_format::kFull) == 0 && !request.is_unauthorized &&
+  using namespace request_format;
+  const bool is_reversed = (request.format & kReversed) != 0;
+  if ((request.format & (kFull | kExpanded)) != kFull && !request.is_unauthorized &&
       is_steady_sequence(slot->value, is_reversed, request.sequence) &&
       filter.matches_record(slot->value)) [[likely]] {
     update_steady_record(slot->value, is_reversed, request.sequence, filter.now_ms);

@@ -283,7 +283,9 @@ class GroupProber {
         select_words(find_any_bit(UINT8_MAX, fields, to_field(RecordValue::kFixedAckFlag)),
                      broadcast_word(get_ack_range_size(RecordValue::kFixedAckFlag)),
                      broadcast_word(get_ack_range_size(0)));
-    lanes = find_no_bit(lanes, requests,
+    const Words expanded_as_full = requests / (kExpanded / kFull) & std::uint64_t{kFull}
+                                                                        << kFormatShift;
+    lanes = find_no_bit(lanes, requests & ~expanded_as_full,
                         std::uint64_t{kFull} << kFormatShift | 1ULL << kUnauthorizedShift);
     lanes = find_no_bit(lanes, fields ^ to_field(RecordValue::kSteadyFlag),
                         to_field(RecordValue::kSteadyFlag | RecordValue::kDirtyFlag));
