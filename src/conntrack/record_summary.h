@@ -45,15 +45,26 @@ struct RecordFilter {
   RecordSummary mask;
 
   bool matches_record(const RecordSummary& record) const {
-    using Words = std::array<std::uint64_t, sizeof(RecordSummary) / 8>;
-    const auto record_words = std::bit_cast<Words>(record);
-    const auto value_words = std::bit_cast<Words>(value);
-    const auto mask_words = std::bit_cast<Words>(mask);
-    std::uint64_t difference = 0;
-    for (std::size_t index = 0; index < record_words.size(); ++index) {
-      difference |= (record_words[index] & mask_words[index]) ^ value_words[index];
-    }
-    return difference == 0;
+    // A load that spans several fields would stall on the stores of summarize_record().
+    const auto matches_fields = [&](auto... fields) {
+      return (((static_cast<std::uint32_t>(record.*fields) &
+                static_cast<std::uint32_t>(mask.*fields)) ^
+               static_cast<std::uint32_t>(value.*fields)) |
+              ...) == 0;
+    };
+    const auto matches_address = [&](Ipv6Address RecordSummary::*field) {
+      const auto to_number = [&](const RecordSummary& summary) {
+        return std::bit_cast<__uint128_t>(summary.*field);
+      };
+      return (to_number(record) & to_number(mask)) == to_number(value);
+    };
+    using Summary = RecordSummary;
+    return matches_fields(&Summary::source_port, &Summary::destination_port, &Summary::zone,
+                          &Summary::protocol, &Summary::state, &Summary::timeout_s,
+                          &Summary::status, &Summary::ip_version, &Summary::event,
+                          &Summary::reserved) &&
+           matches_address(&Summary::source_address) &&
+           matches_address(&Summary::destination_address);
   }
 };
 

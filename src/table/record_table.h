@@ -101,17 +101,11 @@ class RecordTable {
     }
   }
 
-  /// Returns `visit(Entry<Address>)` for the entry in `slot`, whose key it decrypts.
+  /// Returns `visit(Entry<Address>&)` for the entry in `slot`, whose key it decrypts.
   template <typename Visitor>
   auto read_entry(const Slot& slot, const Visitor& visit) const {
-    const FlowHasher& hasher = context_->get_hasher();
-    if (is_ipv6_) {
-      return visit(
-          Entry<Ipv6Address>{hasher.restore_key<Ipv6Address>(slot.id, view_.get_remainder(slot)),
-                             slot.value, get_device_path_id(slot)});
-    }
-    return visit(Entry<Ipv4Address>{hasher.restore_key<Ipv4Address>(slot.id, nullptr), slot.value,
-                                    get_device_path_id(slot)});
+    return is_ipv6_ ? read_entry_as<Ipv6Address>(slot, visit)
+                    : read_entry_as<Ipv4Address>(slot, visit);
   }
 
   /// See Entry::device_path_id. It is 0 for an empty slot.
@@ -131,19 +125,36 @@ class RecordTable {
   static constexpr std::uint8_t kMarkBit = 0x80;
   static_assert(kMaxDevicePathId < kMarkBit);
 
+  template <typename Address, typename Visitor>
+  auto read_entry_as(const Slot& slot, const Visitor& visit) const {
+    // A copy of the entry would stall on the stores of its fields.
+    Entry<Address> entry{context_->get_hasher().restore_key<Address>(
+                             slot.id, kIsIpv6<Address> ? view_.get_remainder(slot) : nullptr),
+                         slot.value, get_device_path_id(slot)};
+    return visit(entry);
+  }
+
   template <typename Visitor>
   void visit_slots(std::uint32_t begin, std::uint32_t end, Visitor& visit, bool reads_keys) const {
     // Whether a slot is used is unpredictable, so a mask of each chunk is built without branches.
     constexpr std::uint32_t kChunkSize = 64;
+    const auto prefetch_chunk = [&](std::uint32_t start) {
+      if (start < end) {
+        const std::uint32_t count = std::min(kChunkSize, end - start);
+        prefetch_bytes(reinterpret_cast<const std::byte*>(view_.slots + start),
+                       count * sizeof(Slot));
+        if (reads_keys) {
+          prefetch_remainders(start, count);
+        }
+      }
+    };
+    prefetch_chunk(begin);
     for (std::uint32_t start = begin; start < end; start += kChunkSize) {
+      prefetch_chunk(start + kChunkSize);
       Slot* chunk = view_.slots + start;
       std::uint64_t mask = 0;
       for (std::uint32_t index = 0; index < std::min(kChunkSize, end - start); ++index) {
-        prefetch_line(view_.slots + std::min(start + index + kChunkSize, slot_count_));
         mask |= std::uint64_t{!chunk[index].is_empty()} << index;
-      }
-      if (reads_keys) {
-        prefetch_remainders(start + kChunkSize, kChunkSize);
       }
       for (; mask != 0; mask &= mask - 1) {
         visit(chunk[std::countr_zero(mask)]);

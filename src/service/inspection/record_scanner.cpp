@@ -102,8 +102,9 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
   return position;
 }
 
-void RecordScanner::scan_table(const Partition& partition, const RecordTable& table,
-                               PositionRange range, const ScanRequest& request, TimePoint now) {
+[[gnu::flatten]] void RecordScanner::scan_table(const Partition& partition,
+                                                const RecordTable& table, PositionRange range,
+                                                const ScanRequest& request, TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
   const auto add_record = [&](const auto& entry) {
     const RecordSummary summary = summarize_record(entry);

@@ -16,7 +16,7 @@ namespace flowring {
 
 /// As revalidate_policy(), for a slot of `table`.
 inline bool revalidate_slot(const RecordTable& table, Slot& slot, const TrackerRules& rules) {
-  return table.read_entry(slot, [&](auto entry) {
+  return table.read_entry(slot, [&](auto& entry) {
     const bool is_permitted = revalidate_policy(entry, rules);
     slot.value.local_flags = entry.value.local_flags;
     slot.value.policy_generation = entry.value.policy_generation;
