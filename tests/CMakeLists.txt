@@ -16,6 +16,9 @@ endforeach()
 target_link_libraries(client_test PRIVATE flowring_conntrack)
 target_link_libraries(traffic_test PRIVATE flowring_service)
 
+# support/request_decoder.h uses the decoder of the service cards.
+target_link_libraries(interface_test PRIVATE flowring_table)
+
 # A mock plays an etcd with a slow disk.
 target_link_libraries(store_test PRIVATE PkgConfig::httplib)
 
