@@ -1,8 +1,8 @@
 # The path between hosts
 
 The goals are 1.8 times the packets per host of version 0.1.0, at most 28 bytes per packet on 8 hosts, and 120 ns of CPU per
-packet. With flow ids **the bytes are met (22 to 25), the ratio is missed (1.2 to 1.7), and so is the CPU time (about 250 ns)**.
-This file measures the path, and chooses between sharded relays and direct datagrams per host. Neither is built yet.
+packet. The first sections measure the path with one relay per host, and choose between sharded relays and direct datagrams.
+[The later ones](#sharded-relays-against-direct-datagrams) measure both after they were built.
 
 ## Method
 
@@ -112,3 +112,33 @@ second they may win on latency; that was not measured. In order of expected gain
 4. **Shorten the envelope from 32 bytes to 8,** with a link index in place of two node ids and a generation, which step 3 permits. That saves 1.8 bytes per packet here and more
    on 64 hosts. Letting deferred replies wait for the next reply saves 0.6.
 5. **Run few service cards per host,** at most two per core. Four in place of 14 saved 2.7 bytes per packet at the same window, and 40% of their CPU time.
+
+## Sharded relays against direct datagrams
+
+8f75e11 built steps 1 to 4, with a header of 6 bytes. They have no figures of their own. In `experiments/direct_datagrams.patch`, a card sends its
+own datagrams to the first relay of each other host, which distributes them. Eight guests ran 4 + 1 cards each at e1bd7b9, with 96k packets in
+flight for 10 s, in three alternating rounds. Plain UDP carried 181, 232 and 232 MB/s on the median host, and the idle echo took 2 ms.
+
+| Sender of datagrams | M packets/s per host | Sends/s | Bytes per packet | p99; the echo's, ms |
+|---|---|---|---|---|
+| **Two relays** | 6.14, 8.00, 8.16 | 18k–23k | 21.3–21.5 | 36–48; 22–31 |
+| Interface cards; relays for the rest | 5.49, 5.88, 6.80 | 20k–29k | 20.8–21.3 | 58–74; 43–59 |
+| Every card | 6.22, 5.80, 6.50 | 28k–30k | 21.2–21.5 | 46–55; 30–53 |
+
+Relays stay. They won five of six pairs, by 12 to 38%, and lost one by 1%. Direct senders need 1.3 to 1.7 times the sends per packet with only five cards
+per host. No verdict was wrong. In the last row's second run the echo stalled for 1.1 s too, three cards were suspected and 64,000 packets failed.
+
+## Version 0.1.0 against e1bd7b9
+
+Eight other guests ran the same layout and load. One of them lost 3.5 to 4.5 cores to steal time, and its plain UDP carried 33 to 54 MB/s
+where the median host had 159 to 174.
+
+| Build | M packets/s per host | Ratio | Bytes per packet | p99; the echo's, ms | Refused or timed out |
+|---|---|---|---|---|---|
+| 0.1.0, one relay | 3.21, 2.98, 3.08 | | 34.6–37.7 | 223–375; 48–55 | 74,000 to 323,000 |
+| One relay | 4.98, 5.49, 5.49 | 1.55, 1.84, 1.78 | 20.0–20.6 | 99–116; 50–59 | 0 |
+| Two relays, the default | 5.67, 6.22, 7.26 | 1.76, 2.09, 2.36 | 20.0–22.9 | 69–100; 30–46 | 0 |
+
+The median ratio meets the goal, and the worst run misses it. **The slow guest favors the new build**, which failed it over during the first run and
+before the third. The second run had no failover. The comparison was not repeated on even guests, where b3eb6a8 had 1.56 to 1.69.
+Each rate covers its own generator's 10 s, and those started up to 5 s apart, so the bytes here are less exact than in the table above.

@@ -399,3 +399,84 @@ direct links. With 500
 cards of each role, a link carries 12,000 packets/s, so datagrams of 50 packets cost 4 ms of delay.
 
 [host-path.md](host-path.md) has since measured about 250 ns and 22 to 25 bytes per packet.
+
+# Figures of version 0.2.0
+
+The build is e1bd7b9, on 8-vCPU guests at MTU 9,000, with etcd and default settings. Every figure is one run. No generator that reported had a wrong
+verdict or lost a connection. At any time, about one guest in six lost 3 to 5 cores to steal time.
+
+## 150 M connections on 60 hosts
+
+Each host ran 2 + 1 cards, two relays and `generate --local-cards --workers 1 --connections 2500k --connection-rate 33400 --packet-rate max
+--window 160k --duration 140`. I chose 60 of 80 guests by their delay and steal time in a short run, expecting slowness to be a property of a guest.
+That was wrong: 14 minutes later, four of the 60 carried only 14 to 39 MB/s of plain UDP. The median had 139, and an idle echo of 3.2 ms.
+
+| Measure | Result |
+|---|---|
+| Packets/s; new connections/s | **280 M**, against a goal of 300 M; 1.98 M |
+| Each 10 s of the 87 s in which all generators ran, M packets/s | 295, 293, 299, 285, 270, 249, 211, 241, 292 |
+| Bytes per packet | 24.2 |
+| Of 39.9 G packets: saved ones refused; timed out; first ones refused | **26.7 M; 6.9 M; 0.3 M**, together 0.085% |
+| The median host's p50, p99 and worst delay; the echo's, ms | 21, 191, 3,116; 9, 68, 300 |
+| Suspicions, changes of leader | 0, 0 |
+
+So the goal is missed twice: by the rate, and because packets failed. The closed loop offers more than the slowest host carries, and no host was
+failed over. Presumably the guard against overload prevented that; it was not traced. Opening the connections took 53 s longer on the last host than on the first.
+The events at 70% of this rate (a card added, a host destroyed, another slowed, a flood) **were not run**.
+
+**The roofline is the network.** 139 MB/s at 24.2 bytes allows 344 M packets/s on 60 even hosts. The median host sent 118 MB/s, 85% of that.
+`perf record -a` on one host had 25% of its eight vCPUs idle and 12% in the tunnel and its kernel workers. Flowring and the generator had 61%, polling included:
+10% in the kernel, 3.8% reading the clock, 2.9% copying, 2.5% polling links and 0.9% in GMAC. No other function had over 1.6%.
+
+**The load follows the hosts' speed, slowly.** Six shifts moved 1,759 to 7,120 partitions each, and took 31 to 40 s under full load. At the end, the cards of the
+three hosts with the longest delays, which lost 3.7, 3.5 and 3.2 cores, owned as little as 38%, 76% and 81% of the mean. The fullest card was 4.4% above it.
+A shift cannot reduce what a slow host's own client sends, which is half of its traffic.
+
+## Growing from 540 to 1,020 cards
+
+The tokens for 500 new cards used to make one entry of 142 KB. Cards that waited for it fetched it again, which cost the leader its heartbeats.
+A plan is now committed in parts. A card behind a slow link also gained partitions faster than it lost them, and reached 21% above the mean, so each card now has a limit on its gains.
+
+The same 60 guests then ran 8 + 1 cards each, with 30 M connections and 30 M packets/s for 55 s. After 8 s, every host ran `card add --count 8`.
+One guest stopped answering about 8 s later, for an unknown reason, and its generator's report was lost.
+
+| Measure | Result |
+|---|---|
+| All 480 cards joined; rebalancing ended | Within 4 s; after 56 s, 9 s after the load |
+| Changes of leader | 0, where version 0.1.0 had 2 |
+| Suspicions before the growth; of the lost guest's cards | 20; 17 |
+| Other suspicions | **122 on 21 hosts**, all as slow cards. Each card rejoined |
+| Saved packets refused; packets timed out | **696,429; 236,474**, all on two slow guests whose cards were all failed over. The other 57 had none |
+| The median host's worst delay before the growth; in the whole run | 629 ms; 941 ms. The worst host had 6.1 s |
+
+So the leader stays, but "no wrong suspicion" is missed. `slow_delay_ms` was 75 and the median host's p99 was 64 ms, which probably leaves too little margin.
+`card add` derives that setting from the host's seven cores, although the 16 service cards were pinned to three.
+The lost guest also blocked my driver, which lost the echo and the samples of the cards' load. The 15% bound during moves is therefore shown only by `MovePacingTest`.
+
+## Events on six hosts
+
+Four clusters of six guests ran at once, with 3 + 1 cards and 200k connections per host, each at 70% of its own peak. Their guests differed, so **the columns
+are not a controlled comparison**. A cell has the saved packets that were refused and the packets that timed out on five hosts, then the median host's worst
+delay and the echo's, in ms. The sixth host had the network faults, for 8 s, and the pause. Delays count from a packet's due time, so they include a starved generator's lag.
+
+| | Relays | Direct links | 0.1.0, relay | 0.1.0, direct links |
+|---|---|---|---|---|
+| Plain UDP of the slowest; the median host, MB/s | 93; 155 | 174; 233 | 39; 114 | 79; 164 |
+| M packets/s per host | 3.36 | 5.61 | 1.15 | 3.17 |
+| Undisturbed p99 | 131 (67) | 41 (31) | 1,325 (79) | 1,049 (143) |
+| Undisturbed | 0; 562 (122) | 0; 202 (61) | 338k; 2,062 (117) | 588k; 1,679 (253) |
+| A card added and removed | 0; 268 (94) | 0; 1,054 (117) | 1.6 M; 2,964 (150) | 215k; 797 (219) |
+| A service card killed | 0; 208 (85) | 0; 771 (125) | 1.9 M; 2,145 (136) | 285k; 1,251 (162) |
+| An interface card paused | 0; 279 (110) | 0; 920 (133) | 103k; 820 (110) | 0; 404 (172) |
+| A host delayed by 100 ms | **18,740**; 3,251 (129) | 0; 578 (130) | Not measured | 2.8 M; 7,363 (211) |
+| A host capped at 200 Mbit/s | **2,323**; 3,031 (85) | 0; 655 (158) | Not measured | 3.6 M; 6,365 (201) |
+
+- The bound for a rebalance, 50 ms plus twice the echo's worst, is missed. With relays it is missed without any event too.
+- With relays, the delayed host was failed over about 3 s after its fault was due, and so was the capped one, which is `max_hold_ms`. Another guest of that cluster was
+  losing 2 to 3 cores. The cause was not traced.
+- With direct links, a whole host was suspected for overdue links while connections were opened, and two later runs each had a suspicion that no injected fault explains.
+- No whole host was killed or cut off in these runs.
+
+An earlier round, before ef6ff07, had the relays on even guests (166; 218 MB/s, at 6.67 M packets/s) and direct links on uneven ones (68; 156, at 4.11 M).
+There, relays failed no saved packet in any event, and refused 6,019 new connections. Direct links failed 2.1 M around the cap, while a card of the slow guest was
+out. So in both rounds, saved packets failed only where a second host was already slow.
