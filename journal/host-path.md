@@ -142,3 +142,17 @@ where the median host had 159 to 174.
 The median ratio meets the goal, and the worst run misses it. **The slow guest favors the new build**, which failed it over during the first run and
 before the third. The second run had no failover. The comparison was not repeated on even guests, where b3eb6a8 had 1.56 to 1.69.
 Each rate covers its own generator's 10 s, and those started up to 5 s apart, so the bytes here are less exact than in the table above.
+
+## CPU time without tunnels
+
+Three network namespaces of one 32-vCPU guest, joined by a Linux bridge at MTU 9,000, had ten cores each. Each ran 3 + 2 cards on a core each, and
+`generate --local-cards --workers 2 --connections 300k --packet-rate max --window 32k` for 4 s. The builds alternated. CPU times include polling and
+system calls, and omit the generator. Every packet got its right verdict.
+
+| Build | M packets/s | Service cards, ns per packet | Interface cards | Relays | Total |
+|---|---|---|---|---|---|
+| 0.1.0, one relay | 75, 77, 78 | 150–158 | 77–80 | 38–40 | 278, 268, 266 |
+| 16d84e3, two relays | 133, 148, 154 | 76–92 | 38–45 | 31–36 | **173, 151, 145** |
+
+The ratios are 1.76, 1.93 and 1.98, and **the goal of 120 ns is missed**. Only two packets in three leave their host here. If all did, the total
+would be 160 to 190 ns, by extrapolation. The cards alone take 114 to 137 ns, so faster relays cannot reach the goal.

@@ -398,7 +398,7 @@ A relay has one thread too, and by this model moves about 1 GB/s each way. So bo
 direct links. With 500
 cards of each role, a link carries 12,000 packets/s, so datagrams of 50 packets cost 4 ms of delay.
 
-[host-path.md](host-path.md) has since measured about 250 ns and 22 to 25 bytes per packet.
+[host-path.md](host-path.md) has since measured the CPU time and the bytes per packet.
 
 # Figures of version 0.2.0
 
