@@ -236,6 +236,65 @@ TEST_F(DoorbellTest, removed_link_is_not_read_when_its_writer_rings) {
   EXPECT_EQ(receiver.control_messages.size(), kSenderCount - 1);
 }
 
+TEST_F(DoorbellTest, message_without_a_doorbell_precedes_its_writers_exit) {
+  ASSERT_TRUE(senders.back()->send_text(receiver.id, "last", Channel::kControl));
+  senders.pop_back();  // Publishes the message, and rings no doorbell.
+  ASSERT_TRUE(run_until({&receiver}, [&] { return !receiver.events.empty(); }));
+  EXPECT_EQ(receiver.events[0].kind, PeerEvent::Kind::kExited);
+  EXPECT_THAT(receiver.control_messages, ElementsAre("last"));
+}
+
+TEST_F(DoorbellTest, new_link_shares_a_doorbell_with_the_writer_of_a_removed_link) {
+  TestNode& old_sender = *senders.front();
+  receiver.transport.remove_peer(old_sender.id);
+  TestNode new_sender(make_test_config(true));
+  new_sender.add_peer(receiver);
+  for (std::size_t round = 1; round <= 20; ++round) {
+    ASSERT_TRUE(old_sender.send_text(receiver.id, "old", Channel::kControl));
+    old_sender.transport.transmit_output(Clock::now());
+    ASSERT_TRUE(new_sender.send_text(receiver.id, "new", Channel::kControl));
+    ASSERT_TRUE(run_until({&receiver, &new_sender},
+                          [&] { return receiver.control_messages.size() >= round; }));
+  }
+  EXPECT_EQ(receiver.control_messages, std::vector<std::string>(20, "new"));
+}
+
+TEST(SharedMemoryTest, no_wakeup_is_lost_when_a_message_races_with_a_sleep) {
+  constexpr std::size_t kRoundCount = 20000;
+  TestNode client(make_test_config(true));
+  TestNode server(make_test_config(true));
+  client.add_peer(server);
+  const TimePoint deadline = Clock::now() + kTestTimeout;
+  const auto wait_for_messages = [&](TestNode& node, std::size_t message_count) {
+    // Varies the order of the peer's send and the start of this sleep.
+    const TimePoint sleep_time = Clock::now() + message_count * 37 % 4000 * 1ns;
+    while (node.data_messages.size() + node.control_messages.size() < message_count &&
+           Clock::now() < deadline) {
+      if (Clock::now() >= sleep_time) {
+        node.transport.wait_until(deadline);
+      }
+      node.duty_cycle.run_once();
+    }
+  };
+  // The server sends no data, so it has no timer that would hide a lost wake-up.
+  std::thread server_thread([&] {
+    for (std::size_t round = 1; round <= kRoundCount; ++round) {
+      wait_for_messages(server, round);
+      server.send_text(client.id, "reply", Channel::kControl);
+      server.transport.transmit_output(Clock::now());
+    }
+  });
+  for (std::size_t round = 1; round <= kRoundCount; ++round) {
+    client.send_text(server.id, "request", round % 3 == 0 ? Channel::kControl : Channel::kData);
+    client.transport.transmit_output(Clock::now());
+    wait_for_messages(client, round);
+  }
+  server_thread.join();
+  EXPECT_LT(Clock::now(), deadline);
+  EXPECT_EQ(client.control_messages.size(), kRoundCount);
+  EXPECT_GT(server.get_counter("sleeps"), 0U);
+}
+
 TEST(SharedMemoryTest, last_messages_precede_the_exit) {
   TestNode receiver(make_test_config(true));
   {
