@@ -49,4 +49,4 @@ The collapse is gone, but the cost per packet still grows with the cluster. Wron
 With 987 cards a message holds about three packets, and a closed loop with 82,000 packets in flight is bound by the 2 ms that a round takes. An empty
 cycle costs 15 to 20 us by estimate, about half of it in the context switch. An interface card spends a quarter of its time scanning 987 queues, each on its own page.
 
-Not built: a doorbell bitmap per node, so that a cycle touches only the links that have messages; and a cycle that skips its timers when none is due.
+[Doorbells](doorbells.md) followed. Not built: a cycle that skips its timers when none is due.
