@@ -152,7 +152,12 @@ system calls, and omit the generator. Every packet got its right verdict.
 | Build | M packets/s | Service cards, ns per packet | Interface cards | Relays | Total |
 |---|---|---|---|---|---|
 | 0.1.0, one relay | 75, 77, 78 | 150–158 | 77–80 | 38–40 | 278, 268, 266 |
-| 16d84e3, two relays | 133, 148, 154 | 76–92 | 38–45 | 31–36 | **173, 151, 145** |
+| 16d84e3, two relays | 133, 148, 154 | 76–92 | 38–45 | 31–36 | 173, 151, 145 |
+| 0.1.0, after 8 s of warm-up | 66, 67, 65 | 134–138 | 89–92 | 44–46 | 272, 267, 276 |
+| 16d84e3, likewise | 141, 145, 152 | 59–64 | 40–43 | 33–35 | **142, 137, 132** |
 
-The ratios are 1.76, 1.93 and 1.98, and **the goal of 120 ns is missed**. Only two packets in three leave their host here. If all did, the total
-would be 160 to 190 ns, by extrapolation. The cards alone take 114 to 137 ns, so faster relays cannot reach the goal.
+Without a warm-up, 17% of the time went to clearing new pages, so I repeated the runs with one, under `perf record`. Their ratios are 2.13, 2.15 and 2.32,
+and **the goal of 120 ns is missed**. Only two packets in three leave their host here. If all did, the total would be 150 to 160 ns, by extrapolation.
+
+The cards alone take 99 to 107 ns, which leaves at most 21 for two relay hops. The profile, generator included, is flat: 12% in lookups, 7% reading the
+clock, 4% polling links and 4% copying. The clock and the polling are partly idle time of cards that spin.
