@@ -21,7 +21,7 @@ The receiver of a backfill stores entries while it handles messages, so its requ
 
 ## Measurements
 
-**All figures are from the loaded simulator; none is from a real cluster.** Ranges cover five seeds, and each ablation has one. The cluster has 12 + 6 cards with a core each,
+**All figures are from the loaded simulator; `failover-headroom.md` has those of real clusters.** Ranges cover five seeds, and each ablation has one. The cluster has 12 + 6 cards with a core each,
 at 70% of their peak, and the chassis's records and partitions per card. One simulated record stands for 100.
 
 | Event | Duration | Worst delay | Longest pause of a transfer |

@@ -140,3 +140,44 @@ A fixed load of 70% leaves no room for a host that loses a quarter of its speed.
 
 A dedicated run at 248 M packets/s, 70% of a 4 s peak of 354 M, was stopped by an external timeout in its last round, and gave no delays. In
 280 s nothing had been refused, timed out or wrong. It was draining a backlog at the end.
+
+## Version 0.2.0
+
+`bench/run.py T6-T7` and `T7`, with SQLite, each run at 70% of its own peak. The versions ran within an hour on one guest, but did not alternate.
+The first column combines several runs of ef6ff07 and a769448, and the others are single runs. Cells are the worst and the median delay in ms, and the number of events.
+
+| Event | Chassis, about 160 M packets/s | 0.1.0, 155 M | Dedicated, 228 M | 0.1.0, 180 M |
+|---|---|---|---|---|
+| Service card addition | 61, 11 (20) | 28, 27 (3) |  |  |
+| Service card crash | 28, 19 (20) | 26, 14 (3) | 54, 32 (7) | 28, 12 (4) |
+| Service card pause | 189, 35 (20) | 32, 30 (3) | 164, 123 (7) | 83, 37 (4) |
+| Service card removal | 111, 17 (20) | 38, 33 (3) |  |  |
+| Service card return | 94, 12 (40) | 72, 23 (6) | 86, 10 (14) | 58, 6 (8) |
+| Interface card addition | 21, 12 (20) | 22, 19 (3) |  |  |
+| Interface card crash | 19, 8 (20) | 12, 7 (3) | 6, 3 (7) | 3, 2 (4) |
+| Interface card pause | 42, 15 (20) | 17, 15 (3) | 14, 13 (7) | 13, 13 (4) |
+| Interface card removal | 28, 7 (20) | 22, 9 (3) |  |  |
+| Interface card return | 34, 10 (40) | 24, 14 (6) | 7, 4 (14) | 6, 5 (8) |
+| Undisturbed | 16, 6 (20) | 15, 11 (3) | 13, 3 (7) | 4, 2 (4) |
+
+**T7 is still missed, and in the dedicated layout by more than in 0.1.0**, at a load that is 26% higher.
+
+With `--rate max`, a dedicated cluster kept 87-93% of the survivors' peak while it repaired a crash, and 73-88% after a pause (four events each).
+This is the service cards' profile from 40 to 500 ms after the fault, in percent of their samples:
+
+| | Survivors | Crash | Pause |
+|---|---|---|---|
+| M packets/s | 282 | 255 | 208 |
+| The three main lookup stages | 34.0 | 32.1 | 27.2 |
+| `execute_requests` | 4.2 | 4.3 | 9.8 |
+| `apply_items` | 3.0 | 4.6 | 5.3 |
+| `send_backfill` and the policy sweep | 0 | 2.6 | 2.5 |
+
+So copies are now cheap, and rule 9 is the limit: after a pause, each inherited record's first packet is a write. The rate in that half second is
+below the offered one, so the backlog of the 30 ms failover keeps growing. After a crash it drains with only a tenth of the rate to spare. Faster lookups raised the peak,
+and with it the load. Saving an inherited partition's records in bulk before their first packets was not tried.
+
+In the chassis the medians meet the limits, and single events miss them. Those have a round trip as long as their delay, so they are stalls, not backlogs.
+In the return that took 94 ms, verdicts nearly stopped for 90 ms, 1.8 s after the card had started. These stalls were not traced.
+
+A closed loop leaves copies only their guaranteed share. The saturated chassis then needed 3.0 to 4.5 s for two copies, and 42 and about 50 s for a card's return.

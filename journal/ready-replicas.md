@@ -28,4 +28,5 @@ write. It then saves only the classifier. Merged entries are never steady, nor i
 ## Evidence
 
 Scenarios check the flags after a crash, a move and a policy load, and `run_mutations.py` removes each guard.
-**The gain is not measured:** the simulator charges the same for a packet on either path.
+**The gain is not measured:** the simulator charges the same for a packet on either path. `failover-headroom.md` has the
+profile of a real repair with this design.
