@@ -54,7 +54,7 @@ FLOWRING_AVX512_INLINE Words load_words(const void* address, LaneMask lanes) {
 FLOWRING_AVX512_INLINE void store_words(void* address, Words words) {
   _mm512_storeu_si512(address, to_vector(words));
   // Otherwise GCC replaces each later load of one word by two instructions that extract it.
-  asm("" : "+m"(*static_cast<std::array<std::byte, sizeof words>*>(address)));
+  asm("" : "+m"(*static_cast<__m512i_u*>(address)));
 }
 FLOWRING_AVX512_INLINE Words select_words(LaneMask mask, Words if_set, Words if_clear) {
   return to_words(_mm512_mask_blend_epi64(mask, to_vector(if_clear), to_vector(if_set)));
