@@ -160,7 +160,7 @@ The first column combines several runs of ef6ff07 and a769448, and the others ar
 | Interface card return | 34, 10 (40) | 24, 14 (6) | 7, 4 (14) | 6, 5 (8) |
 | Undisturbed | 16, 6 (20) | 15, 11 (3) | 13, 3 (7) | 4, 2 (4) |
 
-**T7 is still missed, and in the dedicated layout by more than in 0.1.0**, at a load that is 26% higher.
+**T6 and T7 are still missed, and T7 in the dedicated layout by more than in 0.1.0**, at a load that is 26% higher.
 
 With `--rate max`, a dedicated cluster kept 87-93% of the survivors' peak while it repaired a crash, and 73-88% after a pause (four events each).
 This is the service cards' profile from 40 to 500 ms after the fault, in percent of their samples:
@@ -177,7 +177,9 @@ So copies are now cheap, and rule 9 is the limit: after a pause, each inherited 
 below the offered one, so the backlog of the 30 ms failover keeps growing. After a crash it drains with only a tenth of the rate to spare. Faster lookups raised the peak,
 and with it the load. Saving an inherited partition's records in bulk before their first packets was not tried.
 
-In the chassis the medians meet the limits, and single events miss them. Those have a round trip as long as their delay, so they are stalls, not backlogs.
+In the chassis the medians meet the limits, and the worst events miss them. The run with the highest load, 173 M packets/s, had the 61, 111 and 189 ms, an addition of 11.8 s
+and a repair of 2.8 s. Its round trips stayed within 41 ms, so those were backlogs in the generator; its peak was measured only once, for 4 s.
+In the other runs, each miss has a round trip about as long as its delay, so it is a stall.
 In the return that took 94 ms, verdicts nearly stopped for 90 ms, 1.8 s after the card had started. These stalls were not traced.
 
 A closed loop leaves copies only their guaranteed share. The saturated chassis then needed 3.0 to 4.5 s for two copies, and 42 and about 50 s for a card's return.
