@@ -160,7 +160,10 @@ The first column combines several runs of ef6ff07 and a769448, and the others ar
 | Interface card return | 34, 10 (40) | 24, 14 (6) | 7, 4 (14) | 6, 5 (8) |
 | Undisturbed | 16, 6 (20) | 15, 11 (3) | 13, 3 (7) | 4, 2 (4) |
 
-**T6 and T7 are still missed, and T7 in the dedicated layout by more than in 0.1.0**, at a load that is 26% higher.
+**T6 and T7 are still missed, and T7 in the dedicated layout by more than in 0.1.0**. The higher load does not explain that. In three alternating runs of 2b07104 on another guest, at 150, 146 and
+189 M packets/s, the worst crashes took 75, 86 and 457 ms, and the worst pauses 291, 272 and 481. Version 0.1.0, at 124, 144 and 152 M, took 13, 36 and 43 ms, and 40, 175 and 84.
+**The cause of that regression was not isolated.** One untested candidate is `PromotionSweeper`: until its pass ends, all packets of a promoted partition leave the steady path,
+where in 0.1.0 only each record's first did. Another is that copies no longer stop while packets queue.
 
 With `--rate max`, a dedicated cluster kept 87-93% of the survivors' peak while it repaired a crash, and 73-88% after a pause (four events each).
 This is the service cards' profile from 40 to 500 ms after the fault, in percent of their samples:
@@ -173,7 +176,7 @@ This is the service cards' profile from 40 to 500 ms after the fault, in percent
 | `apply_items` | 3.0 | 4.6 | 5.3 |
 | `send_backfill` and the policy sweep | 0 | 2.6 | 2.5 |
 
-So copies are now cheap, and rule 9 is the limit: after a pause, each inherited record's first packet is a write. The rate in that half second is
+So copies are now cheap, and the largest increase is the slow path: by rule 9, after a pause, each inherited record's first packet is a write. The rate in that half second is
 below the offered one, so the backlog of the 30 ms failover keeps growing. After a crash it drains with only a tenth of the rate to spare. Faster lookups raised the peak,
 and with it the load. Saving an inherited partition's records in bulk before their first packets was not tried.
 
