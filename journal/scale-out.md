@@ -480,3 +480,7 @@ delay and the echo's, in ms. The sixth host had the network faults, for 8 s, and
 An earlier round, before ef6ff07, had the relays on even guests (166; 218 MB/s, at 6.67 M packets/s) and direct links on uneven ones (68; 156, at 4.11 M).
 There, relays failed no saved packet in any event, and refused 6,019 new connections. Direct links failed 2.1 M around the cap, while a card of the slow guest was
 out. So in both rounds, saved packets failed only where a second host was already slow.
+
+## Balance while cards refill
+
+On six hosts, while cards that had been failed over refilled, the fullest card was up to 38% above a mean that counts those cards. This was not traced.
