@@ -50,6 +50,7 @@ test_packages=(
   libgmock-dev
   libgtest-dev
   librapidcheck-dev
+  netbase
   nftables
   openssl
   prometheus
