@@ -1,5 +1,49 @@
 # Independent audit of the promises
 
+## Seventh audit
+
+The audit was independent of the implementation. [code-review.md](code-review.md#fifth-review) has what reading found. The scripted client
+now also sends wrong RSTs and can steer, and relays can be failed. Every recorder had a new seed and a closed loop. The generator checked every
+verdict, and the audit's checker 12 M sampled and scripted packets.
+
+**In 10 runs with 11.5 G packets, no verdict was wrong, no record was lost or duplicated, and no saved packet was refused or seen to time out.**
+
+| Cluster | Commit | M packets/s + flood | Events | Worst delay, ms | Findings |
+|---|---|---|---|---|---|
+| Six 8-vCPU guests, 3 + 1 cards and two relays each, six recorders | 16d84e3 | 18.5 + 0.3 | 21: cards, relays, a controller, rebalancing | 545 | 5 of 7 rebalances over 50 ms, up to 65 |
+| The same, three recorders on healthy hosts | 16d84e3 | 13.1 + 0.3 | During 25 rebalances, a host cut off for 5 s, paused for 4 s, delayed by 100 ms, and without power | 877 | 10 rebalances over 50 ms; movement |
+| 6 + 3 on one machine | b5508dd | 40 | 19, with policy loads | 249 | |
+| 5 + 3, etcd | b5508dd | 20 + 2 | 21 | 936 | A restart of 247 ms; timeouts |
+| Four loopback hosts with relays, embedded | b5508dd | 13 + 0.1 | 17 | 91 | Rebalances of 60 and 65 ms |
+| The same, standalone | b5508dd | 12 + 0.1 | Three hosts paused, then killed, in turn | 592 | |
+
+The last four ran two at a time, unpinned and beside other tests. They had also run at 410c739, with 6.0 G packets and no rebalance over 27 ms.
+
+### Still open
+
+1. **Promise 3 is missed at the peak,** across machines and on a busy one.
+2. **Re-sent flood packets time out.** 194,066 first packets got `timeout` with `unconfirmed_quota`, as rule 14 requires. The 58 in the sample were all of the flood.
+3. **`status` once showed two rejoined cards as active and empty, with no rebalance.** The likely cause is that the rebalancer's summary lags one entry behind the members.
+4. Two additions that overlapped a host fault reported 3.5 and 6.6% of the records as moved, for shares of 5.0 and 5.2%. The other four were within 10% of theirs.
+
+No recorder ran on a failing host, and no machine was destroyed.
+
+### Other checks
+
+| Check | Result |
+|---|---|
+| 61 mutations at 410c739 | 59 detected. One more is since a new scenario, and one was [withdrawn](code-review.md#fifth-review) |
+| Wrong RSTs after an addition, a crash and a rolling restart | 0 of 20,000 connections lost in each |
+| Idle UDP with two failovers | Accepted at 117 s, dropped at 123 s; fullest card +1.3% |
+| Six timed captures | None differs from Linux |
+| 116 re-encoded or mistyped policy, settings and daemon files | 86 accepted as the original, and 30 rejected with their cause. Only for settings were the loaded values compared |
+| `scripts/demo.sh` in a minimal Debian 12 chroot | Passed |
+| `scripts/test.sh` there, without the fault tests | Nine tests lacked `/etc/hosts` or `/etc/services`, and pass with `netbase`. One found its port in use. One ended with a host out as slow after its bandwidth was back |
+
+### Where the audit was wrong
+
+The checker took a dropped wrong RST during a policy load as proof that the record was gone, and reported 42 returning records.
+
 ## Sixth audit
 
 The audit was independent of the implementation. Six 8-vCPU guests ran 3 + 1 cards each at b3eb6a8, with etcd on three, default settings and MTU 9,000.
