@@ -2,6 +2,7 @@
 
 import ipaddress
 import random
+import re
 import shlex
 import tempfile
 from dataclasses import replace
@@ -28,8 +29,8 @@ def make_large_policy(seed: int) -> str:
                                       strict=False)
         rules.append(f"{family} saddr {subnet} {generator.choice(['tcp', 'udp'])} dport "
                      f"{generator.randint(1, 500)}-{generator.randint(500, 9000)} accept\n")
-    next_rule = "ip saddr $subscribers_ipv4"
-    return EXAMPLE_POLICY_PATH.read_text().replace(next_rule, "".join(rules) + next_rule)
+    return re.sub(r"(?m)^[ \t]*(?=ip saddr \$subscribers_ipv4)", "".join(rules),
+                  EXAMPLE_POLICY_PATH.read_text(), count=1)
 
 
 def measure_workloads(options: Options) -> Result:
