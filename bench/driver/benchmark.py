@@ -152,7 +152,7 @@ class Benchmark:
         status = json.loads(cluster.run_command("status", "--json"))
         self.measurements.append(Measurement({**json.loads(output), "status": status}, False))
 
-    def measure_echo_p99(self, rate: int = 500_000) -> float:
+    def measure_echo_p99(self, rate: int = 500_000, duration_s: float = 5) -> float:
         """Prints the latency of an empty echo between as many processes as the layout has.
 
         At the default `rate` they poll without sleeping, as loaded cards do. Returns the p99 in us.
@@ -162,7 +162,7 @@ class Benchmark:
              f"--relays={self.layout.interface_card_count}",
              f"--servers={self.layout.service_card_count}",
              f"--cpus={','.join(map(str, get_available_cpus()))}",
-             f"--rate={rate}", "--window=65536", "--duration=5"],
+             f"--rate={rate}", "--window=65536", f"--duration={duration_s}"],
             stdout=subprocess.PIPE, text=True, check=True)
         print(f"empty echo: {process.stdout.strip()}", flush=True)
         return float(json.loads(process.stdout)["p99_us"])
