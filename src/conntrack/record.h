@@ -30,6 +30,7 @@ enum class RecordState : std::uint8_t {
   kSctpAssured = 24,
 };
 
+constexpr bool is_live_state(RecordState state) { return state > RecordState::kTombstone; }
 constexpr bool is_tcp_state(RecordState state) {
   return state >= RecordState::kSynSent && state <= RecordState::kClosed;
 }
@@ -83,7 +84,7 @@ struct RecordValue {
   std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.
 
-  bool is_live() const { return state > RecordState::kTombstone; }
+  bool is_live() const { return is_live_state(state); }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
   bool is_reply_seen() const { return (shared_flags & kReplySeenFlag) != 0; }
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.

@@ -19,23 +19,28 @@ static_assert(kChunkSize + kMaxMessageSize / sizeof(FlowId) <= kMaxLookupCount);
   });
 }
 
+/// The results of get_min_steady_timeout_ms().
+struct SteadyTimeouts {
+  explicit SteadyTimeouts(const Timeouts& timeouts)
+      : tcp_ms(get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp)),
+        other_ms(get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp)) {}
+
+  std::uint32_t tcp_ms;
+  std::uint32_t other_ms;
+};
+
 /// Selects most of the requests that make_steady_visitor() would answer.
-SteadyFilter make_steady_filter(const TrackerRules& rules, TimePoint now) {
+SteadyFilter make_steady_filter(const TrackerRules& rules, SteadyTimeouts timeouts, TimePoint now) {
   return {to_tick_ms(now),
-          std::min(get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp),
-                   get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp)),
+          std::min(timeouts.tcp_ms, timeouts.other_ms),
           {rules.policy_generation, rules.staged_policy_generation}};
 }
 
 /// Returns a visitor for run_lookups() that applies data packets to steady records. It captures by
 /// value, because a store to a record's flags may alias anything that it would read by reference.
 /// A record that it rejects stays steady only if it awaits revalidation.
-auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
-                         const PeerTable& peers, TimePoint now) {
-  const std::uint32_t tcp_timeout_ms =
-      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kTcp);
-  const std::uint32_t other_timeout_ms =
-      get_min_steady_timeout_ms(*rules.timeouts, ip_protocol::kUdp);
+auto make_steady_visitor(const TrackerRules& rules, SteadyTimeouts timeouts,
+                         const PartitionStore& store, const PeerTable& peers, TimePoint now) {
   const std::uint32_t now_ms = to_tick_ms(now);
   const std::uint8_t generation = rules.policy_generation;
   return [=, &rules, &store, &peers](const Lookup& lookup) {
@@ -45,7 +50,8 @@ auto make_steady_visitor(const TrackerRules& rules, const PartitionStore& store,
     const std::uint32_t idle_ms = now_ms - value.last_seen_ms;
     if (lookup.is_authorized && (lookup.flags & FlowKey<Ipv4Address>::kKindMask) == 0 &&
         is_steady_sequence(value, is_reversed, sequence) &&
-        idle_ms < (value.state == RecordState::kEstablished ? tcp_timeout_ms : other_timeout_ms) &&
+        idle_ms <
+            (value.state == RecordState::kEstablished ? timeouts.tcp_ms : timeouts.other_ms) &&
         !(lookup.is_resent() && may_lack_fence(store, peers, *lookup.id, now))) [[likely]] {
       if (value.policy_generation != generation && !rules.is_validated(value)) [[unlikely]] {
         return false;
@@ -178,11 +184,15 @@ void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
 void BatchProcessor::answer_steady_lookups(TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
   const std::size_t request_count = lookups_.get_request_count();
-  lookups_.run_lookups(
-      {store_.get_views(), {peers_.get_renewal_deadlines(), now}, make_steady_filter(rules, now)},
-      make_steady_visitor(rules, store_, peers_, now));
+  const SteadyTimeouts timeouts(*rules.timeouts);
+  const auto visit_hit = make_steady_visitor(rules, timeouts, store_, peers_, now);
+  lookups_.run_lookups({store_.get_views(),
+                        {peers_.get_renewal_deadlines(), now},
+                        make_steady_filter(rules, timeouts, now)},
+                       visit_hit);
   if (std::ranges::any_of(lookups_.get_lookups(), awaits_revalidation)) [[unlikely]] {
-    revalidate_lookups(now);
+    revalidate_lookups();
+    lookups_.visit_lookups(visit_hit);
   }
   const std::size_t steady_count = request_count - lookups_.get_lookups().size();
   replies_.count_verdict(kSteadyVerdict, steady_count);
@@ -190,7 +200,7 @@ void BatchProcessor::answer_steady_lookups(TimePoint now) {
 }
 
 /// After a policy change, too many packets would leave the steady path.
-void BatchProcessor::revalidate_lookups(TimePoint now) {
+void BatchProcessor::revalidate_lookups() {
   visit_groups([&](std::span<const Lookup> group) {
     for (const Lookup& lookup : group) {
       store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
@@ -202,7 +212,6 @@ void BatchProcessor::revalidate_lookups(TimePoint now) {
       }
     }
   });
-  lookups_.visit_lookups(make_steady_visitor(policy_.get_rules(), store_, peers_, now));
 }
 
 /// Returns false, and sets only the flags of the key, for a short IPv6 request without an entry.

@@ -69,7 +69,7 @@ class BatchProcessor {
   void add_lookups(const Batch& batch, RingVersion latest_term);
   void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
-  void revalidate_lookups(TimePoint now);
+  void revalidate_lookups();
   void refuse_flood_lookups(Reason reason);
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>

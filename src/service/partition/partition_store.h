@@ -179,7 +179,7 @@ class PartitionStore {
       std::array<RecordCounts, 256> counts;
       for (std::size_t index = 0; index < counts.size(); ++index) {
         const auto counted_state = static_cast<RecordState>(index);
-        counts[index] = {counted_state > RecordState::kTombstone ? 1 : 0,
+        counts[index] = {is_live_state(counted_state) ? 1 : 0,
                          is_unconfirmed(counted_state) ? 1 : 0};
       }
       return counts;
