@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
+#include <utility>
 
 namespace flowring {
 
@@ -8,15 +11,22 @@ namespace flowring {
 /// __builtin_prefetch(), it counts as a side effect: GCC deletes calls to a function that has none.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
-/// As prefetch_line(), for each line of `*object`, which starts on a cache line.
-template <typename Object>
+/// As prefetch_line(), for `kOffset` bytes after `address`.
+template <std::ptrdiff_t kOffset>
+inline void prefetch_line_at(const void* address) {
+  asm volatile("prefetcht0 %c1(%0)" : : "r"(address), "i"(kOffset));
+}
+
+/// As prefetch_line(), for each of the first `kLineCount` lines of `*object`, which starts on a
+/// cache line.
+template <std::size_t kLineCount = SIZE_MAX, typename Object>
 inline void prefetch_object(const Object* object) {
   constexpr std::size_t kLineSize = 64;
   static_assert(alignof(Object) >= kLineSize);
-#pragma GCC unroll 8
-  for (std::size_t offset = 0; offset < sizeof(Object); offset += kLineSize) {
-    asm volatile("prefetcht0 (%0,%1)" : : "r"(object), "r"(offset));
+  [&]<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    (prefetch_line_at<kIndexes * kLineSize>(object), ...);
   }
+  (std::make_index_sequence<std::min(kLineCount, sizeof(Object) / kLineSize)>());
 }
 
 /// As prefetch_line(), and takes the line from other cores.

@@ -37,7 +37,7 @@ class SparseArray {
   Value* find_value(std::size_t index) const {
     return is_present_[index] ? std::launder(get_address(index)) : nullptr;
   }
-  /// For prefetching: the value may be absent.
+  /// The value may be absent.
   Value* get_address(std::size_t index) const { return reinterpret_cast<Value*>(&cells_[index]); }
 
   /// The value must be absent.

@@ -189,6 +189,18 @@ class PacketDecider {
     }
   }
 
+  /// Applies the policy to a connection's first packet. Returns true if it has created a record.
+  bool admit_connection(const RecordValue* existing, RecordState state) {
+    const bool is_accepted = apply_policy(TrackingState::kNew, Reason::kNew);
+    if (is_accepted) {
+      create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+    }
+    return is_accepted;
+  }
+
+  /// Decides a packet that has no record and cannot create one.
+  void reject_unknown_packet() { apply_policy(TrackingState::kInvalid, Reason::kUnknown); }
+
  private:
   /// Copies a usable record into the decision, or schedules the deletion of an unusable one.
   bool load_record(const RecordValue* existing) {
@@ -215,6 +227,9 @@ class PacketDecider {
     if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
       return {true, *rules_.policy->get_established_rule_index()};
     }
+    if (state == TrackingState::kInvalid && rules_.policy->get_invalid_match()) {
+      return *rules_.policy->get_invalid_match();
+    }
     return rules_.policy->evaluate(
         make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_), state, event_.kind));
   }
@@ -235,9 +250,8 @@ class PacketDecider {
     const RecordState state =
         get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled);
     if (state == RecordState::kEmpty) {
-      apply_policy(TrackingState::kInvalid, Reason::kUnknown);
-    } else if (apply_policy(TrackingState::kNew, Reason::kNew)) {
-      create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+      reject_unknown_packet();
+    } else if (admit_connection(existing, state)) {
       if (is_sctp_state(state)) {
         apply_first_sctp_packet(decision_.value, event_);
       } else if (state == RecordState::kUnreplied && key_.protocol == ip_protocol::kTcp) {
@@ -411,10 +425,12 @@ bool needs_ack_write(const RecordValue& before, const RecordValue& after) {
 /// The flag then costs no write of its own.
 template <typename Address>
 void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
-  const bool is_closing = is_sctp_state(value.state)
-                              ? get_sctp_state(value.state) != SctpState::kEstablished
-                              : value.state >= RecordState::kTimeWait && is_fully_closed(value);
-  if (is_unconfirmed(value.state) || is_closing ||
+  const auto is_closing = [&] {
+    return is_sctp_state(value.state)
+               ? get_sctp_state(value.state) != SctpState::kEstablished
+               : value.state >= RecordState::kTimeWait && is_fully_closed(value);
+  };
+  if (is_unconfirmed(value.state) || is_closing() ||
       (value.state == RecordState::kReplied && has_dns_port(key))) {
     value.shared_flags |= RecordValue::kExactAgeFlag;
   }
@@ -432,9 +448,11 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
 }
 
 template <typename Address>
-[[gnu::flatten]] Decision decide_packet(const Request<Address>& request,
-                                        const RecordValue* existing, const TrackerRules& rules,
-                                        std::uint32_t now_ms, DevicePathIds path_ids) {
+[[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
+                                                       const RecordValue* existing,
+                                                       const TrackerRules& rules,
+                                                       std::uint32_t now_ms,
+                                                       DevicePathIds path_ids) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
   PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision).decide_packet(existing);
   if (existing == nullptr || decision.change != RecordChange::kLocal) {
@@ -451,6 +469,30 @@ template <typename Address>
     decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
   } else if (needs_ack_write(*existing, decision.value)) {
     decision.change = RecordChange::kWrite;
+  }
+  return decision;
+}
+
+// The usual packets skip the branches on their protocol and kind, which are unpredictable.
+template <typename Address>
+[[gnu::flatten]] Decision decide_without_record(const Request<Address>& request,
+                                                const TrackerRules& rules, std::uint32_t now_ms,
+                                                DevicePathId path_id) {
+  const bool is_tcp = request.key.protocol == ip_protocol::kTcp;
+  const bool is_data = request.get_kind() == PacketKind::kData;
+  const bool is_syn = is_tcp & (request.get_kind() == PacketKind::kTcpSyn);
+  const bool is_datagram = (request.key.protocol == ip_protocol::kUdp) & is_data;
+  Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
+  PacketDecider<Address> decider(request, rules, now_ms, path_id, decision);
+  if (static_cast<int>(is_syn) + static_cast<int>(is_datagram) != 0) {
+    constexpr std::array kStates = {RecordState::kUnreplied, RecordState::kSynSent};
+    if (decider.admit_connection(nullptr, kStates[static_cast<std::size_t>(is_syn)])) {
+      mark_if_transient(request.key, decision.value);
+    }
+  } else if (is_tcp && is_data && !rules.is_pickup_enabled) {
+    decider.reject_unknown_packet();
+  } else {
+    decision = decide_packet(request, nullptr, rules, now_ms, {path_id, 0});
   }
   return decision;
 }
@@ -479,6 +521,10 @@ template Decision decide_packet(const Ipv4Request&, const RecordValue*, const Tr
                                 std::uint32_t, DevicePathIds);
 template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
                                 std::uint32_t, DevicePathIds);
+template Decision decide_without_record(const Ipv4Request&, const TrackerRules&, std::uint32_t,
+                                        DevicePathId);
+template Decision decide_without_record(const Ipv6Request&, const TrackerRules&, std::uint32_t,
+                                        DevicePathId);
 template bool revalidate_policy(Entry<Ipv4Address>&, const TrackerRules&);
 template bool revalidate_policy(Entry<Ipv6Address>&, const TrackerRules&);
 

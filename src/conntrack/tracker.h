@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -85,6 +86,11 @@ Decision decide_packet(const Request<Address>& request, const RecordValue* exist
                        const TrackerRules& rules, std::uint32_t now_ms,
                        DevicePathIds path_ids = {});
 
+/// As decide_packet(), with an `existing` of nullptr.
+template <typename Address>
+Decision decide_without_record(const Request<Address>& request, const TrackerRules& rules,
+                               std::uint32_t now_ms, DevicePathId path_id);
+
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);
 
@@ -117,9 +123,14 @@ std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRule
 
 /// Returns true for half-open TCP and SCTP connections and unreplied flows.
 constexpr bool is_unconfirmed(RecordState state) {
-  return state == RecordState::kUnreplied ||
-         (state >= RecordState::kSynSent && state <= RecordState::kSynReceived) ||
-         (is_sctp_state(state) && !is_sctp_assured(state));
+  constexpr auto to_bits = [](RecordState first, RecordState end) {
+    return (1U << static_cast<unsigned>(end)) - (1U << static_cast<unsigned>(first));
+  };
+  // Branch-free: the states of new records are unpredictable.
+  constexpr unsigned kStates = to_bits(RecordState::kUnreplied, RecordState::kReplied) |
+                               to_bits(RecordState::kSynSent, RecordState::kEstablished) |
+                               to_bits(RecordState::kSctpUnassured, RecordState::kSctpAssured);
+  return (kStates >> std::min(static_cast<unsigned>(state), 31U) & 1U) != 0;
 }
 
 /// Returns a state that is equal on an owner and its replicas. The step from kFinWait to kCloseWait

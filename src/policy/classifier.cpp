@@ -122,7 +122,8 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
   search_ = std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
                        make_constant(program_ != nullptr),
                        make_constant(results_.size() <= kRulesPerWord),
-                       make_constant(input_devices_.is_tested() || output_devices_.is_tested()));
+                       make_constant(input_devices_.is_tested() || output_devices_.is_tested()),
+                       make_constant(!boxes_.is_empty()));
 }
 
 template <typename Address>
@@ -161,7 +162,7 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
 }
 
 template <typename Address>
-template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
+template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::search_rules(const Classifier& self,
                                                                const PolicyQuery<Address>& query) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
@@ -178,7 +179,7 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
 
   const auto search_boxes = [&](std::uint32_t lower_bound) {
     const BoxClassifier<AddressKey>& boxes = self.boxes_;
-    if (boxes.is_empty()) {
+    if (!kHasBoxes) {
       return UINT32_MAX;
     }
     return boxes.find_min_result(

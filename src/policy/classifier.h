@@ -33,7 +33,7 @@ class Classifier {
   using AddressKey = decltype(get_address_value(Address{}));
 
   /// `kHasOneWord`: the bit vectors have at most kRulesPerWord rules.
-  template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices>
+  template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
   static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query);
 
   std::uint64_t find_word(const DevicePath& path) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "policy/classifier.h"
@@ -15,11 +16,12 @@ using policy::Classifier;
 using policy::Rule;
 using policy::Ruleset;
 
-/// How one address family's chain treats established packets.
-struct EstablishedHandling {
-  std::optional<std::uint32_t> accepting_rule_index;
+/// How one address family's chain treats the packets of one TrackingState.
+struct StateHandling {
+  /// The first rule, or the default, that decides every such packet that reaches it.
+  PolicyMatch remainder;
   bool can_drop = false;
-  /// An earlier rule matches some established packets.
+  /// An earlier rule matches some of them.
   bool has_conditional_rule = false;
 };
 
@@ -28,7 +30,7 @@ bool is_unconditional_except_state(const Rule& rule) {
          rule.set_tests.empty();
 }
 
-EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::size_t family_index) {
+StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, TrackingState state) {
   bool can_drop = false;
   bool has_conditional_rule = false;
   PolicyMatch remainder{ruleset.is_accepted_by_default[family_index],
@@ -36,7 +38,7 @@ EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::si
   for (std::size_t index = 0; index < ruleset.rules.size();) {
     const Rule& rule = ruleset.rules[index++];
     if (!rule.applies_to_family(policy::kAddressFamilies[family_index]) ||
-        !rule.fields[policy::kState].contains(static_cast<unsigned>(TrackingState::kEstablished))) {
+        !rule.fields[policy::kState].contains(static_cast<unsigned>(state))) {
       continue;
     }
     if (!is_unconditional_except_state(rule)) {
@@ -49,10 +51,20 @@ EstablishedHandling analyze_established_handling(const Ruleset& ruleset, std::si
       break;
     }
   }
-  if (!remainder.is_accepted) {
-    return {std::nullopt, true};
-  }
-  return {remainder.rule_index, can_drop, has_conditional_rule};
+  return {remainder, can_drop || !remainder.is_accepted, has_conditional_rule};
+}
+
+/// Returns the handling of IPv4 and of IPv6.
+std::pair<StateHandling, StateHandling> analyze_state(const Ruleset& ruleset, TrackingState state) {
+  return {analyze_state(ruleset, policy::kFamilyIndex<Ipv4Address>, state),
+          analyze_state(ruleset, policy::kFamilyIndex<Ipv6Address>, state)};
+}
+
+std::optional<PolicyMatch> find_constant_match(const Ruleset& ruleset, TrackingState state) {
+  const auto [ipv4, ipv6] = analyze_state(ruleset, state);
+  return ipv4.has_conditional_rule || ipv6.has_conditional_rule || ipv4.remainder != ipv6.remainder
+             ? std::nullopt
+             : std::optional(ipv4.remainder);
 }
 
 /// Appends a rule's text as one line: each continuation, with its comment lines, becomes a space.
@@ -91,13 +103,12 @@ Policy::Policy(const Ruleset& ruleset)
   is_small_ =
       ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes &&
       std::ranges::all_of(ruleset.rules, [](const Rule& rule) { return rule.set_tests.empty(); });
-  const auto ipv4 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv4Address>);
-  const auto ipv6 = analyze_established_handling(ruleset, policy::kFamilyIndex<Ipv6Address>);
+  invalid_match_ = find_constant_match(ruleset, TrackingState::kInvalid);
+  const auto [ipv4, ipv6] = analyze_state(ruleset, TrackingState::kEstablished);
   can_drop_established_ = ipv4.can_drop || ipv6.can_drop;
-  if (ipv4.accepting_rule_index && ipv6.accepting_rule_index) {
+  if (ipv4.remainder.is_accepted && ipv6.remainder.is_accepted) {
     // If the families differ, no rule after the chosen one may drop an established packet.
-    const auto [earlier, later] =
-        std::minmax(*ipv4.accepting_rule_index, *ipv6.accepting_rule_index);
+    const auto [earlier, later] = std::minmax(ipv4.remainder.rule_index, ipv6.remainder.rule_index);
     established_rule_index_ = can_drop_established_ ? later : earlier;
     filters_established_ =
         earlier != later || ipv4.has_conditional_rule || ipv6.has_conditional_rule;

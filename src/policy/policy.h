@@ -83,7 +83,11 @@ class Policy {
   /// False if get_established_rule_index() decides every query whose state is kEstablished.
   bool filters_established() const { return filters_established_; }
 
-  /// True if that rule decides the established packets of `query`'s tuple on every device path.
+  /// The result of evaluate() for every query whose state is kInvalid, if a single rule gives it.
+  const std::optional<PolicyMatch>& get_invalid_match() const { return invalid_match_; }
+
+  /// True if the established rule decides the established packets of `query`'s tuple on every
+  /// device path.
   template <typename Address>
   bool reaches_established_rule(PolicyQuery<Address> query) const {
     query.state = TrackingState::kEstablished;
@@ -114,6 +118,7 @@ class Policy {
 
   std::unique_ptr<const Classifiers> classifiers_;
   std::optional<std::uint32_t> established_rule_index_;
+  std::optional<PolicyMatch> invalid_match_;
   bool can_drop_established_ = false;
   bool filters_established_ = true;
   bool is_small_ = false;

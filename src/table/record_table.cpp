@@ -12,6 +12,7 @@ RecordTable::RecordTable(RecordTable&& other) noexcept
       entry_count_(std::exchange(other.entry_count_, 0)),
       attributes_(std::exchange(other.attributes_, nullptr)),
       context_(other.context_),
+      min_growth_count_(std::exchange(other.min_growth_count_, 0)),
       is_ipv6_(other.is_ipv6_) {}
 
 RecordTable::~RecordTable() {
@@ -19,7 +20,6 @@ RecordTable::~RecordTable() {
   free_slots();
 }
 
-/// Grows the table if one more entry requires that. Returns the empty slot for `id`.
 Slot& RecordTable::make_room(Slot& empty_slot, const FlowId& id) {
   Slot* slot = &empty_slot;
   if (exceeds_max_load(entry_count_ + 1)) [[unlikely]] {
@@ -52,6 +52,14 @@ void RecordTable::erase_entry(Slot& slot) {
   *gap = {};
   set_attributes(*gap, 0);
   add_entry_count(-1);
+}
+
+void RecordTable::store_device_path_id(const Slot& slot, DevicePathId id) {
+  set_attributes(slot, (get_attributes(slot) & kMarkBit) | (id & ~kMarkBit));
+}
+
+void RecordTable::mark_entry(const Slot& slot) {
+  set_attributes(slot, get_attributes(slot) | kMarkBit);
 }
 
 void RecordTable::clear_marks() {
@@ -135,6 +143,7 @@ void RecordTable::resize_table(std::uint32_t home_slot_count, std::uint32_t min_
     if (target.copy_entries(*this)) {
       std::swap(view_, target.view_);
       std::swap(slot_count_, target.slot_count_);
+      std::swap(min_growth_count_, target.min_growth_count_);
       std::swap(attributes_, target.attributes_);
       return;
     }
@@ -172,6 +181,8 @@ void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t ov
   const std::size_t slots_size = slot_count * sizeof(Slot);
   view_.slots = static_cast<Slot*>(std::memset(bytes + size - slots_size, 0, slots_size));
   slot_count_ = slot_count;
+  min_growth_count_ =
+      std::uint64_t{view_.get_home_slot_count()} * TableContext::kMinGrowthLoadPercent / 100;
   context_->add_counts(is_ipv6_, 0, slot_count_);
 }
 
@@ -183,6 +194,7 @@ void RecordTable::free_slots() {
         reinterpret_cast<std::byte*>(view_.slots + slot_count_) - size, size, kCacheLineSize);
     context_->add_counts(is_ipv6_, 0, -std::int64_t{std::exchange(slot_count_, 0)});
     view_ = {};
+    min_growth_count_ = 0;
   }
 }
 

@@ -36,21 +36,30 @@ class RecordTable {
   /// reads `*remainder`.
   Slot& insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
                      const RecordValue& value) {
-    const bool has_room =
-        entry_count_ * 100ULL + 100 <=
-            std::uint64_t{view_.get_home_slot_count()} * TableContext::kMinGrowthLoadPercent &&
-        &empty_slot != &get_slots().back();
-    Slot& slot = has_room ? empty_slot : make_room(empty_slot, id);
-    slot.id = id;
+    Slot& slot = has_room(empty_slot) ? empty_slot : make_room(empty_slot, id);
+    insert_key(slot, id, is_ipv6_, remainder);
     slot.value = value;
-    if (is_ipv6_) {
+    return slot;
+  }
+
+  // The steps of insert_entry().
+  /// Returns true if make_room() would return `empty_slot`, but not whenever it would.
+  bool has_room(const Slot& empty_slot) const {
+    return entry_count_ < min_growth_count_ && &empty_slot + 1 != view_.slots + slot_count_;
+  }
+  /// Grows the table if one more entry requires that. Returns the empty slot for `id`.
+  Slot& make_room(Slot& empty_slot, const FlowId& id);
+  /// The caller must then give `slot` a value. `is_ipv6` is that of the table.
+  void insert_key(Slot& slot, const FlowId& id, bool is_ipv6, const KeyRemainder* remainder) {
+    ++entry_count_;
+    context_->add_counts(is_ipv6, 1, 0);
+    if (is_ipv6) {
       // A copy of the whole struct would stall on the stores of get_remainder().
       KeyRemainder& stored = *view_.get_remainder(slot);
       stored.high_address_prefix = remainder->high_address_prefix;
       stored.low_address = remainder->low_address;
     }
-    add_entry_count(1);
-    return slot;
+    slot.id = id;
   }
 
   /// Erases `slot`, and may move a later entry into it.
@@ -113,12 +122,14 @@ class RecordTable {
     return get_attributes(slot) & ~kMarkBit;
   }
   void set_device_path_id(const Slot& slot, DevicePathId id) {
-    set_attributes(slot, (get_attributes(slot) & kMarkBit) | (id & ~kMarkBit));
+    if (attributes_ != nullptr || id != 0) [[unlikely]] {
+      store_device_path_id(slot, id);
+    }
   }
 
   /// Each entry has one bit for the caller, which is clear after its insertion.
   bool is_marked(const Slot& slot) const { return (get_attributes(slot) & kMarkBit) != 0; }
-  void mark_entry(const Slot& slot) { set_attributes(slot, get_attributes(slot) | kMarkBit); }
+  void mark_entry(const Slot& slot);
   void clear_marks();
 
  private:
@@ -173,6 +184,7 @@ class RecordTable {
       attributes_[&slot - view_.slots] = attributes;
     }
   }
+  void store_device_path_id(const Slot& slot, DevicePathId id);
   void allocate_attributes();
   void free_attributes();
   void add_entry_count(std::int64_t count) {
@@ -180,7 +192,6 @@ class RecordTable {
     context_->add_counts(is_ipv6_, count, 0);
   }
   bool exceeds_max_load(std::uint32_t entry_count) const;
-  Slot& make_room(Slot& empty_slot, const FlowId& id);
   void grow_table();
   void resize_for_entries(std::uint32_t entry_count, double load_factor);
   void resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count = 0);
@@ -194,6 +205,8 @@ class RecordTable {
   std::uint32_t entry_count_ = 0;
   std::uint8_t* attributes_ = nullptr;
   TableContext* context_;
+  /// The entries at TableContext::kMinGrowthLoadPercent.
+  std::uint32_t min_growth_count_ = 0;
   bool is_ipv6_;
 };
 

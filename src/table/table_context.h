@@ -66,10 +66,7 @@ class TableContext {
     Family& family = families_[static_cast<std::size_t>(is_ipv6)];
     family.entry_count += entry_count;
     family.slot_count += slot_count;
-    resize_count_ += slot_count != 0 ? 1 : 0;
   }
-  /// Changes whenever a table allocates or frees its slots.
-  std::uint64_t get_resize_count() const { return resize_count_; }
   const FlowHasher& get_hasher() const { return hasher_; }
   std::pmr::memory_resource& get_memory() const {
     return arena_ != nullptr ? *arena_ : *std::pmr::new_delete_resource();
@@ -109,7 +106,6 @@ class TableContext {
 
   /// IPv4, then IPv6.
   std::array<Family, 2> families_;
-  std::uint64_t resize_count_ = 0;
   std::uint64_t entry_limit_;
   double occupancy_per_entry_;
   Arena* arena_;

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "packet/flow_hasher.h"
 
 namespace flowring {
@@ -78,6 +80,17 @@ class AddressSketch {
   void add_count(const FlowKey<Address>& key, bool is_reversed, int count, bool is_signed) {
     add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count, is_signed);
     add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count, is_signed);
+  }
+
+  /// Starts loading the counters of both addresses. They need not be allocated.
+  template <typename Address>
+  [[gnu::noinline]] void prefetch_counters(const FlowKey<Address>& key, bool is_reversed) const {
+    for (const bool is_source : {false, true}) {
+      for (const std::uint16_t index : hash_key(make_sketch_key(key, is_reversed, is_source))) {
+        prefetch_line(std::bit_cast<const void*>(std::bit_cast<std::uintptr_t>(counters_.data()) +
+                                                 index * sizeof(std::int32_t)));
+      }
+    }
   }
 
  private:

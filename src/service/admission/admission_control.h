@@ -98,6 +98,14 @@ class AdmissionControl {
            replica_backlog < kMaxReplicaBacklog;
   }
 
+  /// Starts loading the counters of `request`, if it is in the sample.
+  template <typename Address>
+  void prefetch_counts(const Request<Address>& request) const {
+    if (get_sample_weight(request.id.get_hash()) != 0) [[unlikely]] {
+      sketch_.prefetch_counters(request.key, request.is_reversed());
+    }
+  }
+
   /// Call it when `request` changes a live record from `before` to `after`.
   template <typename Address>
   void record_transition(const Request<Address>& request, const RecordValue& before,

@@ -169,13 +169,14 @@ void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
   if (const std::optional<Reason> reason = heavy_addresses_.get_reason(now)) [[unlikely]] {
     refuse_flood_lookups(*reason);
   }
-  const std::uint64_t resize_count = store_.get_table_context().get_resize_count();
+  const std::uint64_t view_version = store_.get_view_version();
+  prefetch_outputs();
   const Batch* batch = &first_batch;
   visit_groups([&](std::span<const Lookup> group) {
     prefetch_group(group);
     batch = find_batch(batch, group.front());
-    execute_group(ipv6_area_, batch, resize_count, now);
-    execute_group(ipv4_area_, batch, resize_count, now);
+    execute_group(ipv6_area_, batch, view_version, now);
+    execute_group(ipv4_area_, batch, view_version, now);
   });
   lookups_.clear();
 }
@@ -216,8 +217,8 @@ void BatchProcessor::revalidate_lookups() {
 
 /// Returns false, and sets only the flags of the key, for a short IPv6 request without an entry.
 template <typename Address>
-inline bool BatchProcessor::restore_request(const Lookup& lookup, const Slot& slot,
-                                            Request<Address>& request) const {
+[[gnu::always_inline]] inline bool BatchProcessor::restore_request(
+    const Lookup& lookup, const Slot& slot, Request<Address>& request) const {
   const KeyRemainder* remainder = lookup.find_remainder();
   if (kIsIpv6<Address> && remainder == nullptr && !slot.is_empty()) {
     remainder = store_.get_view(*lookup.id, true).get_remainder(slot);
@@ -254,23 +255,39 @@ void BatchProcessor::refuse_flood_lookups(Reason reason) {
   });
 }
 
+/// The lookups evict the state of the replicas, which the later groups then find cached.
+void BatchProcessor::prefetch_outputs() const {
+  const std::span lookups = lookups_.get_lookups();
+  for (const Lookup& lookup : lookups.first(std::min(kGroupSize, lookups.size()))) {
+    const PeerIndex replica = store_.get_view(*lookup.id, false).tags[0];
+    if (replica != kNoPeer && !is_unknown_segment(lookup)) {
+      executor_.prefetch_output(replica);
+    }
+  }
+}
+
 /// Also divides `lookups` between the staging areas, without a branch on the family.
 void BatchProcessor::prefetch_group(std::span<const Lookup> lookups) {
-  std::size_t ipv4_count = 0;
-  std::size_t ipv6_count = 0;
+  const PartitionStore& store = store_;
+  const Lookup** ipv4_end = ipv4_area_.lookups.data();
+  const Lookup** ipv6_end = ipv6_area_.lookups.data();
   for (const Lookup& lookup : lookups) {
     prefetch_line(lookup.slot);  // The lines of a large chunk have left the first-level cache.
     if (!is_unknown_segment(lookup)) {
-      store_.prefetch_partition(store_.to_partition(*lookup.id));
+      store.prefetch_partition(store.to_partition(*lookup.id));
       executor_.prefetch_write_state(*lookup.id);
-      store_.get_view(*lookup.id, true).prefetch_remainder(*lookup.slot, lookup.is_ipv6);
     }
-    ipv4_area_.lookups[ipv4_count] = ipv6_area_.lookups[ipv6_count] = &lookup;
-    ipv4_count += static_cast<std::size_t>(!lookup.is_ipv6);
-    ipv6_count += static_cast<std::size_t>(lookup.is_ipv6);
+    *ipv4_end = *ipv6_end = &lookup;
+    ipv4_end += static_cast<std::size_t>(!lookup.is_ipv6);
+    ipv6_end += static_cast<std::size_t>(lookup.is_ipv6);
   }
-  ipv4_area_.count = ipv4_count;
-  ipv6_area_.count = ipv6_count;
+  ipv4_area_.count = ipv4_end - ipv4_area_.lookups.data();
+  ipv6_area_.count = ipv6_end - ipv6_area_.lookups.data();
+  // The shorter this loop, the more of its page walks overlap.
+  for (const Lookup* lookup : std::span(ipv6_area_.lookups).first(ipv6_area_.count)) {
+    store.get_view(*lookup->id, true)
+        .prefetch_remainder(*lookup->slot, !is_unknown_segment(*lookup));
+  }
 }
 
 /// Returns the batch of `lookup`, which is `batch` or a later one.
@@ -282,19 +299,30 @@ inline const BatchProcessor::Batch* BatchProcessor::find_batch(const Batch* batc
   return batch;
 }
 
-/// `resize_count` is that of the lookups. Since then, only requests have run, which erase no entry.
+/// `view_version` is that of the lookups. Since then, only requests have run, which erase no entry.
 template <typename Address>
 [[gnu::flatten]] void BatchProcessor::execute_group(StagingArea<Address>& area, const Batch* batch,
-                                                    std::uint64_t resize_count, TimePoint now) {
-  const bool has_resized = store_.get_table_context().get_resize_count() != resize_count;
+                                                    std::uint64_t view_version, TimePoint now) {
+  const PartitionStore& store = store_;
+  const bool are_views_current = store.get_view_version() == view_version;
   StagedRequest<Address>* staged = area.requests.data();
   for (const Lookup* lookup : std::span(area.lookups).first(area.count)) {
-    Partition* partition = store_.find_partition(store_.to_partition(*lookup->id));
-    Slot* slot = has_resized ? &store_.find_slot(*lookup->id, kIsIpv6<Address>)
-                             : &TableView::continue_probe(lookup->slot, *lookup->id);
+    const PartitionId partition_id = store.to_partition(*lookup->id);
+    bool is_authorized = lookup->is_authorized;
+    if (is_authorized && are_views_current) [[likely]] {
+      staged->partition = &store.get_live_partition(partition_id);
+      staged->slot = &TableView::continue_probe(lookup->slot, *lookup->id);
+    } else {
+      const TableView& view = store.get_view(*lookup->id, kIsIpv6<Address>);
+      is_authorized = is_authorized && view.tags[0] != kNoPeer;  // A hold removes the tags.
+      staged->partition = store.find_partition(partition_id);
+      staged->slot = &view.find_slot(*lookup->id);
+    }
     batch = find_batch(batch, *lookup);
     const std::uint32_t index = lookup->tag - batch->first_index;
-    staged->has_key = restore_request(*lookup, *slot, staged->request);
+    const bool has_key = restore_request(*lookup, *staged->slot, staged->request);
+    staged->has_key = has_key;
+    staged->is_authorized = is_authorized && has_key;
     staged->origin = batch->origin;
     staged->origin.target.index = static_cast<std::uint16_t>(index);
     staged->origin.target.is_counted = is_counted_packet(staged->request.get_kind());
@@ -302,9 +330,6 @@ template <typename Address>
       staged->origin.device_path_id = batch->device_path_ids[index];
     }
     staged->reply = &verdicts_[lookup->tag];
-    staged->partition = partition;
-    staged->slot = slot;
-    staged->is_authorized = lookup->is_authorized;
     staged->was_held = false;
     ++staged;
   }

@@ -71,9 +71,10 @@ class BatchProcessor {
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups();
   void refuse_flood_lookups(Reason reason);
+  void prefetch_outputs() const;
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
-  void execute_group(StagingArea<Address>& area, const Batch* batch, std::uint64_t resize_count,
+  void execute_group(StagingArea<Address>& area, const Batch* batch, std::uint64_t view_version,
                      TimePoint now);
 
   template <typename Visitor>

@@ -1,6 +1,5 @@
 #include "service/datapath/request_executor.h"
 
-#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace flowring {
@@ -79,23 +78,15 @@ template <typename Address>
 [[gnu::flatten]] void RequestExecutor::execute_requests(std::span<StagedRequest<Address>> requests,
                                                         TimePoint now) {
   for (StagedRequest<Address>& staged : requests) {
-    staged.decided_view = store_.get_view(staged.request.id, kIsIpv6<Address>);
-    const PeerIndex replica = staged.decided_view.tags[0];
-    // A hold removes the tags.
-    staged.is_authorized = staged.is_authorized && staged.has_key && replica != kNoPeer;
-    if (staged.is_authorized) [[likely]] {
-      peers_.get_peer(replica).stream.prefetch_chunk();
-      output_commit_.prefetch_queue_end(replica);
-    }
-  }
-  for (StagedRequest<Address>& staged : requests) {
     if (staged.is_authorized) [[likely]] {
       decide_request(staged, now);
+      admission_.prefetch_counts(staged.request);
     }
   }
-  const WriteNumber write_number = peers_.get_sent_item_count();
+  const DecisionBasis basis{store_.get_view_version(), peers_.get_sent_item_count()};
   for (StagedRequest<Address>& staged : requests) {
-    *staged.reply = commit_request(staged, write_number, now);
+    const Verdict reply = commit_request(staged, basis, now);
+    *staged.reply = reply;
   }
 }
 
@@ -136,20 +127,25 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
 
 template <typename Address>
 void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint now) {
-  Partition& partition = *staged.partition;
   Slot& slot = *staged.slot;
+  const TrackerRules& rules = policy_.get_rules();
+  if (slot.is_empty()) {
+    staged.decided_value = {};
+    ::new (&staged.decision) Decision(decide_without_record(staged.request, rules, to_tick_ms(now),
+                                                            staged.origin.device_path_id));
+    return;
+  }
+  Partition& partition = *staged.partition;
   const bool is_live = slot.value.is_live() && !is_stateless(staged.request.get_kind());
   if (is_live && partition.may_lack_packets(slot.value, now)) [[unlikely]] {
     slot.value = partition.get_current_value(slot.value, now);
   }
   staged.decided_value = slot.value;
-  const DevicePathIds path_ids{
-      staged.origin.device_path_id,
-      slot.is_empty() ? DevicePathId{0}
-                      : partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  const DevicePathIds path_ids{staged.origin.device_path_id,
+                               partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
   // A copy of the result would load its fields while their stores are pending.
   ::new (&staged.decision) Decision(decide_packet(staged.request, is_live ? &slot.value : nullptr,
-                                                  policy_.get_rules(), to_tick_ms(now), path_ids));
+                                                  rules, to_tick_ms(now), path_ids));
 }
 
 /// Returns the reply to a request that must not run now. Otherwise finds its slot and decides it.
@@ -202,28 +198,41 @@ bool RequestExecutor::find_key(Ipv6Request& request) const {
   return remainder != nullptr;
 }
 
-/// Returns true if the first stage has decided the request, when the card's last write was
-/// `write_number`, and no request since has affected that decision.
+/// Returns true if the first stage has decided the request, and no request since has affected that
+/// decision.
 template <typename Address>
 bool RequestExecutor::is_decision_current(const StagedRequest<Address>& staged,
-                                          WriteNumber write_number) const {
+                                          DecisionBasis basis) const {
   // No entry is erased while requests run. A miss that changes nothing never loads its partition.
-  return staged.is_authorized &&
-         has_same_bytes(store_.get_view(staged.request.id, kIsIpv6<Address>),
-                        staged.decided_view) &&
-         has_same_bytes(staged.slot->value, staged.decided_value) &&
-         (staged.slot->is_empty() || staged.partition->get_last_write_number() <= write_number) &&
+  return staged.is_authorized && store_.get_view_version() == basis.view_version &&
+         (staged.slot->is_empty() ||
+          (has_same_bytes(staged.slot->value, staged.decided_value) &&
+           staged.partition->get_last_write_number() <= basis.write_number)) &&
          !(kIsIpv6<Address> && unkeyed_.may_have_requests(staged.request.id));
 }
 
 template <typename Address>
-Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, WriteNumber write_number,
+Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, DecisionBasis basis,
                                         TimePoint now) {
-  if (!is_decision_current(staged, write_number)) [[unlikely]] {
+  if (!is_decision_current(staged, basis)) [[unlikely]] {
     if (const std::optional<Verdict> reply = authorize_request(staged, now)) {
       return *reply;
     }
+  } else if (staged.slot->is_empty()) {
+    if (staged.decision.change == RecordChange::kCreate) {
+      return create_record(staged, now);
+    }
+    if (staged.decision.change == RecordChange::kNone && !staged.request.is_resent()) {
+      policy_.count_rule_hits(staged.decision.rule_index);
+      return staged.decision.verdict;
+    }
   }
+  return apply_decision(staged, now);
+}
+
+template <typename Address>
+[[gnu::noinline, gnu::flatten]] Verdict RequestExecutor::apply_decision(
+    StagedRequest<Address>& staged, TimePoint now) {
   const Request<Address>& request = staged.request;
   Partition& partition = *staged.partition;
   Slot& slot = *staged.slot;
@@ -243,14 +252,9 @@ Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, WriteNum
   }
   const bool has_replica = staged.is_authorized || !partition.get_remote_copies().empty();
   if (decision.change == RecordChange::kCreate && has_replica) {
-    if (const Verdict refusal = check_admission(staged, now); refusal != kAdmitted) [[unlikely]] {
-      if (refusal == kDeferredReply) {
-        return hold_request(staged, HoldState::kAwaitingEntry);
-      }
-      refusal_sampler_.record_refusal(request);
-      decision = {{}, kNoRule, make_refusal(request, get_reason(refusal)), RecordChange::kNone};
-    }
-  } else if (decision.change == RecordChange::kWrite && has_replica) {
+    return create_record(staged, now);
+  }
+  if (decision.change == RecordChange::kWrite && has_replica) {
     admission_.record_transition(request, slot.value, decision.value, now);
   }
   policy_.count_rule_hits(decision.rule_index);
@@ -260,6 +264,29 @@ Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, WriteNum
   if (!has_replica) [[unlikely]] {
     return answer_without_replica(request, slot, decision, has_expired(staged, now));
   }
+  return commit_decision(staged, now);
+}
+
+/// Applies a decision of RecordChange::kCreate in a partition that has a replica.
+template <typename Address>
+Verdict RequestExecutor::create_record(StagedRequest<Address>& staged, TimePoint now) {
+  if (const Verdict refusal = check_admission(staged, now); refusal != kAdmitted) [[unlikely]] {
+    return refuse_record(staged, refusal, now);
+  }
+  policy_.count_rule_hits(staged.decision.rule_index);
+  return write_record(staged, now);
+}
+
+/// `refusal` is the result of check_admission().
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::refuse_record(StagedRequest<Address>& staged,
+                                                         Verdict refusal, TimePoint now) {
+  if (refusal == kDeferredReply) {
+    return hold_request(staged, HoldState::kAwaitingEntry);
+  }
+  refusal_sampler_.record_refusal(staged.request);
+  staged.decision = {
+      {}, kNoRule, make_refusal(staged.request, get_reason(refusal)), RecordChange::kNone};
   return commit_decision(staged, now);
 }
 
@@ -311,11 +338,10 @@ Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoi
     slot.value = decision.value;
   }
 
-  if (decision.change == RecordChange::kCreate || decision.change == RecordChange::kWrite) {
-    if (decision.value.state == RecordState::kFragment) [[unlikely]] {
-      schedule_fragments(request.id.get_hash());
-    }
-  } else if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
+  if (decision.change == RecordChange::kWrite) {
+    return write_record(staged, now);
+  }
+  if (decision.change == RecordChange::kDelete || (!has_entry && request.is_resent())) {
     decision.value = PartitionStore::make_tombstone();  // Rules 4 and 6.
     decision.device_path_id = 0;
   } else if (!has_entry) {
@@ -335,12 +361,22 @@ Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoi
                              (is_deferred ? RecordValue::kDirtyFlag : 0);
     return is_deferred ? kDeferredReply : decision.verdict;
   }
+  return write_record(staged, now);
+}
 
-  const KeyRemainder remainder = get_remainder(request.key);
-  replicator_.write_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder, decision.value,
-                          decision.device_path_id, now);
-  // No verdict precedes the replica's copy of its record.
-  FLOWRING_CHECK(defer_verdict(partition.get_last_write_number()));
+/// Stores and replicates the decision's value, and defers its verdict.
+template <typename Address>
+Verdict RequestExecutor::write_record(const StagedRequest<Address>& staged, TimePoint now) {
+  const Decision& decision = staged.decision;
+  Partition& partition = *staged.partition;
+  const KeyRemainder remainder = get_remainder(staged.request.key);
+  replicator_.write_entry(partition, kIsIpv6<Address>, *staged.slot, staged.request.id, &remainder,
+                          decision.value, decision.device_path_id, now);
+  output_commit_.defer_written_verdict(partition, staged.origin.target, staged.origin.ring_version,
+                                       decision.verdict);
+  if (decision.value.state == RecordState::kFragment) [[unlikely]] {
+    schedule_fragments(staged.request.id.get_hash());
+  }
   return kDeferredReply;
 }
 
@@ -362,17 +398,21 @@ Verdict RequestExecutor::check_admission(const StagedRequest<Address>& staged, T
     return kDeferredReply;
   }
   std::uint32_t replica_backlog = 0;
-  for (const RemoteCopy& remote : staged.partition->get_remote_copies()) {
+  const ServicePeer* full_peer = nullptr;
+  staged.partition->visit_remote_copies([&](const RemoteCopy& remote) {
     const ServicePeer& peer = peers_.get_peer(remote.peer);
-    if (!peer.has_create_credit()) [[unlikely]] {
-      return peer.credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
-                                          : kDeferredReply;
+    if (!peer.has_create_credit() && full_peer == nullptr) [[unlikely]] {
+      full_peer = &peer;
     }
     // The backlog of a silent replica waits for the failover, which must refuse nothing.
     if (!peer.liveness.is_overdue(4)) {
       replica_backlog =
           std::max(replica_backlog, peer.sent_create_count - peer.credit.received_count);
     }
+  });
+  if (full_peer != nullptr) [[unlikely]] {
+    return full_peer->credit.added_count == 0 ? make_verdict(Action::kRefused, Reason::kReplicaFull)
+                                              : kDeferredReply;
   }
   const RecordState state = staged.decision.value.state;
   const bool is_unchecked =

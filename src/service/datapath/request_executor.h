@@ -34,6 +34,12 @@ class RequestExecutor {
   /// Starts loading what a write of `id` touches apart from its table and its partition.
   void prefetch_write_state(const FlowId& id) const { replicator_.prefetch_write_number(id); }
 
+  /// Starts loading where a write to `replica` puts its item and its verdict.
+  void prefetch_output(PeerIndex replica) const {
+    peers_.get_peer(replica).stream.prefetch_chunk();
+    output_commit_.prefetch_queue_end(replica);
+  }
+
   /// Runs `requests` in order.
   template <typename Address>
   void execute_requests(std::span<StagedRequest<Address>> requests, TimePoint now);
@@ -74,6 +80,12 @@ class RequestExecutor {
   std::uint64_t get_orphan_fragment_count() const { return orphan_fragment_count_; }
 
  private:
+  /// The state of the card in which the requests of a group were decided.
+  struct DecisionBasis {
+    std::uint64_t view_version;
+    WriteNumber write_number;
+  };
+
   void release_unkeyed_requests(const FlowId& id, const FlowKey<Ipv6Address>& key, TimePoint now);
   void execute_older_requests(Partition& partition, TimePoint now);
   template <typename Address>
@@ -82,10 +94,14 @@ class RequestExecutor {
   std::optional<Verdict> authorize_request(StagedRequest<Address>& staged, TimePoint now);
   bool find_key(Ipv6Request& request) const;
   template <typename Address>
-  bool is_decision_current(const StagedRequest<Address>& staged, WriteNumber write_number) const;
+  bool is_decision_current(const StagedRequest<Address>& staged, DecisionBasis basis) const;
   void schedule_fragments(FlowHash hash);
   template <typename Address>
-  Verdict commit_request(StagedRequest<Address>& staged, WriteNumber write_number, TimePoint now);
+  Verdict commit_request(StagedRequest<Address>& staged, DecisionBasis basis, TimePoint now);
+  template <typename Address>
+  Verdict apply_decision(StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
+  Verdict refuse_record(StagedRequest<Address>& staged, Verdict refusal, TimePoint now);
   template <typename Address>
   std::optional<Verdict> await_fragment(StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
@@ -95,6 +111,10 @@ class RequestExecutor {
   void set_hold_state(Partition& partition, HoldState hold_state);
   template <typename Address>
   Verdict commit_decision(StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
+  Verdict write_record(const StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
+  Verdict create_record(StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
   Verdict check_admission(const StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>

@@ -8,7 +8,7 @@ namespace flowring {
 
 /// A request on its way through the stages of the RequestExecutor.
 template <typename Address>
-struct StagedRequest {
+struct alignas(16) StagedRequest {
   Request<Address> request;
   RequestOrigin origin;
   /// Receives a verdict or a redirect, which the caller sends, or kDeferredReply, or
@@ -21,16 +21,15 @@ struct StagedRequest {
   /// Otherwise it is a short IPv6 request without an entry, and only the flags of its key are
   /// valid.
   bool has_key;
-  /// At its lookup, the card was the complete owner for the request's ring version, held no request
-  /// of the partition, and had a replica and its leases. Otherwise the executor checks each of
-  /// these.
+  /// It has its key, and the card is the complete owner for the request's ring version, holds no
+  /// request of the partition, and has a replica and its leases. Otherwise the executor checks each
+  /// of these.
   bool is_authorized;
   /// It has waited, so it precedes all requests that still do.
   bool was_held;
 
   // Set by the executor.
-  /// The view of its table and the value of `slot` from which `decision` follows.
-  TableView decided_view;
+  /// The value of `slot` from which `decision` follows.
   RecordValue decided_value;
   Decision decision;
 };

@@ -18,7 +18,7 @@ class UnkeyedRequests {
 
   std::size_t get_request_count() const { return requests_.get_request_count(); }
   bool may_have_requests(const FlowId& id) const {
-    return get_request_count() != 0 && requests_.has_group(id.get_hash());
+    return get_request_count() != 0 && has_group(id.get_hash());
   }
 
   /// Removes the requests of `id`, and returns them with `key`, in arrival order.
@@ -60,6 +60,7 @@ class UnkeyedRequests {
   }
 
  private:
+  [[gnu::noinline]] bool has_group(FlowHash hash) const { return requests_.has_group(hash); }
   static const FlowId& get_id(const HeldRequest& held) {
     return std::get<Ipv6Request>(held.request).id;
   }

@@ -139,6 +139,16 @@ class alignas(kCacheLineSize) Partition {
   bool is_complete() const { return copy_.is_complete(); }
   RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
 
+  /// Calls `visit(const RemoteCopy&)` for each. The usual single copy needs no loop.
+  template <typename Visitor>
+  void visit_remote_copies(const Visitor& visit) const {
+    if (remote_copies_.size() == 1) [[likely]] {
+      visit(remote_copies_.front());
+    } else {
+      std::for_each(remote_copies_.begin(), remote_copies_.end(), visit);
+    }
+  }
+
   void set_role(PartitionRole role) { role_ = role; }
   void set_hold_state(HoldState hold_state) { hold_state_ = hold_state; }
   void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
@@ -255,8 +265,8 @@ class alignas(kCacheLineSize) Partition {
   }
 
  private:
+  // In the order of PartitionStore::prefetch_partition().
   PartitionCopy copy_;
-  PartitionId id_;
   RingVersion term_ = 0;
   PartitionRole role_ = PartitionRole::kReplica;
   HoldState hold_state_ = HoldState::kNone;
@@ -269,6 +279,7 @@ class alignas(kCacheLineSize) Partition {
   bool may_lack_writes_ = false;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent_ = false;
+  PartitionId id_;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
   WriteNumber last_write_number_ = 0;
   /// When this card last became the owner without a release, or the wait of rule 3 then ended.

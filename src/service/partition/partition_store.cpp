@@ -48,6 +48,7 @@ void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
   owned_partition_count_ -= is_assigned_owner(partition.get_role()) ? 1 : 0;
   views_[get_table_index(id, false)] = {};
   views_[get_table_index(id, true)] = {};
+  ++view_version_;
   if (is_retired) {
     const std::pair name(id, partition.get_copy().created_version);
     retired_copies_.emplace(name, partition.extract_copy());
@@ -91,6 +92,15 @@ void PartitionStore::refresh_views(Partition& partition) {
   }
   views_[get_table_index(partition.get_id(), false)].tags = leases;
   views_[get_table_index(partition.get_id(), true)].tags = leases;
+  ++view_version_;
+}
+
+Slot& PartitionStore::make_room(Partition& partition, bool is_ipv6, Slot& empty_slot,
+                                const FlowId& id) {
+  Slot* slot = nullptr;
+  update_table(partition, is_ipv6,
+               [&](RecordTable& table) { slot = &table.make_room(empty_slot, id); });
+  return *slot;
 }
 
 void PartitionStore::erase_tombstones(Partition& partition) {

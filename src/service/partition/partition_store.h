@@ -40,6 +40,8 @@ class PartitionStore {
   }
   PartitionId to_partition(const FlowId& id) const { return to_partition(id.get_hash()); }
   Partition* find_partition(PartitionId id) const { return partitions_.find_value(id); }
+  /// Requires a live copy.
+  Partition& get_live_partition(PartitionId id) const { return *partitions_.get_address(id); }
   Partition& create_partition(PartitionId id, RingVersion created_version);
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
   void remove_partition(Partition& partition, bool is_retired);
@@ -74,6 +76,8 @@ class PartitionStore {
   const TableView& get_view(const FlowId& id, bool is_ipv6) const {
     return views_[get_table_index(to_partition(id), is_ipv6)];
   }
+  /// Changes whenever any view may have.
+  std::uint64_t get_view_version() const { return view_version_; }
   /// Call after changing the hold state or the remote copies.
   void refresh_views(Partition& partition);
 
@@ -98,29 +102,41 @@ class PartitionStore {
       view.prefetch_remainder(*home);
     }
   }
-  /// Omits the members from `merged_sources_` on, which no write uses.
+  /// Starts loading the members that a write uses on the owner, or on a replica.
+  template <bool kIsOwner = true>
   void prefetch_partition(PartitionId id) const {
-    prefetch_bytes(reinterpret_cast<const std::byte*>(partitions_.get_address(id)),
-                   sizeof(Partition) - kCacheLineSize);
+    prefetch_object<kIsOwner ? 3 : 2>(partitions_.get_address(id));
   }
 
   /// Stores `value` in `slot`, the result of find_slot() for `id`. Returns the entry's slot. Only
   /// an insertion into an IPv6 table reads `*remainder`.
   Slot& store_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
                     const KeyRemainder* remainder, const RecordValue& value) {
-    RecordCounts change = get_record_counts(value.state);
-    change.add_counts(get_record_counts(slot.value.state), -1);
+    Slot& stored = prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
+    stored.value = value;
+    return stored;
+  }
+
+  /// As store_entry(), but the caller must then store a value of `state` in the result.
+  Slot& prepare_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
+                      const KeyRemainder* remainder, RecordState state) {
+    const bool has_entry = !slot.is_empty();
+    RecordCounts change = get_record_counts(state);
+    if (has_entry) {
+      change.add_counts(get_record_counts(slot.value.state), -1);
+    }
     partition.add_record_counts(change);
     get_role_counts(partition.get_role()).add_counts(change);
-    if (!slot.is_empty()) {
-      slot.value = value;
+    if (has_entry) {
       return slot;
     }
-    Slot* inserted = nullptr;
-    update_table(partition, is_ipv6, [&](RecordTable& table) {
-      inserted = &table.insert_entry(slot, id, remainder, value);
-    });
-    return *inserted;
+    RecordTable& table = partition.get_table(is_ipv6);
+    Slot* empty_slot = &slot;
+    if (!table.has_room(slot)) [[unlikely]] {
+      empty_slot = &make_room(partition, is_ipv6, slot, id);
+    }
+    table.insert_key(*empty_slot, id, is_ipv6, remainder);
+    return *empty_slot;
   }
 
   void erase_entry(Partition& partition, bool is_ipv6, Slot& slot) {
@@ -142,6 +158,7 @@ class PartitionStore {
     TableView& view = views_[get_table_index(partition.get_id(), is_ipv6)];
     view.slots = table.get_view().slots;
     view.bucket_count = table.get_view().bucket_count;
+    ++view_version_;
   }
 
   void erase_tombstones(Partition& partition);
@@ -186,6 +203,7 @@ class PartitionStore {
     }();
     return kCounts[static_cast<std::size_t>(state)];
   }
+  Slot& make_room(Partition& partition, bool is_ipv6, Slot& empty_slot, const FlowId& id);
   RecordCounts& get_role_counts(PartitionRole role) {
     return is_assigned_owner(role) ? owned_counts_ : replica_counts_;
   }
@@ -195,6 +213,7 @@ class PartitionStore {
   std::uint32_t partition_count_ = 0;
   SparseArray<Partition> partitions_;
   std::pmr::vector<TableView> views_;
+  std::uint64_t view_version_ = 0;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/check.h"
 #include "base/fifo.h"
 #include "service/datapath/reply_writer.h"
 #include "service/replication/replicator.h"
@@ -32,18 +33,18 @@ class OutputCommit {
   bool defer_verdict(const Partition& partition, const ReplyTarget& target,
                      RingVersion ring_version, WriteNumber write_number, Verdict verdict) {
     const PeerIndex peer = replicator_.find_lagging_peer(partition, write_number);
-    if (peer == kNoPeer) {
-      return false;
+    if (peer != kNoPeer) {
+      add_verdict(peer, partition, target, ring_version, write_number, verdict);
     }
-    if (peer >= queues_.size()) [[unlikely]] {
-      add_queues(peer);
-    }
-    // An assignment would go through a temporary, whose copy stalls on the stores of its fields.
-    ::new (queues_[peer].extend_back(1))
-        WaitingVerdict{target,       ring_version,
-                       write_number, static_cast<std::uint16_t>(partition.get_id()),
-                       verdict,      partition.get_remote_copies().size() > 1};
-    return true;
+    return peer != kNoPeer;
+  }
+  /// As defer_verdict(), for the write that `partition` has just sent.
+  void defer_written_verdict(const Partition& partition, const ReplyTarget& target,
+                             RingVersion ring_version, Verdict verdict) {
+    // No verdict precedes the replica's copy of its record.
+    FLOWRING_CHECK(!partition.get_remote_copies().empty());
+    add_verdict(partition.get_remote_copies().front().peer, partition, target, ring_version,
+                partition.get_last_write_number(), verdict);
   }
 
   /// Starts loading the memory of the next verdict that awaits `peer`.
@@ -68,6 +69,17 @@ class OutputCommit {
   std::size_t count_waiting_verdicts() const;
 
  private:
+  void add_verdict(PeerIndex peer, const Partition& partition, const ReplyTarget& target,
+                   RingVersion ring_version, WriteNumber write_number, Verdict verdict) {
+    if (peer >= queues_.size()) [[unlikely]] {
+      add_queues(peer);
+    }
+    // An assignment would go through a temporary, whose copy stalls on the stores of its fields.
+    ::new (queues_[peer].extend_back(1))
+        WaitingVerdict{target,       ring_version,
+                       write_number, static_cast<std::uint16_t>(partition.get_id()),
+                       verdict,      partition.get_remote_copies().size() > 1};
+  }
   void add_queues(PeerIndex last_peer);
   void release_or_defer(const WaitingVerdict& waiting);
 

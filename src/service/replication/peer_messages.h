@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "conntrack/record.h"
 #include "wire/message.h"
@@ -80,7 +82,7 @@ constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, Ring
   return {type, 0, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
 }
 
-/// The replicated part of an Entry.
+/// The replicated part of an Entry. From `max_ack` on, it has the layout of a RecordValue.
 struct EntryItem {
   ItemHeader header;
   FlowId id;
@@ -91,17 +93,31 @@ struct EntryItem {
   /// Only RecordValue::kCarriedFlags.
   std::uint8_t local_flags = 0;
   std::uint8_t device_path_id = 0;
-};
 
-/// An IPv6 entry for a copy that may have to insert it.
-struct KeyedEntryItem {
-  EntryItem entry;
-  KeyRemainder remainder;
+  /// `now_ms` is of this card.
+  void store_value(const RecordValue& value, DevicePathId path_id, std::uint32_t now_ms) {
+    const std::uint32_t age_ms = now_ms - value.last_seen_ms;
+    std::memcpy(reinterpret_cast<std::byte*>(this) + offsetof(EntryItem, max_ack), &value,
+                sizeof value);
+    // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
+    idle_ms = age_ms - static_cast<std::uint32_t>(age_ms != 0);
+    local_flags = value.local_flags & RecordValue::kCarriedFlags;
+    device_path_id = static_cast<std::uint8_t>(path_id);
+  }
+  void load_value(RecordValue& value, std::uint8_t policy_generation, std::uint32_t now_ms) const {
+    std::memcpy(&value, reinterpret_cast<const std::byte*>(this) + offsetof(EntryItem, max_ack),
+                sizeof value);
+    value.last_seen_ms = now_ms - idle_ms;
+    value.policy_generation = policy_generation;
+  }
 };
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
 static_assert(kMaxDevicePathId <= UINT8_MAX);
-static_assert(sizeof(EntryItem) == 48 && sizeof(KeyedEntryItem) == 72);
+static_assert(sizeof(EntryItem) == 48 && offsetof(EntryItem, max_ack) == 32);
+static_assert(offsetof(EntryItem, state) == 32 + offsetof(RecordValue, state) &&
+              offsetof(EntryItem, shared_flags) == 32 + offsetof(RecordValue, shared_flags) &&
+              offsetof(EntryItem, local_flags) == 32 + offsetof(RecordValue, local_flags));
 
 }  // namespace flowring

@@ -62,16 +62,15 @@ class PeerTable {
   /// Appends `item` to the peer's stream and returns its number.
   template <typename Item>
   WriteNumber send_item(ServicePeer& peer, const Item& item) {
-    return emplace_item(peer, [&] { return item; });
-  }
-  /// As send_item(), for the result of `make_item()`, which is not copied.
-  template <typename ItemFactory>
-  WriteNumber emplace_item(ServicePeer& peer, ItemFactory&& make_item) {
-    using Item = decltype(make_item());
     static_assert(sizeof(Item) % 8 == 0);
-    ::new (peer.stream.allocate_item(sizeof(Item), ++last_write_number_)) Item(make_item());
-    queue_output(peer);
+    ::new (allocate_item(peer, sizeof(Item))) Item(item);
     return last_write_number_;
+  }
+  /// As send_item(), for `size` bytes that the caller stores at the result. Their number is
+  /// get_sent_item_count().
+  void* allocate_item(ServicePeer& peer, std::size_t size) {
+    queue_output(peer);
+    return peer.stream.allocate_item(size, ++last_write_number_);
   }
 
   /// Sends what is pending, and shares `free_record_count` among the peers as CreateCredit.
@@ -101,9 +100,13 @@ class PeerTable {
  private:
   bool renew_used_lease(ServicePeer& peer, TimePoint now);
   void queue_output(ServicePeer& peer) {
-    if (!std::exchange(peer.is_queued_for_output, true)) {
-      output_queue_.push_back(&peer);
+    if (!peer.is_queued_for_output) [[unlikely]] {
+      add_to_output_queue(peer);
     }
+  }
+  [[gnu::noinline]] void add_to_output_queue(ServicePeer& peer) {
+    peer.is_queued_for_output = true;
+    output_queue_.push_back(&peer);
   }
   bool flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePoint now);
   bool is_dead(const ServicePeer& peer) const;

@@ -3,10 +3,9 @@
 namespace flowring {
 
 void Replicator::notify_observer(const Partition& partition, const RecordTable& table,
-                                 const Slot& slot, RecordValue previous_value, TimePoint now) {
-  table.read_entry(slot, [&](auto previous) {
-    previous.value = previous_value;
-    observer_->observe_write(partition, previous, slot.value, now);
+                                 const Slot& slot, const RecordValue& value, TimePoint now) {
+  table.read_entry(slot, [&](const auto& previous) {
+    observer_->observe_write(partition, previous, value, now);
   });
 }
 

@@ -23,28 +23,22 @@ struct EntrySource {
 /// Sends an entry as an item of the type, partition, term and copy of `header`.
 inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
                               const EntrySource& entry, const TrackerRules& rules, TimePoint now) {
-  const RecordValue& value = entry.value;
-  const auto make_item = [&](bool has_remainder) {
-    const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-    // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-    return EntryItem{{header.type, static_cast<std::uint8_t>(entry.is_ipv6),
-                      static_cast<std::uint8_t>(has_remainder), header.partition, header.term,
-                      header.copy_version, rules.is_validated(value) ? rules.policy_version : 0},
-                     entry.id,
-                     value.max_ack,
-                     idle_ms - std::min(idle_ms, 1U),
-                     value.state,
-                     value.shared_flags,
-                     static_cast<std::uint8_t>(value.local_flags & RecordValue::kCarriedFlags),
-                     static_cast<std::uint8_t>(entry.device_path_id)};
-  };
-  if (entry.remainder != nullptr) {
-    return peers.emplace_item(peer, [&] {
-      return KeyedEntryItem{make_item(true),
-                            {entry.remainder->high_address_prefix, entry.remainder->low_address}};
-    });
+  const bool has_remainder = entry.remainder != nullptr;
+  void* bytes =
+      peers.allocate_item(peer, sizeof(EntryItem) + (has_remainder ? sizeof(KeyRemainder) : 0));
+  const WriteNumber write_number = peers.get_sent_item_count();
+  auto* item = ::new (bytes)
+      EntryItem{{header.type, static_cast<std::uint8_t>(entry.is_ipv6),
+                 static_cast<std::uint8_t>(has_remainder), header.partition, header.term,
+                 header.copy_version, rules.is_validated(entry.value) ? rules.policy_version : 0},
+                entry.id};
+  item->store_value(entry.value, entry.device_path_id, to_tick_ms(now));
+  if (has_remainder) {
+    // A copy of the whole struct would stall on the stores of get_remainder().
+    ::new (item + 1)
+        KeyRemainder{entry.remainder->high_address_prefix, entry.remainder->low_address};
   }
-  return peers.emplace_item(peer, [&] { return make_item(false); });
+  return write_number;
 }
 
 /// As above, for the entry in `slot`, with `value` in place of its own. `may_be_absent` says that
@@ -72,34 +66,34 @@ class Replicator {
                    const KeyRemainder* remainder, const RecordValue& value,
                    DevicePathId device_path_id, TimePoint now) {
     RecordTable& table = partition.get_table(is_ipv6);
-    const RecordValue previous_value = slot.value;
-    Slot& stored = store_.store_entry(partition, is_ipv6, slot, id, remainder, value);
+    const bool is_creation = value.is_live() && !slot.value.is_live();
+    Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
     if (observer_ != nullptr) [[unlikely]] {
-      notify_observer(partition, table, stored, previous_value, now);
+      notify_observer(partition, table, stored, value, now);
     }
     has_written_ = true;
+    stored.value = value;
     stored.value.local_flags = value.local_flags | RecordValue::kDirtyFlag;
     table.set_device_path_id(stored, device_path_id);
     if (partition.is_repairing()) [[unlikely]] {
       table.mark_entry(stored);
     }
 
-    const bool is_creation = value.is_live() && !previous_value.is_live();
     const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
-    for (const RemoteCopy& remote : partition.get_remote_copies()) {
+    partition.visit_remote_copies([&](const RemoteCopy& remote) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
-      peer.sent_create_count += is_creation ? 1 : 0;
+      peer.sent_create_count += static_cast<std::uint32_t>(is_creation);
       const bool sends_remainder = is_ipv6 && (is_creation || !remote.is_complete);
       partition.record_write(send_entry(
           peers_, peer,
           make_item_header(type, partition.get_id(), partition.get_term(), remote.created_version),
           {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr}, rules_,
           now));
-    }
+    });
     last_write_numbers_[id.get_hash() % last_write_numbers_.size()] =
         partition.get_last_write_number();
 
-    if (!value.is_live()) {
+    if (!value.is_live()) [[unlikely]] {
       stored.value.max_ack = to_tombstone_stamp(partition.get_last_write_number());
       tombstones_.push_back({id, partition.get_last_write_number(), is_ipv6});
     }
@@ -166,7 +160,7 @@ class Replicator {
            !partition.is_repairing();
   }
   void notify_observer(const Partition& partition, const RecordTable& table, const Slot& slot,
-                       RecordValue previous_value, TimePoint now);
+                       const RecordValue& value, TimePoint now);
 
   PartitionStore& store_;
   PeerTable& peers_;

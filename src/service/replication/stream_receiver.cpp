@@ -30,8 +30,10 @@ std::size_t read_item_size(ByteSpan bytes) {
 
 }  // namespace
 
-void StreamReceiver::prefetch_partitions(ByteReader reader) {
+[[gnu::noinline]] void StreamReceiver::prefetch_partitions(ByteReader reader) {
   ByteSpan bytes = reader.get_remaining_bytes();
+  // Otherwise each item's size would wait for the cache miss of the previous one.
+  prefetch_bytes(bytes.data(), std::min(bytes.size(), kGroupSize * sizeof(EntryItem) * 2));
   const EntryItem** pending_end = pending_items_.extend_back(kGroupSize);
   for (std::size_t count = kGroupSize; count != 0; --count) {
     const std::size_t size = read_item_size(bytes);
@@ -55,7 +57,7 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
     const ItemHeader& header = item->header;
     const TableView& view = store_.get_view(item->id, header.is_ipv6 != 0);
     const Slot* home = view.get_home_slot(item->id.get_position());
-    store_.prefetch_partition(store_.to_partition(item->id));
+    store_.prefetch_partition<false>(store_.to_partition(item->id));
     prefetch_line(home);
     prefetch_line(home + kSlotsPerBucket);
     const int moves_remainders = static_cast<int>(item->state == RecordState::kTombstone);
@@ -67,9 +69,10 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
 
 [[gnu::flatten]] bool StreamReceiver::apply_items(ServicePeer& peer, ByteSpan items,
                                                   TimePoint now) {
-  for (std::size_t count = 0; !items.empty(); ++count) {
-    if (count == kGroupSize) {
-      count = 0;
+  const std::uint32_t now_ms = to_tick_ms(now);
+  for (std::size_t count = kGroupSize; !items.empty(); --count) {
+    if (count == 0) [[unlikely]] {
+      count = kGroupSize;
       prefetch_partitions(ByteReader(items));
       prefetch_slots();
     }
@@ -77,10 +80,12 @@ void StreamReceiver::prefetch_partitions(ByteReader reader) {
     const auto* header = reinterpret_cast<const ItemHeader*>(items.data());
     if (size >= sizeof(EntryItem)) [[likely]] {
       const auto& item = *reinterpret_cast<const EntryItem*>(header);
-      if (item.state == RecordState::kEmpty || store_.to_partition(item.id) != header->partition) {
+      if (item.state == RecordState::kEmpty || store_.to_partition(item.id) != header->partition)
+          [[unlikely]] {
         return false;
       }
-      apply_item(peer, item, now);
+      peer.received_create_count += static_cast<std::uint32_t>(header->type == ItemType::kCreate);
+      apply_entry(item, now_ms);
     } else if (size != 0 && header->type <= ItemType::kRelease &&
                header->partition < store_.get_partition_count()) {
       apply_item(peer, *header, now);
@@ -109,51 +114,76 @@ bool StreamReceiver::is_current_write(const Partition& partition, const ItemHead
   return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
 }
 
-inline RecordValue StreamReceiver::make_value(const EntryItem& item, TimePoint now) const {
-  if (item.state == RecordState::kTombstone) {
-    return PartitionStore::make_tombstone();
+void StreamReceiver::apply_entry(const EntryItem& item, std::uint32_t now_ms) {
+  const ItemHeader& header = item.header;
+  Partition* partition = find_addressed_partition(header);
+  if (partition != nullptr && header.type == ItemType::kMergeEntry) [[unlikely]] {
+    merge_entry(*partition, item, now_ms);
+  } else if (partition == nullptr || !is_current_write(*partition, header)) [[unlikely]] {
+    ++discarded_write_count_;
+  } else if (Slot& slot = find_slot(item); item.state != RecordState::kTombstone) [[likely]] {
+    store_record(*partition, slot, item, now_ms);
+  } else {
+    store_tombstone(*partition, slot, item);
   }
-  std::uint8_t local_flags = item.local_flags;
-  // Rule 16: on the steady path, later packets would overtake one that waits for its key.
-  if (executor_.may_have_unkeyed_requests(item.id)) [[unlikely]] {
-    local_flags &= ~RecordValue::kSteadyFlag;
-  }
-  const std::uint8_t generation =
-      item.header.argument == rules_.policy_version ? rules_.policy_generation : 0;
-  return {item.max_ack, to_tick_ms(now) - item.idle_ms, item.state, item.shared_flags, local_flags,
-          generation};
 }
 
-void StreamReceiver::apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now) {
-  const ItemHeader& header = item.header;
-  peer.received_create_count += header.type == ItemType::kCreate ? 1 : 0;
-  const bool is_merge = header.type == ItemType::kMergeEntry;
-  Partition* partition = find_addressed_partition(header);
-  if (partition == nullptr ||
-      !(is_merge ? is_recovering(*partition) : is_current_write(*partition, header))) {
+Slot& StreamReceiver::find_slot(const EntryItem& item) const {
+  return store_.get_views()[get_table_index(item.header.partition, item.header.is_ipv6 != 0)]
+      .find_prefetched_slot(item.id);
+}
+
+/// The caller must then store a value of the item's state in the result.
+Slot& StreamReceiver::prepare_entry(Partition& partition, Slot& slot, const EntryItem& item) {
+  const bool is_ipv6 = item.header.is_ipv6 != 0;
+  FLOWRING_CHECK(item.header.remainder_count >= item.header.is_ipv6 || !slot.is_empty());
+  Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, item.id,
+                                      reinterpret_cast<const KeyRemainder*>(&item + 1), item.state);
+  partition.get_table(is_ipv6).set_device_path_id(stored, item.device_path_id);
+  return stored;
+}
+
+Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const EntryItem& item,
+                                   std::uint32_t now_ms) {
+  Slot& stored = prepare_entry(partition, slot, item);
+  item.load_value(stored.value,
+                  item.header.argument == rules_.policy_version ? rules_.policy_generation : 0,
+                  now_ms);
+  // Rule 16: on the steady path, later packets would overtake one that waits for its key.
+  if (executor_.may_have_unkeyed_requests(item.id)) [[unlikely]] {
+    stored.value.local_flags &= ~RecordValue::kSteadyFlag;
+  }
+  return stored;
+}
+
+/// Returns nullptr for a complete copy, which keeps no tombstone.
+[[gnu::noinline]] Slot* StreamReceiver::store_tombstone(Partition& partition, Slot& slot,
+                                                        const EntryItem& item) {
+  if (partition.is_complete()) {
+    if (!slot.is_empty()) {
+      store_.erase_entry(partition, item.header.is_ipv6 != 0, slot);
+    }
+    return nullptr;
+  }
+  Slot& stored = prepare_entry(partition, slot, item);
+  stored.value = PartitionStore::make_tombstone();
+  return &stored;
+}
+
+/// Rule 10.
+[[gnu::noinline]] void StreamReceiver::merge_entry(Partition& partition, const EntryItem& item,
+                                                   std::uint32_t now_ms) {
+  if (!is_recovering(partition)) {
     ++discarded_write_count_;
     return;
   }
-
-  const bool is_ipv6 = header.is_ipv6 != 0;
-  Slot& slot = store_.get_view(item.id, is_ipv6).find_prefetched_slot(item.id);
-  const bool has_entry = !slot.is_empty();
-  if (item.state == RecordState::kTombstone && partition->is_complete()) {
-    if (has_entry) {
-      store_.erase_entry(*partition, is_ipv6, slot);
-    }
-  } else if (!is_merge || !has_entry) {
-    RecordValue value = make_value(item, now);
-    value.local_flags |= is_merge ? RecordValue::kDirtyFlag : 0;  // Rule 10.
-    FLOWRING_CHECK(has_entry || !is_ipv6 || header.remainder_count != 0);
-    const Slot& stored =
-        store_.store_entry(*partition, is_ipv6, slot, item.id,
-                           reinterpret_cast<const KeyRemainder*>(&item + 1), value);
-    partition->get_table(is_ipv6).set_device_path_id(stored, item.device_path_id);
+  if (Slot& slot = find_slot(item); slot.is_empty()) {
+    Slot& stored = item.state == RecordState::kTombstone
+                       ? *store_tombstone(partition, slot, item)
+                       : store_record(partition, slot, item, now_ms);
+    stored.value.local_flags |= RecordValue::kDirtyFlag;
   }
-  if (is_merge) {
-    executor_.handle_merge(*partition);
-  }
+  executor_.handle_merge(partition);
 }
 
 [[gnu::noinline]] void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item,

@@ -35,8 +35,12 @@ class StreamReceiver {
  private:
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
-  RecordValue make_value(const EntryItem& item, TimePoint now) const;
-  void apply_item(ServicePeer& peer, const EntryItem& item, TimePoint now);
+  void apply_entry(const EntryItem& item, std::uint32_t now_ms);
+  Slot& find_slot(const EntryItem& item) const;
+  Slot& prepare_entry(Partition& partition, Slot& slot, const EntryItem& item);
+  Slot& store_record(Partition& partition, Slot& slot, const EntryItem& item, std::uint32_t now_ms);
+  Slot* store_tombstone(Partition& partition, Slot& slot, const EntryItem& item);
+  void merge_entry(Partition& partition, const EntryItem& item, std::uint32_t now_ms);
   void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
   void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from);
 

@@ -22,6 +22,31 @@ class TrackerTest : public TrackerFixture<Ipv6Address> {
   bool is_steady() { return (get_record().local_flags & RecordValue::kSteadyFlag) != 0; }
 };
 
+TEST_F(TrackerTest, decide_without_record_equals_decide_packet) {
+  const auto to_fields = [](const Decision& decision) {
+    const bool has_value = decision.change == RecordChange::kCreate;
+    return std::tuple(
+        decision.verdict, decision.change, decision.rule_index,
+        std::bit_cast<std::array<std::uint32_t, 4>>(has_value ? decision.value : RecordValue{}),
+        has_value ? decision.device_path_id : 0);
+  };
+  const std::vector<DevicePath> paths(2);
+  Ipv6Request request = tracker_.hasher.make_request(flow_);
+  for (const char* policy : {"accept", "drop", "udp dport 53 drop; ct state new accept"}) {
+    load_stateful_policy(policy);
+    TrackerRules rules = tracker_.get_rules();
+    rules.device_paths = &paths;
+    for (unsigned bits = 0; bits < 1U << 17U; ++bits) {
+      request.key.flags = static_cast<std::uint8_t>(bits);
+      request.key.protocol = static_cast<std::uint8_t>(bits >> 8U);
+      rules.is_pickup_enabled = bits >> 16U != 0;
+      ASSERT_EQ(to_fields(decide_without_record(request, rules, 7, 1)),
+                to_fields(decide_packet(request, nullptr, rules, 7, {1, 0})))
+          << "bits=" << bits;
+    }
+  }
+}
+
 TEST_F(TrackerTest, two_queries_on_one_tuple_share_a_record) {
   EXPECT_EQ(send_from_client(), "accept new");
   EXPECT_EQ(send_from_client(), "accept new");

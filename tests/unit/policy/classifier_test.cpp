@@ -76,6 +76,25 @@ TYPED_TEST(ClassifierTest, established_rule_decides_on_every_path_if_it_is_reach
   EXPECT_GT(reached_count, 1000);
 }
 
+TYPED_TEST(ClassifierTest, invalid_match_decides_every_invalid_packet) {
+  int policy_count = 0;
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    RandomScript generator(seed);
+    const std::string text = generator.generate_text(0);
+    const Ruleset ruleset = parse_ruleset(text);
+    const std::optional<PolicyMatch> match = Policy(ruleset).get_invalid_match();
+    policy_count += match ? 1 : 0;
+    for (int index = 0; match && index < 100; ++index) {
+      auto query = generator.generate_query<TypeParam>();
+      query.state = TrackingState::kInvalid;
+      ASSERT_EQ(*match, evaluate_linearly(ruleset, query)) << "seed=" << seed;
+    }
+  }
+  EXPECT_GT(policy_count, 10);
+  EXPECT_EQ(compile_policy(get_example_policy_text())->get_invalid_match(),
+            (PolicyMatch{false, 1}));
+}
+
 TYPED_TEST(ClassifierTest, comparison_detects_reordered_rules) {
   const std::string text = SyntheticPolicy<TypeParam>(1).generate_text(RuleShape::kRealistic, 20);
   Ruleset ruleset = parse_ruleset(text);
