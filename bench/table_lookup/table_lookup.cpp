@@ -65,7 +65,7 @@ class FlowringTable {
         requests[index].format &= ~request_format::kFull;  // Keeps the next message aligned.
         pointers[index] = &requests[index];
       }
-      end = write_request_columns(pointers, false, end);
+      end = write_request_columns(pointers, {}, end);
     }
   }
   double get_bytes_per_record() const {

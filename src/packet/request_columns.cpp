@@ -20,12 +20,13 @@ std::byte* write_details(const ShortRequest& request, std::byte* output) {
 
 }  // namespace
 
-std::byte* write_request_columns(std::span<const ShortRequest* const> requests,
-                                 bool sends_all_remainders, std::byte* output) {
+std::byte* write_request_columns(std::span<const ShortRequest* const> requests, Expansion expansion,
+                                 std::byte* output) {
   const std::size_t count = requests.size();
   std::byte* const formats = output + count * sizeof(FlowId);
   std::byte* end = formats + (count + 7) / 8 * 8;
-  const std::uint64_t forced_bits = sends_all_remainders ? kIpv6 * kEachByte : 0;
+  const std::uint64_t unsequenced_bits = expansion.without_sequence ? kEachByte : 0;
+  const std::uint64_t sequenced_bits = expansion.with_sequence ? kEachByte : 0;
   for (std::size_t first_index = 0; first_index < count; first_index += 8) {
     const std::span group =
         requests.subspan(first_index, std::min<std::size_t>(8, count - first_index));
@@ -40,7 +41,9 @@ std::byte* write_request_columns(std::span<const ShortRequest* const> requests,
       word = std::rotr(word | format, 8);
     }
     word = std::rotl(word, static_cast<int>(8 * group.size()));
-    word |= ((word & forced_bits) / kIpv6 & ~(word / kFull)) * (kFull | kExpanded);
+    const std::uint64_t forced_bits =
+        (word / kHasSequence & sequenced_bits) | (~word / kHasSequence & unsequenced_bits);
+    word |= (word / kIpv6 & forced_bits & ~(word / kFull)) * (kFull | kExpanded);
     std::memcpy(formats + first_index, &word, sizeof word);
   }
   for (std::size_t first_index = 0; first_index < count; first_index += 8) {

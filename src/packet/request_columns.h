@@ -40,9 +40,17 @@ struct RequestColumns {
 /// Returns nullopt if `reader` has too few bytes for `count` requests.
 std::optional<RequestColumns> read_request_columns(ByteReader& reader, std::size_t count);
 
+/// The short IPv6 requests that are to carry their remainder.
+struct Expansion {
+  /// Mostly UDP.
+  bool without_sequence = false;
+  /// Mostly TCP.
+  bool with_sequence = false;
+};
+
 /// Writes `requests`, which are the bases of StoredRequests, to `output`, which is 8-byte aligned.
 /// Returns their end.
-std::byte* write_request_columns(std::span<const ShortRequest* const> requests,
-                                 bool sends_all_remainders, std::byte* output);
+std::byte* write_request_columns(std::span<const ShortRequest* const> requests, Expansion expansion,
+                                 std::byte* output);
 
 }  // namespace flowring

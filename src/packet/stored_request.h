@@ -12,7 +12,7 @@ inline constexpr std::uint8_t kIpv6 = 1;
 /// The packet is not kData, is re-sent, or is IPv6 DNS, which usually has no record.
 inline constexpr std::uint8_t kFull = 2;
 inline constexpr std::uint8_t kHasSequence = 4;
-/// With kFull: the request would be short, but its link sends all remainders.
+/// With kFull: the request would be short, but its link has an Expansion for it.
 inline constexpr std::uint8_t kExpanded = 8;
 inline constexpr std::uint8_t kReversed = FlowKey<Ipv4Address>::kReversedFlag;
 }  // namespace request_format

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/fifo.h"
-#include "packet/stored_request.h"
+#include "packet/request_columns.h"
 #include "wire/message.h"
 
 namespace flowring {
@@ -14,23 +15,18 @@ class RemainderSender {
  public:
   void add_request(const StoredRequest<Ipv6Address>& request) {
     unsent_keys_.push_back({request.id, request.remainder});
-    ++miss_count_;
+    monitors_[static_cast<std::size_t>(request.sequence != 0)].record_miss();
   }
 
-  /// Call after the replies to `request_count` requests. If 1/16 of a window's requests miss,
-  /// those of the next windows all carry their remainder. The count adds up, because a long
-  /// queue takes many short requests before the first miss returns. See journal/flow-ids.md.
+  /// Call after the replies to `request_count` requests.
   void record_replies(std::uint32_t request_count) {
-    window_request_count_ += request_count;
-    if (window_request_count_ >= kWindowRequestCount) {
-      full_window_count_ =
-          16 * miss_count_ >= window_request_count_
-              ? std::min(full_window_count_ + kFullWindowCount, kMaxFullWindowCount)
-              : full_window_count_ - std::min(full_window_count_, 1U);
-      window_request_count_ = miss_count_ = 0;
+    for (MissMonitor& monitor : monitors_) {
+      monitor.record_replies(request_count);
     }
   }
-  bool sends_all_remainders() const { return full_window_count_ != 0; }
+  Expansion get_expansion() const {
+    return {monitors_[0].is_expanding(), monitors_[1].is_expanding()};
+  }
 
   bool has_unsent_keys() const { return !unsent_keys_.is_empty(); }
 
@@ -51,14 +47,42 @@ class RemainderSender {
   }
 
  private:
-  static constexpr std::uint32_t kWindowRequestCount = 64;
-  static constexpr std::uint32_t kFullWindowCount = 64;
-  static constexpr std::uint32_t kMaxFullWindowCount = 4096;
+  /// Expands one kind of requests for a period once their misses cost more than that would. No miss
+  /// is seen during the period, so it doubles if they resume at once. See journal/write-path.md.
+  class MissMonitor {
+   public:
+    void record_miss() { miss_cost_ += kRequestsPerMiss; }
+    void record_replies(std::uint32_t request_count) {
+      if ((miss_cost_ | period_) == 0) [[likely]] {
+        return;
+      }
+      const auto subtract_requests = [&](std::uint32_t& count) {
+        count -= std::min(count, request_count);
+      };
+      subtract_requests(is_expanding() ? remaining_count_ : period_);
+      subtract_requests(miss_cost_);
+      if (miss_cost_ >= kMinPeriod) {
+        miss_cost_ = 0;
+        remaining_count_ = period_ = std::clamp(2 * period_, kMinPeriod, kMaxPeriod);
+      }
+    }
+    bool is_expanding() const { return remaining_count_ != 0; }
+
+   private:
+    /// About this many expanded requests take as much time as one miss.
+    static constexpr std::uint32_t kRequestsPerMiss = 256;
+    static constexpr std::uint32_t kMinPeriod = 1U << 12U;
+    static constexpr std::uint32_t kMaxPeriod = 1U << 19U;
+
+    // In requests of the link.
+    std::uint32_t miss_cost_ = 0;
+    std::uint32_t period_ = 0;
+    std::uint32_t remaining_count_ = 0;
+  };
 
   Fifo<SplitKey> unsent_keys_;
-  std::uint32_t window_request_count_ = 0;
-  std::uint32_t miss_count_ = 0;
-  std::uint32_t full_window_count_ = 0;
+  /// For the requests without a sequence, and those with one.
+  std::array<MissMonitor, 2> monitors_;
 };
 
 }  // namespace flowring

@@ -71,7 +71,7 @@ class RequestPool {
   TimePoint flush_verdicts(Duration max_age, TimePoint now);
 
   /// See write_request_columns().
-  std::byte* write_requests(std::span<const PendingPacket> packets, bool sends_all_remainders,
+  std::byte* write_requests(std::span<const PendingPacket> packets, Expansion expansion,
                             std::byte* output);
 
   /// Includes unused batches.
@@ -151,7 +151,7 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
 }
 
 inline std::byte* RequestPool::write_requests(std::span<const PendingPacket> packets,
-                                              bool sends_all_remainders, std::byte* output) {
+                                              Expansion expansion, std::byte* output) {
   const std::span<RequestBatch> batches = batches_.get_batches();
   // A loop of its own overlaps the cache misses.
   std::array<const ShortRequest*, kMaxRequestsPerMessage> requests;
@@ -161,7 +161,7 @@ inline std::byte* RequestPool::write_requests(std::span<const PendingPacket> pac
         batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()));
     prefetch_line(&(*end++)->sequence);
   }
-  return write_request_columns({requests.data(), end}, sends_all_remainders, output);
+  return write_request_columns({requests.data(), end}, expansion, output);
 }
 
 }  // namespace flowring

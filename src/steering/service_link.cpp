@@ -85,7 +85,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                      .batch_id = next_batch_id_,
                      .count = static_cast<std::uint16_t>(packet_count),
                      .deadline_ns = clock_.compute_deadline(deadline, process_time)};
-  std::byte* end = context.pool.write_requests(packets, remainders_.sends_all_remainders(),
+  std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);
   if ((context.request_flags & RequestsHeader::kDevicePathsFlag) != 0) {
     for (const PendingPacket packet : packets) {

@@ -70,7 +70,7 @@ TEST(RemainderSenderTest, few_requests_are_short_however_late_the_misses_return)
   std::deque<bool> unanswered_batches(50, false);
   int short_count = 0;
   for (int index = 0; index < kBatchCount; ++index) {
-    unanswered_batches.push_back(!sender.sends_all_remainders());
+    unanswered_batches.push_back(!sender.get_expansion().without_sequence);
     if (unanswered_batches.front()) {
       ++short_count;
       for (std::uint32_t count = 0; count < kBatchSize; ++count) {
@@ -83,15 +83,34 @@ TEST(RemainderSenderTest, few_requests_are_short_however_late_the_misses_return)
   EXPECT_LT(short_count, kBatchCount / 50);
 }
 
+TEST(RemainderSenderTest, only_the_kind_of_requests_that_often_miss_is_expanded) {
+  const auto count_expanded_batches = [](std::uint32_t requests_per_miss) {
+    RemainderSender sender;
+    int expanded_count = 0;
+    for (int index = 0; index < 10'000; ++index) {
+      if (sender.get_expansion().without_sequence) {
+        ++expanded_count;
+      } else {
+        sender.add_request({});
+      }
+      sender.record_replies(requests_per_miss);
+      EXPECT_FALSE(sender.get_expansion().with_sequence);
+    }
+    return expanded_count;
+  };
+  EXPECT_GT(count_expanded_batches(60), 9700);
+  EXPECT_EQ(count_expanded_batches(300), 0);
+}
+
 TEST(RequestColumnsTest, short_requests_take_17_or_21_bytes_and_truncation_is_detected) {
   constexpr std::size_t kCount = 64;
   alignas(8) std::array<std::byte, kCount * kMaxRequestSize + 16> bytes{};
   const auto get_request_size = [&](const Ipv6Descriptor& packet) {
     StoredRequest<Ipv6Address> request;
     FlowHasher(HashKey{}).make_requests<Ipv6Address>({&packet, 1}, &request);
-    const ByteSpan message(bytes.data(),
-                           write_request_columns(std::vector<const ShortRequest*>(kCount, &request),
-                                                 false, bytes.data()));
+    const ByteSpan message(
+        bytes.data(), write_request_columns(std::vector<const ShortRequest*>(kCount, &request), {},
+                                            bytes.data()));
     for (std::size_t size = 0; size <= message.size(); ++size) {
       ByteReader reader(message.first(size));
       EXPECT_EQ(read_request_columns(reader, kCount).has_value(), size == message.size());

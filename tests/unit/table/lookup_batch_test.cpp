@@ -72,7 +72,7 @@ struct Scenario {
   }
 
   std::mt19937_64 random;
-  bool sends_all_remainders = draw_number(4) == 0;
+  Expansion expansion{draw_number(4) == 0, draw_number(4) == 0};
   TableContext context{nullptr, HashKey{7}, 200};
   std::deque<RecordTable> tables;
   std::vector<TableView> views;
@@ -116,7 +116,9 @@ void check_lookup(const Scenario& scenario, const Lookup& lookup) {
   EXPECT_EQ(lookup.flags, request.flags);
   EXPECT_EQ(lookup.is_authorized, (TagDeadlines{scenario.deadlines, {}}.is_authorized(view.tags)));
   const bool has_remainder = (request.format & kIpv6) != 0 &&
-                             ((request.format & kFull) != 0 || scenario.sends_all_remainders);
+                             ((request.format & kFull) != 0 ||
+                              (request.sequence != 0 ? scenario.expansion.with_sequence
+                                                     : scenario.expansion.without_sequence));
   const KeyRemainder* remainder = lookup.find_remainder();
   EXPECT_EQ(
       remainder != nullptr && std::memcmp(remainder, &request.remainder, sizeof *remainder) == 0,
@@ -136,7 +138,7 @@ void compare_with_model(const ProbeKernels& kernels) {
         request = &actual.requests[tag++];
       }
       auto& bytes = messages.emplace_back(requests.size() * kMaxRequestSize + 16);
-      write_request_columns(requests, actual.sends_all_remainders, bytes.data());
+      write_request_columns(requests, actual.expansion, bytes.data());
       ByteReader reader(bytes);
       batch.add_requests(read_request_columns(reader, requests.size()).value(), actual.views,
                          tag - requests.size());
