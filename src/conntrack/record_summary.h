@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "conntrack/record.h"
 #include "packet/ip_protocol.h"
@@ -66,6 +67,46 @@ struct RecordFilter {
            matches_address(&Summary::source_address) &&
            matches_address(&Summary::destination_address);
   }
+};
+
+/// The conditions of a RecordFilter on the key, which are cheaper to test than a summary.
+template <typename Address>
+class KeyFilter {
+ public:
+  explicit KeyFilter(const RecordFilter& filter)
+      : values_{make_words(filter.value, false), make_words(filter.value, true)},
+        masks_{make_words(filter.mask, false), make_words(filter.mask, true)} {}
+
+  /// Returns true if the filter selects the record, and may if it does not.
+  bool may_match(const FlowKey<Address>& key, bool is_origin_reversed) const {
+    const auto words = std::bit_cast<Words>(key);
+    const auto direction = static_cast<std::size_t>(is_origin_reversed);
+    std::uint64_t difference = 0;
+#pragma GCC unroll 5
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      difference |= (words[index] & masks_[direction][index]) ^ values_[direction][index];
+    }
+    return difference == 0;
+  }
+
+ private:
+  using Words = std::array<std::uint64_t, sizeof(FlowKey<Address>) / sizeof(std::uint64_t)>;
+
+  static Words make_words(RecordSummary summary, bool is_reversed) {
+    if (is_reversed) {
+      std::swap(summary.source_address, summary.destination_address);
+      std::swap(summary.source_port, summary.destination_port);
+    }
+    FlowKey<Address> key{
+        {}, {}, summary.source_port, summary.destination_port, summary.zone, summary.protocol, 0};
+    std::memcpy(&key.low_address, &summary.source_address, sizeof(Address));
+    std::memcpy(&key.high_address, &summary.destination_address, sizeof(Address));
+    return std::bit_cast<Words>(key);
+  }
+
+  /// By RecordValue::is_origin_reversed().
+  std::array<Words, 2> values_;
+  std::array<Words, 2> masks_;
 };
 
 /// Returns false for empty slots, tombstones and fragment records.

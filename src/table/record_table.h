@@ -110,6 +110,12 @@ class RecordTable {
     }
   }
 
+  /// Decrypts the key of the entry in `slot`. `Address` is that of the table.
+  template <typename Address>
+  FlowKey<Address> read_key(const Slot& slot) const {
+    return context_->get_hasher().restore_key<Address>(
+        slot.id, kIsIpv6<Address> ? view_.get_remainder(slot) : nullptr);
+  }
   /// Returns `visit(Entry<Address>&)` for the entry in `slot`, whose key it decrypts.
   template <typename Visitor>
   auto read_entry(const Slot& slot, const Visitor& visit) const {
@@ -139,9 +145,7 @@ class RecordTable {
   template <typename Address, typename Visitor>
   auto read_entry_as(const Slot& slot, const Visitor& visit) const {
     // A copy of the entry would stall on the stores of its fields.
-    Entry<Address> entry{context_->get_hasher().restore_key<Address>(
-                             slot.id, kIsIpv6<Address> ? view_.get_remainder(slot) : nullptr),
-                         slot.value, get_device_path_id(slot)};
+    Entry<Address> entry{read_key<Address>(slot), slot.value, get_device_path_id(slot)};
     return visit(entry);
   }
 

@@ -27,7 +27,7 @@ __m128i derive_key(const HashKey& hash_key) {
 
 AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_key)) {}
 
-AddressSketch::CounterIndexes AddressSketch::hash_key(const SketchKey& key) const {
+AddressSketch::CounterIndexes AddressSketch::hash_key(SketchKey key) const {
   // In a register: a load of four 16-bit stores would wait for every earlier store.
   static_assert(kRowCount == 4 && std::has_single_bit(kRowSize));
   const __m128i words = cipher_.encrypt_block(make_block(key.prefix, key.domain));

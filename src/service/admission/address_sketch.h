@@ -53,7 +53,7 @@ class AddressSketch {
 
   explicit AddressSketch(const HashKey& hash_key);
 
-  CounterIndexes hash_key(const SketchKey& key) const;
+  CounterIndexes hash_key(SketchKey key) const;
 
   /// Multiplies every count by `factor`, which is at most 1.
   void scale_counts(double factor);

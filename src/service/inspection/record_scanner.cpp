@@ -71,6 +71,8 @@ bool RecordScanner::acquire_read_access(const Partition& partition, TimePoint no
 
 /// Fills `records_` from a prefix of the request's range, and returns the end of that prefix.
 RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint now) {
+  const KeyFilter<Ipv4Address> ipv4_filter(request.filter);
+  const KeyFilter<Ipv6Address> ipv6_filter(request.filter);
   RingPosition position = request.range.begin;
   for (std::int64_t entry_budget = kStepEntryCount;
        entry_budget > 0 && position < request.range.end;) {
@@ -87,9 +89,8 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
         std::min({request.range.end, (partition->get_id() + 1) * kPositionsPerPartition,
                   position + 1 + entry_budget * kPositionsPerPartition / entry_count});
     const std::size_t previous_record_count = records_.size();
-    for (const RecordTable& table : partition->get_copy().tables) {
-      scan_table(*partition, table, {position, end}, request, now);
-    }
+    scan_table(*partition, ipv4_filter, {position, end}, request, now);
+    scan_table(*partition, ipv6_filter, {position, end}, request, now);
     if (records_.size() > kMaxRecordsPerMessage) {
       records_.resize(previous_record_count);
       entry_budget /= 2;
@@ -102,30 +103,40 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
   return position;
 }
 
+template <typename Address>
 [[gnu::flatten]] void RecordScanner::scan_table(const Partition& partition,
-                                                const RecordTable& table, PositionRange range,
-                                                const ScanRequest& request, TimePoint now) {
-  const TrackerRules& rules = policy_.get_rules();
-  const auto add_record = [&](const auto& entry) {
-    const RecordSummary summary = summarize_record(entry);
-    const std::uint32_t remaining_ms = request.filter.matches_record(summary)
-                                           ? compute_remaining_ms(partition, entry, rules, now)
-                                           : 0;
-    if (remaining_ms == 0) {
-      return;
-    }
-    if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
-      details_ = make_details(partition.get_id());
-      details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
-    }
-    records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
-  };
+                                                const KeyFilter<Address>& key_filter,
+                                                PositionRange range, const ScanRequest& request,
+                                                TimePoint now) {
+  const RecordTable& table = partition.get_copy().tables[kIsIpv6<Address> ? 1 : 0];
   const auto read_slot = [&](const Slot& slot) {
-    if (is_connection(slot.value.state)) {
-      table.read_entry(slot, add_record);
+    const FlowKey<Address> key = table.read_key<Address>(slot);
+    if (key_filter.may_match(key, slot.value.is_origin_reversed()) &&
+        is_connection(slot.value.state)) {
+      add_record<Address>(partition, {key, slot.value, table.get_device_path_id(slot)}, request,
+                          now);
     }
   };
   table.visit_positions(range.begin << 16U, (range.end << 16U) - 1, read_slot, /*reads_keys=*/true);
+}
+
+template <typename Address>
+[[gnu::noinline]] void RecordScanner::add_record(const Partition& partition,
+                                                 const Entry<Address>& entry,
+                                                 const ScanRequest& request, TimePoint now) {
+  const TrackerRules& rules = policy_.get_rules();
+  const RecordSummary summary = summarize_record(entry);
+  const std::uint32_t remaining_ms = request.filter.matches_record(summary)
+                                         ? compute_remaining_ms(partition, entry, rules, now)
+                                         : 0;
+  if (remaining_ms == 0) {
+    return;
+  }
+  if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
+    details_ = make_details(partition.get_id());
+    details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
+  }
+  records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
 }
 
 void RecordScanner::trace_packet(const Partition& partition, const TraceRequest& trace,

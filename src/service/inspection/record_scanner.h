@@ -41,7 +41,11 @@ class RecordScanner final : public BackgroundTask {
   const Partition* find_owned_partition(RingPosition position) const;
   bool acquire_read_access(const Partition& partition, TimePoint now);
   RingPosition scan_positions(const ScanRequest& request, TimePoint now);
-  void scan_table(const Partition& partition, const RecordTable& table, PositionRange range,
+  template <typename Address>
+  void scan_table(const Partition& partition, const KeyFilter<Address>& key_filter,
+                  PositionRange range, const ScanRequest& request, TimePoint now);
+  template <typename Address>
+  void add_record(const Partition& partition, const Entry<Address>& entry,
                   const ScanRequest& request, TimePoint now);
   void trace_packet(const Partition& partition, const TraceRequest& trace, TimePoint now);
   RecordDetails make_details(PartitionId id) const;

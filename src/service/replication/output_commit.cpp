@@ -18,6 +18,7 @@ void OutputCommit::release_verdicts(PeerIndex peer) {
       break;
     }
     ++released_count;
+    prefetch_line_at<kPrefetchDistance>(&waiting);
     if (waiting.has_second_replica) [[unlikely]] {
       release_or_defer(waiting);
     } else {

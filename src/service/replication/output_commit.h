@@ -69,16 +69,18 @@ class OutputCommit {
   std::size_t count_waiting_verdicts() const;
 
  private:
+  /// The table evicts the long queues of a backlogged card.
+  static constexpr std::ptrdiff_t kPrefetchDistance = 8 * sizeof(WaitingVerdict);
+
   void add_verdict(PeerIndex peer, const Partition& partition, const ReplyTarget& target,
                    RingVersion ring_version, WriteNumber write_number, Verdict verdict) {
     if (peer >= queues_.size()) [[unlikely]] {
       add_queues(peer);
     }
     // An assignment would go through a temporary, whose copy stalls on the stores of its fields.
-    ::new (queues_[peer].extend_back(1))
-        WaitingVerdict{target,       ring_version,
-                       write_number, static_cast<std::uint16_t>(partition.get_id()),
-                       verdict,      partition.get_remote_copies().size() > 1};
+    prefetch_line_at<kPrefetchDistance>(::new (queues_[peer].extend_back(1)) WaitingVerdict{
+        target, ring_version, write_number, static_cast<std::uint16_t>(partition.get_id()), verdict,
+        partition.get_remote_copies().size() > 1});
   }
   void add_queues(PeerIndex last_peer);
   void release_or_defer(const WaitingVerdict& waiting);
