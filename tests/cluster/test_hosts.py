@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 
 import pytest
 
@@ -81,10 +80,7 @@ def test_forced_removal_of_a_host_spares_its_replacement(
 
 
 def test_relays_carry_the_traffic_and_restart(start_cluster, create_cluster):
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        relay_port = probe.getsockname()[1]
-    first_host = start_cluster(*get_host_options(1), "--relay-port", relay_port)
+    first_host = start_cluster(*get_host_options(1), "--relay-count", 1)
     second_host = create_cluster()
     second_host.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
     generator = second_host.start_traffic(3)

@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-import socket
 import time
 from pathlib import Path
 
@@ -45,11 +44,8 @@ def test_card_fails_over_and_returns_after_the_only_controller_fails(
 
 
 def test_relay_and_etcd_restart_and_a_stalled_store_costs_no_controller(create_cluster):
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        relay_port = probe.getsockname()[1]
     cluster = create_cluster()
-    cluster.run_up("--metadata-store", "etcd", "--relay-port", relay_port, is_supervised=True)
+    cluster.run_up("--metadata-store", "etcd", "--relay-count", 1, is_supervised=True)
     pids = cluster.get_pids()
     etcd_names = ["etcd-1", "etcd-2", "etcd-3"]
     for name in etcd_names:
