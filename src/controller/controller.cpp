@@ -129,13 +129,16 @@ class Controller::Implementation {
     }
     // The transport sends a new entry at the end of the cycle. The decisions that follow it take
     // tens of milliseconds with 1,000 cards, so they wait for the next cycle.
-    if (!std::exchange(has_untransmitted_entry_, false) && now >= decision_time_) {
+    const bool defers_decisions = std::exchange(has_untransmitted_entry_, false);
+    if (!defers_decisions && now >= decision_time_) {
       make_decisions(now);
     }
+    // So does a status, which would combine the new members with the old rebalancing progress.
+    const TimePoint status_time = defers_decisions ? now : status_poller_.process_timeouts(now);
     // The channel is last, because the others may queue output.
     wake_time_ = std::max(
         now, std::min({decision_time_, store_.process_timeouts(now), process_session_timeouts(now),
-                       replicator_.process_timeouts(now), status_poller_.process_timeouts(now),
+                       replicator_.process_timeouts(now), status_time,
                        chunk_keeper_.process_timeouts(get_chunk_role(), now),
                        chunk_replicator_.process_timeouts(now), channel_.process_timeouts(now)}));
     return wake_time_;

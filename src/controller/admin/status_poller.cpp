@@ -116,7 +116,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.policy_version = state.get_active_policy().version;
     status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
     const MemberTable known_members = collect_known_members(now);
-    // The rebalancer's summary can lag one entry behind the members listed below.
+    // The rebalancer's summary lacks the failures that are not committed.
     status.degraded_partition_count =
         count_degraded_partitions(state.get_assignments(), known_members);
     status.is_rebalancing |= status.degraded_partition_count >
