@@ -154,7 +154,8 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
   check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
-  plan.timeouts = choose_timeouts(machine, plan.counts, {});
+  plan.timeouts =
+      choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
   state.uses_etcd = should_use_etcd(options, previous_state);
   if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
   apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.

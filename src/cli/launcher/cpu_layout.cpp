@@ -159,6 +159,20 @@ CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
   return layout;
 }
 
+std::uint32_t count_cards_per_core(const Machine& machine, const CpuLayout& layout,
+                                   CardCounts counts) {
+  const auto divide_cards = [](std::uint32_t card_count, std::size_t cpu_count) {
+    return cpu_count == 0 ? 0
+                          : static_cast<std::uint32_t>((card_count + cpu_count - 1) / cpu_count);
+  };
+  const std::uint32_t mean_count = divide_cards(counts.get_total(), machine.core_count);
+  // Cards with `shared_cpus` leave a crowded CPU by themselves.
+  return !layout.shared_cpus.empty()
+             ? mean_count
+             : std::max({mean_count, divide_cards(counts.service, layout.service_cpus.size()),
+                         divide_cards(counts.interface, layout.interface_cpus.size())});
+}
+
 std::vector<int> choose_background_cpus(const CpuLayout& layout, MemberRole role) {
   // A card would wait for any long computation of the controller or its store.
   if (const std::optional<int> cpu = find_control_cpu(layout);

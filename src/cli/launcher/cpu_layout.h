@@ -33,6 +33,10 @@ struct CpuOverrides {
 CpuLayout plan_cpu_layout(const Machine& machine, CardCounts counts,
                           const CpuOverrides& overrides = {});
 
+/// Returns how many of the cards `counts` share the fullest core.
+std::uint32_t count_cards_per_core(const Machine& machine, const CpuLayout& layout,
+                                   CardCounts counts);
+
 /// Returns the CPUs for a controller and its store, or for the page faults of a card. An empty list
 /// means any CPU.
 std::vector<int> choose_background_cpus(const CpuLayout& layout, MemberRole role);

@@ -105,10 +105,13 @@ void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCount
     counts.service += config.role == MemberRole::kServiceCard ? 1 : 0;
     counts.interface += config.role == MemberRole::kInterfaceCard ? 1 : 0;
   }
-  const SettingValues timeouts = choose_timeouts(
-      machine, {counts.service + added_counts.service, counts.interface + added_counts.interface},
-      {});
-  if (timeouts != choose_timeouts(machine, counts, {})) {
+  const auto choose_for_counts = [&, layout = directory.load_host_state().cpu_layout](
+                                     CardCounts host_counts) {
+    return choose_timeouts(machine, count_cards_per_core(machine, layout, host_counts), {});
+  };
+  const SettingValues timeouts = choose_for_counts(
+      {counts.service + added_counts.service, counts.interface + added_counts.interface});
+  if (timeouts != choose_for_counts(counts)) {
     const DaemonConfig source =
         parse_controller_config(client.call_any_controller("/v1/bootstrap"));
     raise_timeouts(client, timeouts, source.controller, launch);
@@ -151,7 +154,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
   const SettingValues timeouts =
-      choose_timeouts(machine, counts, measure_min_round_trip(key, state.address.ip_address, seed));
+      choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
+                      measure_min_round_trip(key, state.address.ip_address, seed));
   const bool was_started = raise_timeouts(client, timeouts, source.controller, launch);
   launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);

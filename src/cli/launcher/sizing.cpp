@@ -77,9 +77,8 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
   }
 }
 
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts, Duration min_round_trip) {
-  const std::uint32_t cards_per_core =
-      (counts.get_total() + machine.core_count - 1) / machine.core_count;
+SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_core,
+                              Duration min_round_trip) {
   const bool has_ample_cores = !machine.is_overloaded &&
                                machine.core_count >= kLargeMachineCoreCount &&
                                cards_per_core <= kMaxFastCardsPerCore;

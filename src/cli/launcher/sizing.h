@@ -35,7 +35,8 @@ void check_memory(const Machine& machine, CardCounts counts, std::uint64_t recor
 
 /// Returns failure detection timeouts that a healthy card meets under full load. `min_round_trip`
 /// is that to another host, or 0 without one.
-SettingValues choose_timeouts(const Machine& machine, CardCounts counts, Duration min_round_trip);
+SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_core,
+                              Duration min_round_trip);
 
 /// Returns `timeouts` for a cluster on etcd. When a card fails together with a member, packets
 /// also wait for the elections of etcd and of the controllers.

@@ -63,7 +63,8 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
     for (const std::uint32_t card_count : {0, 4, 48, 1000}) {
       for (const bool is_remote : {false, true}) {
         const Settings settings = apply_setting_values(
-            {}, choose_timeouts(make_machine(core_count), {card_count, 12},
+            {}, choose_timeouts(make_machine(core_count),
+                                count_cards_per_core(make_machine(core_count), {}, {card_count, 12}),
                                 {std::chrono::milliseconds(is_remote ? 1 : 0)}));
         const bool has_ample_cores = core_count == 32 && card_count <= 48 && !is_remote;
         EXPECT_EQ(settings == apply_setting_values({}, {{"suspicion_timeout_ms", "10"}}),
@@ -75,20 +76,32 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
 }
 
 TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
-  EXPECT_EQ(choose_timeouts(make_machine(8), {960, 40}, {}).at("heartbeat_timeout_ms"), "25000");
-  EXPECT_EQ(choose_timeouts(make_machine(8), {14, 2}, {}).at("heartbeat_timeout_ms"), "1000");
+  EXPECT_EQ(choose_timeouts(make_machine(8), 125, {}).at("heartbeat_timeout_ms"), "25000");
+  EXPECT_EQ(choose_timeouts(make_machine(8), 2, {}).at("heartbeat_timeout_ms"), "1000");
 }
 
 TEST(SizingTest, slow_delay_covers_shared_cores_and_the_network) {
   EXPECT_EQ(
-      choose_timeouts(make_machine(4), {2, 1}, std::chrono::milliseconds(3)).at("slow_delay_ms"),
+      choose_timeouts(make_machine(4), 1, std::chrono::milliseconds(3)).at("slow_delay_ms"),
       "56");
-  EXPECT_EQ(choose_timeouts(make_machine(8), {60, 4}, {}).at("slow_delay_ms"), "200");
+  EXPECT_EQ(choose_timeouts(make_machine(8), 8, {}).at("slow_delay_ms"), "200");
+}
+
+TEST(SizingTest, pinned_cards_share_only_the_cores_of_their_role) {
+  const auto count_cards = [](std::uint32_t core_count, const CpuOverrides& overrides,
+                              CardCounts initial_counts, CardCounts counts) {
+    const Machine machine = make_machine(core_count);
+    return count_cards_per_core(machine, plan_cpu_layout(machine, initial_counts, overrides),
+                                counts);
+  };
+  EXPECT_EQ(count_cards(7, {"0-2", "3", ""}, {8, 1}, {16, 1}), 6);
+  EXPECT_EQ(count_cards(7, {"none", "none", ""}, {8, 1}, {16, 1}), 3);
+  EXPECT_EQ(count_cards(32, {}, {48, 12}, {49, 12}), 2);
 }
 
 TEST(SizingTest, SuspicionTimeoutFollowsTheRoundTrip) {
   const auto choose_timeout = [](int round_trip_us) {
-    return choose_timeouts(make_machine(32), {8, 4}, std::chrono::microseconds(round_trip_us))
+    return choose_timeouts(make_machine(32), 1, std::chrono::microseconds(round_trip_us))
         .at("suspicion_timeout_ms");
   };
   for (const int round_trip_us : {10, 100, 250}) EXPECT_EQ(choose_timeout(round_trip_us), "35");
