@@ -53,12 +53,10 @@ struct PartitionLoad {
 
 /// A card's report that packets wait `slow_delay` for `node`, which may be itself.
 struct Backlog {
-  static constexpr int kSevereFactor = 5;
-
   NodeId node = kNoNode;
   /// For how long that has held without interruption.
   Duration duration{};
-  /// A packet has waited kSevereFactor times `slow_delay` for the service card.
+  /// Packets have waited get_severe_wait() for it.
   bool is_severe = false;
 
   bool operator==(const Backlog&) const = default;

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <vector>
 
 #include "cluster/reports.h"
+#include "cluster/settings.h"
 
 namespace flowring {
+
+/// A shorter wait can be the latency of a card that keeps up, or a stall that is no failure.
+inline Duration get_severe_wait(const Settings& settings) {
+  return std::max(5 * settings.slow_delay, settings.suspicion_timeout);
+}
 
 /// Derives a card's Backlog reports from samples of its waits. Not thread-safe.
 class SlowLinkMonitor {
@@ -27,14 +34,16 @@ class SlowLinkMonitor {
   /// Returns the cards for which a packet has waited `slow_delay`. Returns only this card if those
   /// are most of `service_card_count`, or if its clients' packets have waited that long on average.
   std::vector<Backlog> take_sample(const DelayedCardLookup& list_delayed_cards,
-                                   std::size_t service_card_count, Duration slow_delay,
+                                   std::size_t service_card_count, const Settings& settings,
                                    TimePoint now);
 
  private:
   NodeId self_;
   std::int64_t client_packet_count_ = 0;
   Duration client_delay_sum_{};
-  TimePoint client_wait_end_time_ = TimePoint::min();
+  /// The mean of the last sample that had a batch, and the time of that sample.
+  Duration client_delay_{};
+  TimePoint client_delay_time_ = TimePoint::min();
   TimePoint next_sample_time_ = TimePoint::min();
   /// Of the backlogs in the last sample.
   std::map<NodeId, TimePoint> start_times_;

@@ -46,7 +46,7 @@ bool RouterDriver::monitor_links(TimePoint now) {
   if (now >= slow_link_monitor_.get_next_sample_time()) {
     std::vector<Backlog> backlogs = slow_link_monitor_.take_sample(
         [&](Duration wait) { return router_.list_delayed_cards(router_time - wait); },
-        reachable_service_card_count_, settings.slow_delay, now);
+        reachable_service_card_count_, settings, now);
     // A slow application must not count as the cluster's one slow part.
     if (const MemberConfig& self = agent_.get_config(); is_embedded_card(self.card_id)) {
       std::erase_if(backlogs, [&](const Backlog& backlog) { return backlog.node == self.node_id; });

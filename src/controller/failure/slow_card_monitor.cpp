@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <optional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
 #include <fmt/core.h>
 
+#include "cluster/slow_link_monitor.h"
 #include "controller/failure/suspicions.h"
 
 namespace flowring {
@@ -106,14 +109,17 @@ void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sam
 }
 
 void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now) {
+  const Member* card = state_.find_member(backlog.node());
+  if (card == nullptr || card->role == MemberRole::kController) {
+    return;
+  }
   CardRecord& record = records_[backlog.node()];
   // The interface cards judge a replica that has its share of packets.
   if (state_.find_member(reporter)->role == MemberRole::kServiceCard &&
       record.rate >= kMinRateFraction * records_[reporter].rate) {
     return;
   }
-  // A distant card waits for all others, which would otherwise look like an overloaded cluster.
-  if (backlog.node() != reporter && is_backlogged(reporter, now) && answers_late(reporter)) {
+  if (is_distant_reporter(reporter, backlog.node(), now)) {
     return;
   }
   // An overloaded cluster always has a backlog somewhere, so any overload has ended.
@@ -133,11 +139,14 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   if (std::exchange(record.last_report_time, now) < now - kRecurrenceInterval) {
     record.first_report_time = now;
     record.reference = kNoNode;
+    record.has_been_saturated = false;
   }
   record.reporter = reporter;
   record.backlog_start_time = start_time;
-  if (now - start_time >= 2 * state_.get_settings().slow_delay) {
+  if (now - start_time >= kMinLostTimeFactor * state_.get_settings().slow_delay) {
     record.last_long_report_time = now;
+    record.long_backlog_reporter = reporter;
+    record.has_been_saturated |= is_saturated(record, now);
     record.extended_backlog_end_time =
         std::max(record.extended_backlog_end_time,
                  now + std::clamp(now - record.first_report_time, kRecurrenceInterval,
@@ -176,6 +185,26 @@ bool SlowCardMonitor::is_backlogged(NodeId node, TimePoint now) const {
          state_.is_reachable(node);
 }
 
+/// A distant card waits for all others, which would otherwise look like an overloaded cluster.
+bool SlowCardMonitor::is_distant_reporter(NodeId reporter, NodeId node, TimePoint now) const {
+  return reporter != node && is_backlogged(reporter, now) && answers_late(reporter);
+}
+
+/// Returns whether the backlog is a queue at the card, and not the latency of one that keeps up.
+bool SlowCardMonitor::is_saturated(const CardRecord& record, TimePoint now) const {
+  constexpr double kMinBusyFraction = 0.9;
+  const Settings& settings = state_.get_settings();
+  if (record.severe_report_time > now - settings.slow_delay) {
+    return true;
+  }
+  // Full client windows limit the wait.
+  const TimePoint start_time = now - get_severe_wait(settings);
+  const auto first = std::ranges::lower_bound(record.replies, start_time, {}, &LoadSample::time);
+  return record.backlog_start_time <= start_time && record.replies.end() - first >= 2 &&
+         record.replies.back().busy_seconds - first->busy_seconds >=
+             kMinBusyFraction * (record.replies.back().clock_seconds - first->clock_seconds);
+}
+
 bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
   const auto found = records_.find(node);
   return found != records_.end() && found->second.last_report_time > now - kRecurrenceInterval &&
@@ -186,7 +215,8 @@ bool SlowCardMonitor::has_recent_backlog(NodeId node, bool is_extended, TimePoin
   const auto found = records_.find(node);
   return found != records_.end() &&
          (is_extended ? found->second.extended_backlog_end_time > now
-                      : found->second.last_long_report_time > now - kRecurrenceInterval);
+                      : found->second.last_long_report_time > now - kRecurrenceInterval) &&
+         !is_distant_reporter(found->second.long_backlog_reporter, node, now);
 }
 
 bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
@@ -197,12 +227,12 @@ bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
 // A card without load shows no rate, so `suspect` may have recovered, whereas `node` does harm now.
 // Two parts that have been slow together must not alternate, because each failover adds a repair.
 bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect) const {
-  if (answers_late(suspect) || answers_late(node) || !records_.contains(suspect)) {
+  if (answers_late(suspect) || !records_.contains(suspect)) {
     return !answers_late(suspect);
   }
   const CardRecord& record = records_.at(node);
   const TimePoint suspicion_time = records_.at(suspect).slow_suspicion_start_time;
-  return record.first_report_time > suspicion_time + kRecurrenceInterval &&
+  return record.backlog_start_time > suspicion_time + kRecurrenceInterval &&
          record.slow_suspicion_end_time + kRecurrenceInterval < suspicion_time;
 }
 
@@ -234,6 +264,36 @@ void SlowCardMonitor::send_probes(TimePoint now) {
       send_probe(record.reference, now);
     }
   }
+  update_host_response_times(now);
+  if (last_report_time_ > now - state_.get_settings().slow_delay) {
+    for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kInterfaceCard}) {
+      healthy_rates_[role] = {find_healthy_median(&CardRecord::rate, role, now),
+                              find_healthy_median(&CardRecord::peak_rate, role, now),
+                              find_healthy_median(&CardRecord::busy_rate, role, now)};
+    }
+  }
+}
+
+/// One reference card can be lucky or unlucky where load delays the replies of many hosts.
+void SlowCardMonitor::update_host_response_times(TimePoint now) {
+  const Member* self = state_.find_member(self_);
+  const TimePoint start_time = now - kResponseIntervalFactor * state_.get_settings().slow_delay;
+  std::map<std::string_view, Duration> times_by_host;
+  min_remote_response_time_ = Duration::max();
+  for (const auto& [node, record] : records_) {
+    if (self == nullptr || record.replies.empty() || record.replies.back().time < start_time) {
+      continue;
+    }
+    const std::string& host = state_.find_member(node)->address.host;
+    times_by_host[host] = std::max(times_by_host[host], record.last_response_time);
+    if (host != self->address.host) {
+      min_remote_response_time_ = std::min(min_remote_response_time_, record.last_response_time);
+    }
+  }
+  std::vector<Duration> times;
+  std::ranges::copy(times_by_host | std::views::values, std::back_inserter(times));
+  std::ranges::sort(times);
+  median_response_time_ = times.size() < 2 ? Duration{} : times[(times.size() - 2) / 2];
 }
 
 /// Prefers a card without a backlog, and then one whose replies cross the network, but neither end
@@ -248,10 +308,15 @@ NodeId SlowCardMonitor::select_reference(const Member& card, NodeId reporter, Ti
                       is_apart_from(card.node_id) && is_apart_from(reporter), is_apart_from(self_));
   };
   const Member* best = &card;
+  std::optional<std::tuple<bool, bool, bool>> best_rank;
   for (const Member& member : state_.get_members()) {
     if (member.role == MemberRole::kServiceCard && member.is_reachable() &&
-        (best == &card || get_rank(member) > get_rank(*best))) {
+        get_rank(member) > best_rank) {
       best = &member;
+      best_rank = get_rank(member);
+    }
+    if (best_rank == std::tuple(true, true, true)) {
+      break;
     }
   }
   return best->node_id;
@@ -287,10 +352,13 @@ Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
     return state_.find_member(card)->address.host == state_.find_member(self_)->address.host;
   };
   // From within a distant host, it is the other hosts that answer late.
-  return std::max(own.response_time - reference.last_response_time,
-                  is_local(node) && !is_local(own.reference)
-                      ? reference.response_time - own.last_response_time
-                      : Duration{});
+  if (is_local(node) && !is_local(own.reference)) {
+    const Duration remote_time = std::min(reference.response_time, min_remote_response_time_);
+    if (remote_time > own.last_response_time) {
+      return remote_time - own.last_response_time;
+    }
+  }
+  return own.response_time - std::max(reference.last_response_time, median_response_time_);
 }
 
 /// Returns whether a service card of another host has recently been unable to keep up. The others
@@ -300,7 +368,7 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
          std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
            return peer.role == MemberRole::kServiceCard && peer.is_reachable() &&
                   peer.address.host != card.address.host &&
-                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now);
+                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now) && records_.at(peer.node_id).has_been_saturated;
          });
 }
 
@@ -329,16 +397,26 @@ double SlowCardMonitor::find_healthy_median(double CardRecord::*field, MemberRol
 }
 
 std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
+  const CardRecord& record = records_.at(node);
+  const Member& card = *state_.find_member(node);
+  const Duration slow_delay = state_.get_settings().slow_delay;
+  const bool is_severe = record.severe_report_time > now - slow_delay;
+  // A card that is filling or draining gets few packets, and its copies can make those wait. If
+  // it is still slow, however, full client windows may keep it from both filling and severe waits.
+  const bool is_still_slow =
+      was_recently_slow(node, now) &&
+      now - record.backlog_start_time >= kCostlyFailoverFactor * kMaxMeasurementFactor * slow_delay;
+  if (!is_severe && !is_still_slow &&
+      (!(answers_late(node) || is_saturated(record, now)) || is_below_share(state_, card))) {
+    return {};
+  }
   if (answers_late(node)) {
     return fmt::format("its round trip is {} ms longer than that of other cards",
                        compute_excess_response_time(node) / 1ms);
   }
-  // The card had packets waiting between these replies, so it decided as many as it could.
-  const CardRecord& record = records_.at(node);
-  const Member& card = *state_.find_member(node);
-  const Duration slow_delay = state_.get_settings().slow_delay;
-  const bool is_saturated = is_rest_saturated(card, now);
-  const bool is_costly = is_saturated || is_sole_interface_card_of_host(state_, card) ||
+  // The card was saturated between these replies, so it decided as many packets as it could.
+  const bool is_rest_full = is_rest_saturated(card, now);
+  const bool is_costly = is_rest_full || is_sole_interface_card_of_host(state_, card) ||
                          is_card_starting_beside(card, now);
   const Duration time_unit = slow_delay * (is_costly ? kCostlyFailoverFactor : 1);
   const auto first = std::ranges::lower_bound(
@@ -358,23 +436,16 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const double rate = std::max(compute_rate(*first), compute_rate(*recent));
   // A rate that cards have recently reached, or a saturated network would make one look slow. The
   // others must also still have the time for it, or a change to costlier packets would.
-  const double healthy_rate = std::min(
-      std::max(record.peak_rate, find_healthy_median(&CardRecord::peak_rate, card.role, now)),
-      find_healthy_median(&CardRecord::busy_rate, card.role, now));
+  const HealthyRates& medians = healthy_rates_.at(card.role);
+  const double healthy_rate =
+      std::min(std::max(record.peak_rate, medians.peak_rate), medians.busy_rate);
   const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
-  const bool is_severe = record.severe_report_time > now - slow_delay;
-  // A card that is filling or draining gets few packets, and its copies can make those wait. If
-  // it is still slow, however, full client windows may keep it from both filling and severe waits.
-  const bool is_still_slow =
-      was_recently_slow(node, now) &&
-      now - record.backlog_start_time >= kCostlyFailoverFactor * kMaxMeasurementFactor * slow_delay;
   const bool is_far_behind =
-      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds) &&
-      (is_severe || is_still_slow || !is_below_share(state_, card));
+      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds);
   const bool is_failing =
-      is_severe && !is_saturated &&
+      is_severe && !is_rest_full &&
       seconds >= std::max(min_seconds, to_seconds(2 * kMinLostTimeFactor * slow_delay)) &&
-      rate < kMinSevereRateFraction * find_healthy_median(&CardRecord::rate, card.role, now);
+      rate < kMinSevereRateFraction * medians.rate;
   if (!is_far_behind && !is_failing) {
     return {};
   }

@@ -15,8 +15,9 @@ bool is_below_share(const ClusterState& state, const Member& card);
 /// Tells a slow card from an overloaded one. Not thread-safe.
 ///
 /// A card is **backlogged** while some card reports that packets wait `slow_delay` for it.
-/// It is **slow** if its load does not explain that: it decides far fewer packets than healthy
-/// cards can, or answers probes, which never queue behind packets, `slow_delay` later than they do.
+/// It is **slow** if its load does not explain that: it is saturated but decides far fewer packets
+/// than healthy cards can, or it answers probes, which never queue behind packets, `slow_delay`
+/// later than they do.
 /// See journal/slow-parts.md.
 class SlowCardMonitor {
  public:
@@ -79,8 +80,11 @@ class SlowCardMonitor {
     /// Of the reports that were at most a second apart.
     TimePoint first_report_time = TimePoint::min();
     TimePoint last_report_time = TimePoint::min();
-    /// Of a backlog that had lasted twice `slow_delay`.
+    /// Of a backlog that had outlasted the stalls of a healthy link.
     TimePoint last_long_report_time = TimePoint::min();
+    NodeId long_backlog_reporter = kNoNode;
+    /// In such a backlog since `first_report_time`.
+    bool has_been_saturated = false;
     /// See has_recent_backlog().
     TimePoint extended_backlog_end_time = TimePoint::min();
     /// The reporter with the longest uninterrupted backlog, and the start of that.
@@ -102,13 +106,23 @@ class SlowCardMonitor {
     std::deque<LoadSample> replies;
   };
 
+  /// The medians of the CardRecord fields, over the cards without a backlog.
+  struct HealthyRates {
+    double rate = 0;
+    double peak_rate = 0;
+    double busy_rate = 0;
+  };
+
   static LoadSample make_sample(const proto::CardStatistics& statistics, TimePoint now);
   void record_heartbeat(const Member& card, const LoadSample& sample);
   void record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now);
   void record_reply(NodeId sender, LoadSample sample);
   bool is_backlogged(NodeId node, TimePoint now) const;
+  bool is_distant_reporter(NodeId reporter, NodeId node, TimePoint now) const;
+  bool is_saturated(const CardRecord& record, TimePoint now) const;
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
+  void update_host_response_times(TimePoint now);
   Duration compute_excess_response_time(NodeId node) const;
   bool is_card_starting_beside(const Member& card, TimePoint now) const;
   bool is_rest_saturated(const Member& card, TimePoint now) const;
@@ -121,6 +135,11 @@ class SlowCardMonitor {
   std::map<NodeId, CardRecord> records_;
   /// Of any card's backlog.
   TimePoint last_report_time_ = TimePoint::min();
+  // send_probes() computes these once for all cards.
+  std::map<MemberRole, HealthyRates> healthy_rates_;
+  /// Over the recently probed hosts, except the slowest.
+  Duration median_response_time_{};
+  Duration min_remote_response_time_{};
 };
 
 }  // namespace flowring

@@ -17,20 +17,21 @@ TimePoint PeerMonitor::detect_overdue_peers(TimePoint now) {
 
 /// A card that returns is a replica before it owns a partition, so no interface card waits for it.
 void PeerMonitor::report_slow_replicas(TimePoint now) {
-  const Duration slow_delay = agent_.get_state().get_settings().slow_delay;
+  const Settings& settings = agent_.get_state().get_settings();
   const auto list_delayed_peers = [&](Duration wait) {
     std::vector<NodeId> nodes;
     peers_.visit_awaited_peers([&](const ServicePeer& peer) {
       // A write may also wait behind a backfill.
       if (peer.sampled_write_number != 0 && agent_.get_state().is_reachable(peer.node_id) &&
-          std::max(peer.replication_lag, now - peer.sampled_write_time) > wait + slow_delay) {
+          std::max(peer.replication_lag, now - peer.sampled_write_time) >
+              wait + settings.slow_delay) {
         nodes.push_back(peer.node_id);
       }
     });
     return nodes;
   };
   agent_.report_backlogs(slow_link_monitor_.take_sample(
-      list_delayed_peers, /*service_card_count=*/SIZE_MAX, slow_delay, now));
+      list_delayed_peers, /*service_card_count=*/SIZE_MAX, settings, now));
 }
 
 void PeerMonitor::record_silent_tick(ServicePeer& peer, TimePoint now) {

@@ -20,11 +20,14 @@ class HostPort {
     const Duration wait = get_queueing_delay(now);
     idle_time_ = now + wait + transmission_time;
     return added_latency + transmission_time +
-           (channel == Channel::kControl ? std::min(wait, kMaxNetworkQueueingDelay) : wait);
+           (channel == Channel::kControl ? std::min(wait, kMaxNetworkQueueingDelay)
+                                         : wait + added_data_latency);
   }
 
   double bytes_per_second = std::numeric_limits<double>::infinity();
   Duration added_latency{};
+  /// As on crowded cores or in a busy relay, where control messages overtake the data.
+  Duration added_data_latency{};
 
  private:
   /// The transport's DelayWindow keeps the rest at the senders, where control messages overtake it.

@@ -31,6 +31,27 @@ class LoadedScenario : public testing::Test {
     return report;
   }
 
+  bool is_suspected(CardId card_id) const {
+    return loaded_->cluster.get_state().find_card(card_id)->is_suspected;
+  }
+
+  /// Returns the time until the card's suspicion starts or ends.
+  Duration wait_for_suspicion(CardId card_id, bool is_expected = true, Duration timeout = 1s) {
+    const TimePoint start_time = environment_.get_time();
+    while (is_suspected(card_id) != is_expected && environment_.get_time() < start_time + timeout) {
+      environment_.run_for(5ms);
+    }
+    EXPECT_EQ(is_suspected(card_id), is_expected);
+    fmt::print("is_suspected={} after {} ms\n", is_expected,
+               (environment_.get_time() - start_time) / 1ms);
+    return environment_.get_time() - start_time;
+  }
+
+  static void cap_bandwidth(Process& card) {
+    card.host.outbound.bytes_per_second = card.host.inbound.bytes_per_second =
+        200e6 / 8 / LoadedCluster::kScale;
+  }
+
   void check_suspected_host(const std::string& expected_host) const {
     for (const CardId card_id : get_suspected_ids()) {
       EXPECT_EQ(loaded_->cluster.get_member(card_id).address.host, expected_host);

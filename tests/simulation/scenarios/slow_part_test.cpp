@@ -11,10 +11,6 @@ using testing::IsEmpty;
 
 class SlowPartTest : public LoadedScenario {
  protected:
-  bool is_suspected(CardId card_id) const {
-    return loaded_->cluster.get_state().find_card(card_id)->is_suspected;
-  }
-
   using SenderFilter = std::function<bool(const Process&)>;
 
   static Network::CutId cut_data(Cluster& cluster, const SenderFilter& is_cut) {
@@ -33,27 +29,10 @@ class SlowPartTest : public LoadedScenario {
     }
   }
 
-  /// Returns the time until the card's suspicion starts or ends.
-  Duration wait_for_suspicion(CardId card_id, bool is_expected = true, Duration timeout = 1s) {
-    const TimePoint start_time = environment_.get_time();
-    while (is_suspected(card_id) != is_expected && environment_.get_time() < start_time + timeout) {
-      environment_.run_for(5ms);
-    }
-    EXPECT_EQ(is_suspected(card_id), is_expected);
-    fmt::print("is_suspected={} after {} ms\n", is_expected,
-               (environment_.get_time() - start_time) / 1ms);
-    return environment_.get_time() - start_time;
-  }
-
   void slow_down_until_suspected(Cluster& cluster, CardId card_id) {
     cluster.get_member(card_id).slowdown_factor = 6;
     wait_for_suspicion(card_id);
     cluster.get_member(card_id).slowdown_factor = 1;
-  }
-
-  static void cap_bandwidth(Process& card) {
-    card.host.outbound.bytes_per_second = card.host.inbound.bytes_per_second =
-        200e6 / 8 / LoadedCluster::kScale;
   }
 };
 
@@ -61,8 +40,12 @@ class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<Car
  protected:
   void check_failover() {
     EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
-    environment_.run_for(1500ms);
-    check_saved_packets(750ms);
+    environment_.run_for(500ms);
+    const Duration backlog = check_saved_packets(750ms).max_saved_delay;
+    // The other cards work it off at 95% of their peak, which exceeds the load by this fraction.
+    constexpr double kSpareFraction = 0.95 * 11 / 12 / 0.7 - 1;
+    environment_.run_for(std::chrono::duration_cast<Duration>(backlog / kSpareFraction) - 500ms);
+    check_saved_packets(backlog);
     environment_.run_for(100ms);
     check_saved_packets(25ms);
     EXPECT_THAT(get_suspected_ids(), ElementsAre(GetParam()));

@@ -17,7 +17,7 @@ class SlowLinkMonitorTest : public testing::Test {
     now_ += 10ms;
     return monitor_.take_sample(
         [&](Duration limit) { return wait > limit ? delayed_nodes : std::vector<NodeId>{}; },
-        /*service_card_count=*/4, 50ms, now_);
+        /*service_card_count=*/4, Settings{}, now_);
   }
 
   SlowLinkMonitor monitor_{kSelf};
