@@ -114,9 +114,11 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
     return;
   }
   CardRecord& record = records_[backlog.node()];
-  // The interface cards judge a replica that has its share of packets.
+  // The interface cards judge a replica that has its share of packets. A saturated owner reads its
+  // acknowledgements late.
   if (state_.find_member(reporter)->role == MemberRole::kServiceCard &&
-      record.rate >= kMinRateFraction * records_[reporter].rate) {
+      (record.rate >= kMinRateFraction * records_[reporter].rate ||
+       (is_backlogged(reporter, now) && is_saturated(records_[reporter], now)))) {
     return;
   }
   if (is_distant_reporter(reporter, backlog.node(), now)) {
@@ -139,14 +141,16 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   if (std::exchange(record.last_report_time, now) < now - kRecurrenceInterval) {
     record.first_report_time = now;
     record.reference = kNoNode;
-    record.has_been_saturated = false;
+    record.first_saturation_time = TimePoint::max();
   }
   record.reporter = reporter;
   record.backlog_start_time = start_time;
   if (now - start_time >= kMinLostTimeFactor * state_.get_settings().slow_delay) {
     record.last_long_report_time = now;
     record.long_backlog_reporter = reporter;
-    record.has_been_saturated |= is_saturated(record, now);
+    if (is_saturated(record, now)) {
+      record.first_saturation_time = std::min(record.first_saturation_time, start_time);
+    }
     record.extended_backlog_end_time =
         std::max(record.extended_backlog_end_time,
                  now + std::clamp(now - record.first_report_time, kRecurrenceInterval,
@@ -232,7 +236,7 @@ bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect) const {
   }
   const CardRecord& record = records_.at(node);
   const TimePoint suspicion_time = records_.at(suspect).slow_suspicion_start_time;
-  return record.backlog_start_time > suspicion_time + kRecurrenceInterval &&
+  return std::min(record.backlog_start_time, record.first_saturation_time) > suspicion_time + kRecurrenceInterval &&
          record.slow_suspicion_end_time + kRecurrenceInterval < suspicion_time;
 }
 
@@ -340,7 +344,15 @@ void SlowCardMonitor::send_probe(NodeId node, TimePoint now) {
   }
 }
 
-Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
+// A link takes a longer path for a queue at first, but keeps a real queue at its target delay.
+bool SlowCardMonitor::answers_late(NodeId node) const {
+  constexpr Duration kTargetQueueingDelay = 30ms;
+  return compute_excess_response_time(node, kTargetQueueingDelay) >
+         state_.get_settings().slow_delay;
+}
+
+Duration SlowCardMonitor::compute_excess_response_time(NodeId node,
+                                                       Duration max_queueing_delay) const {
   const auto record = records_.find(node);
   if (record == records_.end() || !records_.contains(record->second.reference) ||
       state_.is_confirmed_dead(record->second.reference) || state_.is_confirmed_dead(self_)) {
@@ -351,14 +363,18 @@ Duration SlowCardMonitor::compute_excess_response_time(NodeId node) const {
   const auto is_local = [&](NodeId card) {
     return state_.find_member(card)->address.host == state_.find_member(self_)->address.host;
   };
+  const auto get_queueing_delay = [&](NodeId card) {
+    return std::min(channel_.get_queueing_delay(card), max_queueing_delay);
+  };
   // From within a distant host, it is the other hosts that answer late.
   if (is_local(node) && !is_local(own.reference)) {
     const Duration remote_time = std::min(reference.response_time, min_remote_response_time_);
     if (remote_time > own.last_response_time) {
-      return remote_time - own.last_response_time;
+      return remote_time - own.last_response_time - get_queueing_delay(own.reference);
     }
   }
-  return own.response_time - std::max(reference.last_response_time, median_response_time_);
+  return own.response_time - std::max(reference.last_response_time, median_response_time_) -
+         get_queueing_delay(node);
 }
 
 /// Returns whether a service card of another host has recently been unable to keep up. The others
@@ -368,7 +384,7 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
          std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
            return peer.role == MemberRole::kServiceCard && peer.is_reachable() &&
                   peer.address.host != card.address.host &&
-                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now) && records_.at(peer.node_id).has_been_saturated;
+                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now) && records_.at(peer.node_id).first_saturation_time <= now;
          });
 }
 
@@ -412,7 +428,7 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   }
   if (answers_late(node)) {
     return fmt::format("its round trip is {} ms longer than that of other cards",
-                       compute_excess_response_time(node) / 1ms);
+                       compute_excess_response_time(node, {}) / 1ms);
   }
   // The card was saturated between these replies, so it decided as many packets as it could.
   const bool is_rest_full = is_rest_saturated(card, now);

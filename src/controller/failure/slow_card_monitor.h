@@ -35,13 +35,10 @@ class SlowCardMonitor {
   /// Returns why the backlogged card `node` is slow, or an empty string.
   std::string find_slowness(NodeId node, TimePoint now) const;
   /// Returns whether the backlogged or suspected card `node` answers probes `slow_delay` late.
-  bool answers_late(NodeId node) const {
-    return compute_excess_response_time(node) > state_.get_settings().slow_delay;
-  }
+  bool answers_late(NodeId node) const;
   /// As answers_late(), without the part of the delay that a queue on its link explains.
   bool has_longer_path(NodeId node) const {
-    return compute_excess_response_time(node) - channel_.get_queueing_delay(node) >
-           state_.get_settings().slow_delay;
+    return compute_excess_response_time(node, Duration::max()) > state_.get_settings().slow_delay;
   }
   /// Returns whether the slow card `node` replaces `suspect` as the one part that is out for
   /// slowness.
@@ -83,8 +80,8 @@ class SlowCardMonitor {
     /// Of a backlog that had outlasted the stalls of a healthy link.
     TimePoint last_long_report_time = TimePoint::min();
     NodeId long_backlog_reporter = kNoNode;
-    /// In such a backlog since `first_report_time`.
-    bool has_been_saturated = false;
+    /// The start of the first such backlog since `first_report_time` in which it was saturated.
+    TimePoint first_saturation_time = TimePoint::max();
     /// See has_recent_backlog().
     TimePoint extended_backlog_end_time = TimePoint::min();
     /// The reporter with the longest uninterrupted backlog, and the start of that.
@@ -123,7 +120,8 @@ class SlowCardMonitor {
   NodeId select_reference(const Member& card, NodeId reporter, TimePoint now) const;
   void send_probe(NodeId node, TimePoint now);
   void update_host_response_times(TimePoint now);
-  Duration compute_excess_response_time(NodeId node) const;
+  /// Deducts the queueing delay of the path, up to `max_queueing_delay`.
+  Duration compute_excess_response_time(NodeId node, Duration max_queueing_delay) const;
   bool is_card_starting_beside(const Member& card, TimePoint now) const;
   bool is_rest_saturated(const Member& card, TimePoint now) const;
   double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
