@@ -105,10 +105,10 @@ void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCount
     counts.service += config.role == MemberRole::kServiceCard ? 1 : 0;
     counts.interface += config.role == MemberRole::kInterfaceCard ? 1 : 0;
   }
-  const auto choose_for_counts = [&, layout = directory.load_host_state().cpu_layout](
-                                     CardCounts host_counts) {
-    return choose_timeouts(machine, count_cards_per_core(machine, layout, host_counts), {});
-  };
+  const auto choose_for_counts =
+      [&, layout = directory.load_host_state().cpu_layout](CardCounts host_counts) {
+        return choose_timeouts(machine, count_cards_per_core(machine, layout, host_counts), {});
+      };
   const SettingValues timeouts = choose_for_counts(
       {counts.service + added_counts.service, counts.interface + added_counts.interface});
   if (timeouts != choose_for_counts(counts)) {

@@ -236,7 +236,8 @@ bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect) const {
   }
   const CardRecord& record = records_.at(node);
   const TimePoint suspicion_time = records_.at(suspect).slow_suspicion_start_time;
-  return std::min(record.backlog_start_time, record.first_saturation_time) > suspicion_time + kRecurrenceInterval &&
+  return std::min(record.backlog_start_time, record.first_saturation_time) >
+             suspicion_time + kRecurrenceInterval &&
          record.slow_suspicion_end_time + kRecurrenceInterval < suspicion_time;
 }
 
@@ -384,7 +385,8 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
          std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
            return peer.role == MemberRole::kServiceCard && peer.is_reachable() &&
                   peer.address.host != card.address.host &&
-                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now) && records_.at(peer.node_id).first_saturation_time <= now;
+                  has_recent_backlog(peer.node_id, /*is_extended=*/true, now) &&
+                  records_.at(peer.node_id).first_saturation_time <= now;
          });
 }
 

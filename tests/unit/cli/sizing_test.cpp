@@ -63,9 +63,10 @@ TEST(SizingTest, TimeoutsAreConsistentAndShortOnlyWithAmpleLocalCores) {
     for (const std::uint32_t card_count : {0, 4, 48, 1000}) {
       for (const bool is_remote : {false, true}) {
         const Settings settings = apply_setting_values(
-            {}, choose_timeouts(make_machine(core_count),
-                                count_cards_per_core(make_machine(core_count), {}, {card_count, 12}),
-                                {std::chrono::milliseconds(is_remote ? 1 : 0)}));
+            {},
+            choose_timeouts(make_machine(core_count),
+                            count_cards_per_core(make_machine(core_count), {}, {card_count, 12}),
+                            {std::chrono::milliseconds(is_remote ? 1 : 0)}));
         const bool has_ample_cores = core_count == 32 && card_count <= 48 && !is_remote;
         EXPECT_EQ(settings == apply_setting_values({}, {{"suspicion_timeout_ms", "10"}}),
                   has_ample_cores);
@@ -81,9 +82,8 @@ TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
 }
 
 TEST(SizingTest, slow_delay_covers_shared_cores_and_the_network) {
-  EXPECT_EQ(
-      choose_timeouts(make_machine(4), 1, std::chrono::milliseconds(3)).at("slow_delay_ms"),
-      "56");
+  EXPECT_EQ(choose_timeouts(make_machine(4), 1, std::chrono::milliseconds(3)).at("slow_delay_ms"),
+            "56");
   EXPECT_EQ(choose_timeouts(make_machine(8), 8, {}).at("slow_delay_ms"), "200");
 }
 
