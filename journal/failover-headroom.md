@@ -186,3 +186,44 @@ In the other runs, each miss has a round trip about as long as its delay, so it 
 In the return that took 94 ms, verdicts nearly stopped for 90 ms, 1.8 s after the card had started. These stalls were not traced.
 
 A closed loop leaves copies only their guaranteed share. The saturated chassis then needed 3.0 to 4.5 s for two copies, and 42 and about 50 s for a card's return.
+
+## The writes after a pause
+
+The regression was traced with `perf record -a` around four pauses at 150 M packets/s. From 30 to 450 ms after the fault, about a quarter of the service cards' time went to
+rule 9: the first packet of each of 3.1 M inherited records was a write, at about 840 ns on its two cards, where a backfill takes 140. The successors are uneven, so the busiest one
+had about twice that, on top of up to 15% more packets. Its queue grew, and filled the generator's window. `PromotionSweeper` took under 2% of the first 100 ms.
+
+| Option | Worst delay of each pause, or the worst and the median, ms |
+|---|---|
+| Unchanged | 175, 174 (4 events) |
+| Inherited partitions are backfilled first, with the share of a merge (`experiments/urgent_repair.patch`) | 181, 171 (4). The busiest card needs 64 ms for it, and every other card waits |
+| Unchanged; this and the next four rows alternated in one cluster, on the same five cards | 147, 74, 181, 80, 87 |
+| Copies are guaranteed 1%, not 5% | 47, 163, 51, 106, 68 |
+| Inherited partitions first, guaranteed 5% | 44, 119, 90, 185, 139 |
+| The same, 20% | 79, 78, 101, 176, 141 |
+| The same, 1% | 78, 33, 123, 66, 151 |
+| **No write for a steady record** | 164, 64 (8) |
+
+Wrong guess: that finishing the backfill sooner is cheaper because it costs a sixth per record. Its sum is, but the busiest card has no spare time for either. No schedule was
+better than the noise, so the writes themselves had to go.
+
+They existed because the suspected owner A may hold writes that its successor B lacks. If B answers without a write and then crashes, the third card merges A's copy.
+
+| Design | Outcome |
+|---|---|
+| A undoes its unacknowledged writes when its copy is retired | Wrong. B may have a deletion whose acknowledgement was lost, and call the connection unknown. The merge would bring it back |
+| A undoes exactly the writes that B lacks | Not built. It needs the previous value of every write, and B's stream position in the log, so one more commit |
+| **No write of A contradicts a steady record of B** | Built. The cases follow |
+
+| A's unacknowledged write | Why a merge is harmless |
+|---|---|
+| An expiry | It now needs an acknowledged exact age, so B's record is not steady. The sweep normally wrote that age at an eighth of the timeout |
+| An exact age, or saved numbers | A clears them in its retired copy |
+| A packet that is re-sent | That attempt is a write on B, unless it is a steady data packet, which changes nothing that A's copy could contradict |
+| A packet that times out | It may act at any time (rule 14) |
+| A deletion by the policy | B has that policy or a later one, and sweeps before a reversal |
+
+The first version cleared every mark that any replica had not acknowledged. Three of 10,000 seeds then prolonged a record: a new, incomplete replica has acknowledged nothing.
+Only a successor that the log shows as complete counts now. If a second replica is retired too, during a move, every first packet is still a write.
+
+The costs: a record whose timeout is shorter than a sweep is deleted one pass later, and a packet that finds it expired waits for one more round trip and a retry.

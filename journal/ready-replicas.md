@@ -22,8 +22,8 @@ would be answered although a suspected card's copy may contradict it.
 | Store the failover's form on the replica, and restore the flags after a transfer | Not built. It needs another bit and does not cover retired copies |
 | **Keep a promoted partition off the steady path until one pass has corrected its flags** | Built, as `PromotionSweeper`. The pass reads only values, in sequence, and the steady path is unchanged |
 
-After a pause or an isolation the old owner may return, so the pass clears the steady flags, and each first packet is still a
-write. It then saves only the classifier. Merged entries are never steady, nor is one for whose key a packet waits (rule 16).
+After a pause or an isolation the old owner may return, so the pass at first cleared the steady flags, and each first packet was still a
+write. [Now](failover-headroom.md#the-writes-after-a-pause) it does so only if a replica is retired too. Merged entries are never steady, nor is one for whose key a packet waits (rule 16).
 
 ## Evidence
 

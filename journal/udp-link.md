@@ -52,7 +52,7 @@ OpenSSL 3.0's EVP interface looks up parameters by name for every nonce and tag.
 
 What remained was GHASH at 4.2 GB/s. In T5 the four interface cards are the limit, and it had 20% of their profile. The kernel had
 50%, spread over hundreds of functions, and the product 28%. OpenSSL 3.0 multiplies 128 bits at a time. intel-ipsec-mb, which
-DPDK already depends on, uses VPCLMULQDQ and computes the same tags. On a family 26 guest:
+DPDK's crypto driver uses too, uses VPCLMULQDQ and computes the same tags. On a family 26 guest:
 
 | ns per datagram | 160 B | 1,472 B | 8,972 B |
 |---|---|---|---|
@@ -64,7 +64,7 @@ DPDK already depends on, uses VPCLMULQDQ and computes the same tags. On a family
 T5 with 3 M connections for 2 s, alternating, in M verdicts/s per core: 2.97, 2.58 and 2.87 before; 3.02, 3.08 and 3.74 after.
 
 **What limits T5** is the kernel's half of an interface card. With no time at all in the product and the tags, the rate would be
-1.7 times as high, and the 12 cores of the service cards and the generator, which mostly poll, still count.
+under twice as high, and the 12 cores of the service cards and the generator, which mostly poll, still count.
 
 ## io_uring against `sendmmsg`
 

@@ -92,6 +92,11 @@ struct RecordValue {
     return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;
   }
 
+  void mark_exact_age() {
+    shared_flags |= kExactAgeFlag;
+    local_flags &= ~kSteadyFlag;
+  }
+
   /// Rule 9: allows for packets that a failed owner applied until `end_ms` without a write.
   void assume_lost_packets(std::uint32_t end_ms) {
     last_seen_ms = end_ms;
@@ -99,7 +104,7 @@ struct RecordValue {
     local_flags = (local_flags & ~(kVolatileFlags | kSteadyFlag)) | kRestartedTimerFlag;
   }
 
-  /// As assume_lost_packets(), for an owner that had no replica and therefore sent no write.
+  /// As assume_lost_packets(), for packets that would have been writes of this value.
   void assume_lost_writes(std::uint32_t end_ms) {
     assume_lost_packets(end_ms);
     local_flags &= ~(state == RecordState::kEstablished ? kFixedAckFlag : 0);

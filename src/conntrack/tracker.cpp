@@ -208,8 +208,9 @@ class PacketDecider {
       return false;
     }
     decision_.value = *existing;
+    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts, now_ms_);
     const bool is_usable =
-        !is_expired(key_, *existing, *rules_.timeouts, now_ms_) &&
+        !decision_.has_expired &&
         revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
     decision_.change = is_usable ? RecordChange::kLocal : RecordChange::kDelete;
     return is_usable;

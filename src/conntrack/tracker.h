@@ -76,6 +76,8 @@ struct Decision {
   Verdict verdict;
   RecordChange change;
   DevicePathId device_path_id = 0;  ///< Of the record. Valid if `value` is.
+  /// The existing record has expired, and `change` deletes or replaces it.
+  bool has_expired = false;
 };
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that

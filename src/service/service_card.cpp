@@ -345,8 +345,9 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   PromotionSweeper promotion_sweeper_{store_};
   LeaseFences fences_{state_, store_, peers_, promotion_sweeper_};
   PartitionReleaser releaser_{state_, store_, peers_, replicator_, policy_.get_rules()};
-  AssignmentApplier assignment_applier_{
-      agent_, store_, peers_, fences_, promotion_sweeper_, copy_requester_, releaser_, reporter_};
+  AssignmentApplier assignment_applier_{agent_,          store_,    peers_,
+                                        replicator_,     fences_,   promotion_sweeper_,
+                                        copy_requester_, releaser_, reporter_};
   StreamReceiver stream_receiver_{
       state_, store_, policy_.get_rules(), executor_, copy_requester_, copy_sender_, reporter_};
   InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};

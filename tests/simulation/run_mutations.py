@@ -93,6 +93,17 @@ MUTATIONS = {
         "is_merge ? is_recovering(*partition)", "is_merge ? true"),
     "idle_timer_restart": Edit(
         "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
+    "expiry_before_exact_age": Edit(
+        "service/replication/replicator.h", "slot.value.state == RecordState::kFragment ||",
+        "slot.value.is_live() ||"),
+    "packet_expiry_before_exact_age": Edit(
+        "service/datapath/request_executor.cpp", "decision.has_expired &&", "false &&"),
+    "unacknowledged_ages": Edit(
+        "service/partition/assignment_applier.cpp",
+        "replicator_.revoke_unacknowledged_ages(partition, now);", "(void)now;"),
+    "resent_packet_in_repair": Edit(
+        "service/partition/partition.h", "may_lack_writes_ || is_resent ||",
+        "may_lack_writes_ || (is_resent && false) ||"),
     "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor_ = {};", ""),
     "inherited_steady_flag": Edit(
         "service/partition/partition.h", "is_unsent(table, slot) ?",

@@ -251,6 +251,10 @@ template <typename Address>
     }
   }
   const bool has_replica = staged.is_authorized || !partition.get_remote_copies().empty();
+  if (decision.has_expired && has_replica && !replicator_.can_expire(partition, slot))
+      [[unlikely]] {
+    return await_exact_age(staged, now);
+  }
   if (decision.change == RecordChange::kCreate && has_replica) {
     return create_record(staged, now);
   }
@@ -296,6 +300,18 @@ template <typename Address>
   const RecordValue& value = staged.slot->value;
   return value.is_live() &&
          is_expired(staged.request.key, value, *policy_.get_rules().timeouts, to_tick_ms(now));
+}
+
+/// Rule 9: holds a request until every replica has the exact age of its expired record.
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::await_exact_age(const StagedRequest<Address>& staged,
+                                                           TimePoint now) {
+  if (RecordValue value = staged.slot->value; !value.has_exact_age()) {
+    value.mark_exact_age();
+    replicator_.write_value(*staged.partition, staged.partition->get_table(kIsIpv6<Address>),
+                            *staged.slot, value, now);
+  }
+  return hold_request(staged, HoldState::kAwaitingAuthority);
 }
 
 /// Holds a later fragment and returns its reply, or else changes its decision to that of an orphan.
@@ -346,7 +362,7 @@ Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoi
     decision.device_path_id = 0;
   } else if (!has_entry) {
     return decision.verdict;
-  } else if (const bool is_unsent = partition.is_unsent(table, slot);
+  } else if (const bool is_unsent = partition.is_unsent(table, slot, request.is_resent());
              (is_unsent && !partition.is_backfill_sent()) ||
              (request.is_resent() &&
               std::ranges::any_of(partition.get_remote_copies(), may_lack_fence))) {

@@ -107,6 +107,8 @@ class RequestExecutor {
   template <typename Address>
   bool has_expired(const StagedRequest<Address>& staged, TimePoint now) const;
   template <typename Address>
+  Verdict await_exact_age(const StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
   Verdict hold_request(const StagedRequest<Address>& staged, HoldState hold_state);
   void set_hold_state(Partition& partition, HoldState hold_state);
   template <typename Address>

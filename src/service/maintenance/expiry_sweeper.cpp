@@ -181,11 +181,12 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   RecordValue value = partition.get_current_value(slot.value, now);
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
   const std::uint32_t timeout_ms = read_timeout_ms(table, slot, state_.get_settings().timeouts);
-  if (idle_ms >= timeout_ms) {
+  const bool has_expired = idle_ms >= timeout_ms;
+  if (has_expired && replicator_.can_expire(partition, slot)) {
     return PartitionStore::make_tombstone();
   }
   // Entries that precede a backfill in slot order would make the replica's inserts quadratic.
-  if (value.has_exact_age() || partition.is_repairing()) {
+  if (value.has_exact_age() || (partition.is_repairing() && !has_expired)) {
     return std::nullopt;
   }
   const bool has_unsaved_acks =
@@ -194,8 +195,7 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (idle_ms >= timeout_ms / kExactAgeDivisor ||
       (value.local_flags & RecordValue::kRestartedTimerFlag) != 0 ||
       (has_unsaved_acks && !can_save_acks(value))) {
-    value.shared_flags |= RecordValue::kExactAgeFlag;
-    value.local_flags &= ~RecordValue::kSteadyFlag;
+    value.mark_exact_age();
     return value;
   }
   if (has_unsaved_acks) {

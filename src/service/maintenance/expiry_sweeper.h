@@ -18,7 +18,7 @@ namespace flowring {
 /// it takes steps early. See journal/idle-timers.md.
 class ExpirySweeper final : public BackgroundTask {
  public:
-  /// A record is deleted up to this long after it has expired.
+  /// A record is deleted up to this long after it has expired and has an exact age.
   static constexpr std::chrono::seconds kMaxPassDuration{10};
 
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,

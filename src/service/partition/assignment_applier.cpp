@@ -56,8 +56,7 @@ void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assig
 
   Partition* partition = store_.find_partition(id);
   if (partition != nullptr && partition->get_copy().created_version != created_version) {
-    store_.remove_partition(*partition,
-                            is_retired(partition->get_copy().created_version, assignment));
+    remove_live_copy(*partition, assignment, now);
     partition = nullptr;
   }
   if (own_copy == copies.end()) {
@@ -75,6 +74,26 @@ void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assig
   }
   update_remote_copies(*partition, assignment);
   store_.refresh_views(*partition);
+}
+
+void AssignmentApplier::remove_live_copy(Partition& partition, const Assignment& assignment,
+                                         TimePoint now) {
+  const bool is_kept = is_retired(partition.get_copy().created_version, assignment);
+  if (is_kept && (partition.get_role() == PartitionRole::kOwner ||
+                  partition.get_role() == PartitionRole::kReleasing)) {
+    // Rule 9: only a complete successor answers without writes. A snapshot may skip its term.
+    RemoteCopies successors;
+    for (const RemoteCopy& remote : partition.get_remote_copies()) {
+      const Copy complete{peers_.get_peer(remote.peer).node_id, remote.created_version, true};
+      if (assignment.owner == complete ||
+          std::ranges::count(assignment.retired_copies, complete, &RetiredCopy::copy) != 0) {
+        successors.push_back(remote);
+      }
+    }
+    partition.set_remote_copies(successors);
+    replicator_.revoke_unacknowledged_ages(partition, now);
+  }
+  store_.remove_partition(partition, is_kept);
 }
 
 void AssignmentApplier::update_retired_copies(PartitionId id, const Assignment& assignment) {
@@ -111,9 +130,13 @@ bool AssignmentApplier::may_lack_writes(const Partition& partition,
       partition.get_term() == assignment.previous_term) {
     return partition.is_repairing() && partition.may_lack_writes();
   }
-  return !std::ranges::all_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
-    return state_.is_confirmed_dead(retired.copy.holder);
-  });
+  // A retired owner revokes its unacknowledged ages. A retired replica cannot tell which they are.
+  const bool follows_owner = assignment.retired_copies.size() == 1 &&
+                             assignment.retired_copies[0].was_owner && !assignment.replicas.empty();
+  return !follows_owner &&
+         !std::ranges::all_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
+           return state_.is_confirmed_dead(retired.copy.holder);
+         });
 }
 
 /// The remote copies of `partition` are still those of the previous term.

@@ -4,6 +4,7 @@
 #include "service/migration/partition_releaser.h"
 #include "service/partition/progress_reporter.h"
 #include "service/replication/lease_fences.h"
+#include "service/replication/replicator.h"
 
 namespace flowring {
 
@@ -12,13 +13,14 @@ namespace flowring {
 class AssignmentApplier {
  public:
   AssignmentApplier(const MemberAgent& agent, PartitionStore& store, PeerTable& peers,
-                    LeaseFences& fences, PromotionSweeper& promotion_sweeper,
-                    CopyRequester& requester, PartitionReleaser& releaser,
-                    ProgressReporter& reporter)
+                    const Replicator& replicator, LeaseFences& fences,
+                    PromotionSweeper& promotion_sweeper, CopyRequester& requester,
+                    PartitionReleaser& releaser, ProgressReporter& reporter)
       : state_(agent.get_state()),
         node_id_(agent.get_config().node_id),
         store_(store),
         peers_(peers),
+        replicator_(replicator),
         fences_(fences),
         promotion_sweeper_(promotion_sweeper),
         requester_(requester),
@@ -34,6 +36,7 @@ class AssignmentApplier {
   bool is_retired(RingVersion created_version, const Assignment& assignment) const;
   bool may_lack_writes(const Partition& partition, const Assignment& assignment) const;
   void update_live_copy(PartitionId id, const Assignment& assignment, TimePoint now);
+  void remove_live_copy(Partition& partition, const Assignment& assignment, TimePoint now);
   void update_retired_copies(PartitionId id, const Assignment& assignment);
   void update_remote_copies(Partition& partition, const Assignment& assignment);
   void begin_term(Partition& partition, const Assignment& assignment, TimePoint now);
@@ -42,6 +45,7 @@ class AssignmentApplier {
   NodeId node_id_;
   PartitionStore& store_;
   PeerTable& peers_;
+  const Replicator& replicator_;
   LeaseFences& fences_;
   PromotionSweeper& promotion_sweeper_;
   CopyRequester& requester_;

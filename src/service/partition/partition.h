@@ -102,7 +102,7 @@ constexpr bool is_assigned_owner(PartitionRole role) {
 /// Why requests of a partition are held.
 enum class HoldState : std::uint8_t {
   kNone,
-  kAwaitingAuthority,  ///< They can run as soon as the card may answer.
+  kAwaitingAuthority,  ///< They can run as soon as the card may answer, or may expire their record.
   kAwaitingEntry,      ///< They found no record, and wait for a merge or for room.
 };
 
@@ -181,11 +181,12 @@ class alignas(kCacheLineSize) Partition {
   }
 
   /// Rule 9: returns true if a verdict from `slot` waits for the new replica, to which no write has
-  /// sent it. Such a write marks the entry.
-  bool is_unsent(const RecordTable& table, const Slot& slot) const {
+  /// sent it. Such a write marks the entry. If `is_resent`, a retired copy may have the effect of
+  /// the packet's earlier attempt.
+  bool is_unsent(const RecordTable& table, const Slot& slot, bool is_resent = false) const {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     return is_repairing_ && !table.is_marked(slot) &&
-           (may_lack_writes_ ||
+           (may_lack_writes_ || is_resent ||
             (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
 
@@ -274,8 +275,8 @@ class alignas(kCacheLineSize) Partition {
   bool is_fenced_ = false;
   /// Rule 9: from a repair until the new replica acknowledges its backfill.
   bool is_repairing_ = false;
-  /// While `is_repairing_`: a running card's retired copy may have writes that this copy lacks, so
-  /// a record that becomes steady must reach the new replica too.
+  /// While `is_repairing_`: a running card's retired copy may contradict even the steady records,
+  /// so those must reach the new replica too.
   bool may_lack_writes_ = false;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent_ = false;

@@ -9,6 +9,18 @@ void Replicator::notify_observer(const Partition& partition, const RecordTable& 
   });
 }
 
+void Replicator::revoke_unacknowledged_ages(Partition& partition, TimePoint now) const {
+  if (find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer) {
+    return;
+  }
+  partition.get_copy().visit_entries([&](const RecordTable&, Slot& slot) {
+    if (slot.value.is_live() && slot.value.state != RecordState::kFragment &&
+        !is_acknowledged(partition, slot)) {
+      slot.value.assume_lost_writes(to_tick_ms(now));
+    }
+  });
+}
+
 void Replicator::drop_acknowledged_tombstones() {
   for (; !tombstones_.is_empty(); tombstones_.pop_front(1)) {
     const Tombstone& tombstone = tombstones_.get_values().front();

@@ -134,6 +134,17 @@ class Replicator {
     return kNoPeer;
   }
 
+  /// Rule 9: returns true if the owner may delete or replace the record in `slot` once it has
+  /// expired. A successor that lacks its exact age would restart its timer.
+  bool can_expire(const Partition& partition, const Slot& slot) const {
+    return slot.value.state == RecordState::kFragment ||
+           (slot.value.has_exact_age() && is_acknowledged(partition, slot));
+  }
+
+  /// Rule 9: call before an owner's copy is retired. Its successor may never get the writes that
+  /// are unacknowledged, and then applies packets to their records without a write.
+  void revoke_unacknowledged_ages(Partition& partition, TimePoint now) const;
+
   /// Returns true if the owner may drop the tombstone `value`.
   bool can_drop_tombstone(const Partition& partition, const RecordValue& value) const {
     return is_dropping_tombstones(partition) &&
@@ -154,6 +165,11 @@ class Replicator {
   /// A tombstone has no sequence state, so `max_ack` holds the number of its write.
   static std::array<std::uint32_t, 2> to_tombstone_stamp(WriteNumber write_number) {
     return std::bit_cast<std::array<std::uint32_t, 2>>(write_number);
+  }
+  bool is_acknowledged(const Partition& partition, const Slot& slot) const {
+    return (slot.value.local_flags & RecordValue::kDirtyFlag) == 0 ||
+           find_lagging_peer(partition, get_last_write_number(partition, slot.id.get_hash())) ==
+               kNoPeer;
   }
   static bool is_dropping_tombstones(const Partition& partition) {
     return partition.get_role() == PartitionRole::kOwner && partition.is_complete() &&

@@ -107,7 +107,7 @@ TEST_F(KnownFailureTest, abandoned_backfill_revives_nothing_when_a_partition_mov
 }
 
 TEST_F(KnownFailureTest, delayed_expiry_empties_both_copies) {
-  open_connection();
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);  // Both copies have its exact age.
   const auto cut = cut_data(a_, b_);
   EXPECT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, 5s));
   EXPECT_EQ(count_records(b_), 1);

@@ -151,18 +151,17 @@ TEST_F(ProtocolRuleTest, rule_8_repair_ends_the_wait_for_a_release) {
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
 }
 
-TEST_F(ProtocolRuleTest, rule_9_used_record_overrides_an_unreplicated_expiry) {
-  open_connection();
+TEST_F(ProtocolRuleTest, rule_9_used_record_overrides_an_unreplicated_write) {
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
   cut_data(a_, b_);
   cut_data(c_, b_);
-  ASSERT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, 5s));
+  EXPECT_EQ(decide_packet(kDelete), kTimeout);
   commit_repair(a_, c_);
-  const auto data = submit_packet(kData);
-  EXPECT_TRUE(stays_pending(data));
+  const auto lookup = submit_packet(kLookup);
+  EXPECT_TRUE(stays_pending(lookup));
   b_.crash_process(false);
   commit_repair(b_, d_);
-  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
-  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(lookup), kAcceptEstablished);
 }
 
 TEST_F(ProtocolRuleTest, rule_10_merged_entry_is_dirty) {

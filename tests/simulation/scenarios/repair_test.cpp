@@ -50,8 +50,9 @@ TEST_F(RepairTest, successor_of_a_dead_owner_admits_no_connection_alone) {
   EXPECT_TRUE(stays_pending(syn));
 }
 
-TEST_F(RepairTest, successor_of_a_suspected_owner_awaits_a_backfill_in_transit) {
+TEST_F(RepairTest, successor_awaits_a_backfill_in_transit_if_a_replica_is_retired_too) {
   open_clean_connection();
+  add_complete_replica(d_);
   cut_data(b_, c_);
   commit_repair(a_, c_);
   environment_.run_for(2 * cluster_.config.settings.lease_duration);
