@@ -226,4 +226,6 @@ They existed because the suspected owner A may hold writes that its successor B 
 The first version cleared every mark that any replica had not acknowledged. Three of 10,000 seeds then prolonged a record: a new, incomplete replica has acknowledged nothing.
 Only a successor that the log shows as complete counts now. If a second replica is retired too, during a move, every first packet is still a write.
 
+A seed beyond 10,000 then overflowed the stack. A request that is held again released the short requests of its id, which first ran the older requests. They are now taken before that.
+
 The costs: a record whose timeout is shorter than a sweep is deleted one pass later, and a packet that finds it expired waits for one more round trip and a retry.

@@ -107,11 +107,14 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
 [[gnu::noinline]] void RequestExecutor::release_unkeyed_requests(const FlowId& id,
                                                                  const FlowKey<Ipv6Address>& key,
                                                                  TimePoint now) {
+  // An older request of `id` calls this function too, even if it is held again.
+  const std::vector<HeldRequest> requests = unkeyed_.take_requests(id, key);
   Partition* partition = store_.find_partition(store_.to_partition(id));
-  if (partition != nullptr && partition->get_hold_state() == HoldState::kAwaitingAuthority) {
+  if (!requests.empty() && partition != nullptr &&
+      partition->get_hold_state() == HoldState::kAwaitingAuthority) {
     execute_older_requests(*partition, now);
   }
-  execute_held_requests(unkeyed_.take_requests(id, key), now);
+  execute_held_requests(requests, now);
 }
 
 /// Held requests precede a new one, even if the retry has not reached their partition yet.
