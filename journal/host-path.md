@@ -161,3 +161,22 @@ and **the goal of 120 ns is missed**. Only two packets in three leave their host
 
 The cards alone take 99 to 107 ns, which leaves at most 21 for two relay hops. The profile, generator included, is flat: 12% in lookups, 7% reading the
 clock, 4% polling links and 4% copying. The clock and the polling are partly idle time of cards that spin.
+
+## Relays that starved their cards
+
+On 51 guests of three usable cores with ten cards each, a load of only 0.3 M packets/s per host had a p99 of 130 ms, where the echo's was 31. Each relay led
+its own session. Under autogroup scheduling, that gave it the weight of all cards together, and its `sched_yield` could not pass the core to any of them.
+
+Twelve such guests ran 19 + 1 cards each at that rate, for 8 s per run. The echo's p99 was 23 to 29 ms.
+
+| Change | p50, ms | p99, ms | Cores of the two relays |
+|---|---|---|---|
+| None | 15.8, 14.0 | 161, 108 | 1.10, 1.12 |
+| Relays sleep instead of polling | 13.7 | 131 | 0.84 |
+| The service cards do too; all cards do | 15.5; 16.9 | 90; 90 | 0.83; 0.79 |
+| **Relays stay in the cards' session** | 7.0 | 39 | 0.73 |
+| That, and they give up their nice value | 6.4, 7.0 | 37, 34 | 0.52, 0.57 |
+| That too, and a shorter time slice for the interface card; twice the polling intervals; both | 6.7; 6.5; 6.3 | 39; 40; 35 | 0.52; 0.55; 0.54 |
+
+Only the session changed in the product. With 4 + 1 cards on six guests of seven usable cores, three alternating pairs of peaks gave 48.4, 43.2 and 41.4 M packets/s
+before, and 49.9, 51.6 and 46.0 M after. At 36 M their p99 was 124, 72 and 189 ms before, and 101, 72 and 171 ms after.
