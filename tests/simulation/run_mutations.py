@@ -101,6 +101,12 @@ MUTATIONS = {
     "unacknowledged_ages": Edit(
         "service/partition/assignment_applier.cpp",
         "replicator_.revoke_unacknowledged_ages(partition, now);", "(void)now;"),
+    "releasing_owner_ages": Edit(
+        "service/partition/assignment_applier.cpp",
+        "partition.get_role() == PartitionRole::kReleasing)) {", "false)) {"),
+    "sweep_marks_clean": Edit(
+        "service/maintenance/expiry_sweeper.cpp",
+        "replicator_.mark_clean_if_acknowledged(partition, slot);", ""),
     "resent_packet_in_repair": Edit(
         "service/partition/partition.h", "may_lack_writes_ || is_resent ||",
         "may_lack_writes_ || (is_resent && false) ||"),

@@ -185,8 +185,12 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (has_expired && replicator_.can_expire(partition, slot)) {
     return PartitionStore::make_tombstone();
   }
+  if (value.has_exact_age()) {
+    replicator_.mark_clean_if_acknowledged(partition, slot);
+    return std::nullopt;
+  }
   // Entries that precede a backfill in slot order would make the replica's inserts quadratic.
-  if (value.has_exact_age() || (partition.is_repairing() && !has_expired)) {
+  if (partition.is_repairing() && !has_expired) {
     return std::nullopt;
   }
   const bool has_unsaved_acks =

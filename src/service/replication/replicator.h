@@ -141,6 +141,15 @@ class Replicator {
            (slot.value.has_exact_age() && is_acknowledged(partition, slot));
   }
 
+  /// Clears kDirtyFlag if every replica has the record in `slot`. While the flag is set, later
+  /// writes of other keys can make the record count as unacknowledged again.
+  void mark_clean_if_acknowledged(const Partition& partition, Slot& slot) const {
+    if ((slot.value.local_flags & RecordValue::kDirtyFlag) != 0 && !partition.is_repairing() &&
+        is_acknowledged(partition, slot)) {
+      slot.value.local_flags &= ~RecordValue::kDirtyFlag;
+    }
+  }
+
   /// Rule 9: call before an owner's copy is retired. Its successor may never get the writes that
   /// are unacknowledged, and then applies packets to their records without a write.
   void revoke_unacknowledged_ages(Partition& partition, TimePoint now) const;

@@ -87,5 +87,91 @@ TEST_F(SuspectedOwnerTest, resent_packet_overrides_the_effect_of_its_first_attem
   EXPECT_TRUE(has_record_after(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 50ms));
 }
 
+TEST_F(SuspectedOwnerTest, releasing_owner_revokes_an_unacknowledged_age) {
+  cut_data(a_, b_);
+  environment_.run_for(timeout_ - 100ms);
+  commit_step(StepKind::kTransfer, b_);
+  expect_verdict_without_write();
+  recover_from_retired_copy();
+  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+}
+
+TEST_F(SuspectedOwnerTest, owner_revokes_an_age_although_a_snapshot_skips_its_successors_term) {
+  cut_data(a_, b_);
+  environment_.run_for(timeout_ - 100ms);
+  withhold_log(a_);
+  a_.pause_process();
+  expect_verdict_without_write();
+  recover_from_retired_copy();
+  cluster_.injector.send_log(a_, /*is_snapshot=*/true);
+  environment_.run_for(2ms);
+  a_.resume_process();
+  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+}
+
+TEST_F(SuspectedOwnerTest, age_stays_revoked_while_the_successor_loses_a_replica) {
+  cut_data(a_, b_);
+  cut_data(d_, b_);
+  environment_.run_for(timeout_ - 100ms);
+  commit_repair(a_, c_);
+  commit_repair(c_, d_);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  b_.crash_process(false);
+  commit_repair(b_, e_);
+  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+}
+
+/// The owner bounds the number of a record's last write by those of other keys.
+class BusyOwnerTest : public Scenario {
+ protected:
+  static constexpr std::size_t kFlowCount = 600;
+
+  BusyOwnerTest() : Scenario(make_half_open_config()) {}
+
+  static ClusterConfig make_half_open_config() {
+    ClusterConfig config = make_config();
+    config.settings.timeouts.tcp_half_open_ms = 10'000;
+    return config;
+  }
+
+  /// Submits the SYNs of kFlowCount new flows in the partition of `flow_`.
+  void submit_syns() {
+    for (std::size_t count = 0; count < kFlowCount;) {
+      if (Flow& flow = simulation_.clients.add_flow({}); flow.partition == flow_.partition) {
+        simulation_.clients.submit_packet(flow, kSyn, kFirstIngress);
+        environment_.run_for(100us);
+        ++count;
+      }
+    }
+    environment_.run_for(10ms);
+  }
+
+  /// Half of their timeout later, as many writes of other records stay unacknowledged.
+  void save_records_and_delay_writes() {
+    submit_syns();
+    environment_.run_for(5s);
+    ASSERT_EQ(count_records(b_), kFlowCount);
+    cut_data(a_, b_);
+    submit_syns();
+    ASSERT_EQ(count_records(a_), 2 * kFlowCount);
+  }
+};
+
+TEST_F(BusyOwnerTest, writes_of_other_records_delay_no_expiry) {
+  save_records_and_delay_writes();
+  environment_.run_for(8s);
+  EXPECT_EQ(count_records(a_), kFlowCount);
+}
+
+TEST_F(BusyOwnerTest, writes_of_other_records_revoke_no_age) {
+  save_records_and_delay_writes();
+  environment_.run_for(cluster_.config.settings.max_hold + 100ms);
+  b_.crash_process(false);
+  commit_repair(a_, c_);
+  commit_repair(b_, d_);
+  environment_.run_for(7s);
+  EXPECT_EQ(count_records(c_), kFlowCount);
+}
+
 }  // namespace
 }  // namespace flowring::simulation
