@@ -89,6 +89,8 @@ get the first row unless they set the kind. None of the 71 TCP connections of th
   210 differing flows. Without the flag it causes none, and a right RST closes within 64 KiB of a lower bound too.
 - Linux 7.3 keeps `SYN_RECV` on a server's RST that is not at the end of its SYN-ACK. That gave 197 differences in 284,766 packets with random
   flags, and the same cache removes them all.
+- A later guest with Linux 7.3.0 closed on that RST again, as the first one had, and 19 of 4,000 flows differed, all by it. Staying in `SYN_RECV` was kept, because a
+  wrong RST then ends nothing. The random flows now give such an RST its right number, so the comparison holds on both kernels.
 
 ## The remaining differences
 
@@ -107,6 +109,14 @@ the previous connection had raised `max_ack`.
 
 Remembering an unverified RST until an ACK confirms its number gains nothing. After a right RST the receiver is silent, or its crossing ACK draws
 an exact RST. An equal ACK can also be the challenge of a live connection whose data arrived after the RST. Any shorter timeout ends some idle connection.
+
+## Why the last cases are inherent
+
+- **A late duplicate after a failover.** The new owner sees an ACK of number D, then an RST of number D. Either D is current and the RST is right, or the failed owner
+  saw a later ACK. The two histories differ only in a packet that no second card knows of, so only a write for each advance separates them. Distrusting every ACK for a
+  segment lifetime after a failover would leave each right RST of those two minutes unverified, to avoid one wrong number in 2^32. A blind RST has that chance without a failover too.
+- **A forged ACK.** Linux ignores an ACK of data that it has not seen, because it has both numbers of each segment and a window per direction. That needs 4 more bytes per
+  request and 8 or more per record, and a slot of 32 bytes is full. A limit on each advance does not help: the forger then sends more ACKs. In Linux the same sender needs three packets (FIN, RST, SYN).
 
 ## A deletion that is sent again
 

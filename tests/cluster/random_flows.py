@@ -26,10 +26,18 @@ def generate_tcp_flags(random, directions):
         flags = [SYN, SYN | ACK, ACK, ACK, FIN | ACK, RST, RST | ACK, random.randrange(256)]
         events.append((random.randrange(2), random.choice(flags)))
     packets = []
+    awaits_acknowledgement = [False, False]
     for side, flags in events:
         sequence = initial_numbers[side] + (0 if flags & SYN else 1)
         if flags & RST:
-            sequence = random.choice([sequence, sequence, 0, sequence - 5000, sequence + 10**6])
+            choice = random.choice([sequence, sequence, 0, sequence - 5000, sequence + 10**6])
+            # Kernels disagree on whether a wrong RST without ACK ends its sender's SYN_RECV.
+            if flags & ACK or not awaits_acknowledgement[side]:
+                sequence = choice
+        elif flags & SYN and flags & ACK:
+            awaits_acknowledgement[side] = True
+        elif flags == ACK:
+            awaits_acknowledgement[1 - side] = False
         packets.append(directions[side].build_tcp(flags, sequence, initial_numbers[1 - side] + 1))
     return packets
 
