@@ -274,7 +274,6 @@ void BatchProcessor::prefetch_group(std::span<const Lookup> lookups) {
   for (const Lookup& lookup : lookups) {
     prefetch_line(lookup.slot);  // The lines of a large chunk have left the first-level cache.
     if (!is_unknown_segment(lookup)) {
-      store.prefetch_partition(store.to_partition(*lookup.id));
       executor_.prefetch_write_state(*lookup.id);
     }
     *ipv4_end = *ipv6_end = &lookup;
@@ -308,6 +307,10 @@ template <typename Address>
   StagedRequest<Address>* staged = area.requests.data();
   for (const Lookup* lookup : std::span(area.lookups).first(area.count)) {
     const PartitionId partition_id = store.to_partition(*lookup->id);
+    // In prefetch_group(), which has no decryption between them, these prefetches would stall.
+    if (!is_unknown_segment(*lookup)) {
+      store.prefetch_partition(partition_id);
+    }
     bool is_authorized = lookup->is_authorized;
     if (is_authorized && are_views_current) [[likely]] {
       staged->partition = &store.get_live_partition(partition_id);

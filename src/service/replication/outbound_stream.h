@@ -22,8 +22,10 @@ class OutboundStream {
     }
     appended_number_ = write_number;
     // A store that misses the cache blocks the next load that cannot be forwarded.
-    constexpr std::size_t kPrefetchDistance = 128;
-    prefetch_line_for_write(tail_ + kPrefetchDistance);
+    // An item may be longer than a line, so a single prefetch would skip lines.
+    prefetch_line_for_write(tail_ + 128);
+    prefetch_line_for_write(tail_ + 256);
+    prefetch_line_for_write(tail_ + 320);
     return std::exchange(tail_, tail_ + size);
   }
 
