@@ -17,6 +17,8 @@ from pathlib import Path
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
 PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
+# The simulator runs the seeds. The scenarios under load take minutes, and test no protocol rule.
+SKIPPED_TESTS = "RandomSeedTest.*:*Loaded*:*Slow*:*Distant*:Wrong*:*Uneven*"
 
 
 @dataclass(frozen=True)
@@ -36,15 +38,16 @@ MUTATIONS = {
         "now == now"),
     "output_commit": Edit(
         "service/datapath/request_executor.cpp",
-        "FLOWRING_CHECK(defer_verdict(partition.get_last_write_number())); return kDeferredReply;",
-        "return decision.verdict;"),
+        "output_commit_.defer_written_verdict(",
+        "if (now == now) { return decision.verdict; } output_commit_.defer_written_verdict("),
     "output_commit_of_reads": Edit(
         "service/datapath/request_executor.cpp",
         "(slot.value.local_flags & RecordValue::kDirtyFlag) != 0 && defer_verdict(",
         "false && defer_verdict("),
     "rule_4_tombstone": Edit(
         "service/replication/stream_receiver.cpp",
-        "RecordState::kTombstone && partition->is_complete()", "RecordState::kTombstone"),
+        "if (partition.is_complete()) { if (!slot.is_empty()) {",
+        "if (item.header.type != ItemType::kMergeEntry) { if (!slot.is_empty()) {"),
     "rule_6_tombstone": Edit(
         "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
     "write_term_check": Edit(
@@ -71,8 +74,7 @@ MUTATIONS = {
         "(is_deferred ? slot.value.local_flags & RecordValue::kDirtyFlag : 0)"),
     "decision_after_hold": Edit(
         "service/datapath/request_executor.cpp",
-        "has_same_bytes(store_.get_view(staged.request.id, kIsIpv6<Address>),",
-        "has_same_bytes(staged.decided_view,"),
+        "store_.get_view_version() == basis.view_version &&", ""),
     "decision_after_local_change": Edit(
         "service/datapath/request_executor.cpp",
         "has_same_bytes(staged.slot->value, staged.decided_value)",
@@ -81,7 +83,7 @@ MUTATIONS = {
         "service/datapath/request_executor.cpp",
         "unkeyed_.may_have_requests(staged.request.id)", "false"),
     "slot_after_resize": Edit(
-        "service/datapath/batch_processor.cpp", "!= resize_count;", "< resize_count;"),
+        "service/datapath/batch_processor.cpp", "== view_version;", ">= view_version;"),
     "slot_after_insertion": Edit(
         "service/datapath/batch_processor.cpp",
         "&TableView::continue_probe(lookup->slot, *lookup->id)", "lookup->slot"),
@@ -89,8 +91,8 @@ MUTATIONS = {
         "service/datapath/batch_processor.cpp",
         "value.local_flags &= ~RecordValue::kSteadyFlag;", "return false;"),
     "late_merge_data": Edit(
-        "service/replication/stream_receiver.cpp",
-        "is_merge ? is_recovering(*partition)", "is_merge ? true"),
+        "service/replication/stream_receiver.cpp", "if (!is_recovering(partition))",
+        "if (!is_recovering(partition) && item.state == RecordState::kTombstone)"),
     "idle_timer_restart": Edit(
         "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
     "expiry_before_exact_age": Edit(
@@ -134,7 +136,8 @@ MUTATIONS = {
     "rollback_timer_restart": Edit(
         "service/migration/copy_sender.cpp", ").is_rolled_back;", ").term == 0;"),
     "carried_acknowledgements": Edit(
-        "service/replication/replicator.h", "value.max_ack,", "{},"),
+        "service/replication/peer_messages.h", "idle_ms = age_ms -",
+        "max_ack = {}; idle_ms = age_ms -"),
     "carried_flags": Edit(
         "conntrack/record.h", "kCarriedFlags = 0x7F", "kCarriedFlags = kRestartedTimerFlag"),
     "stale_acknowledgements": Edit(
@@ -227,7 +230,7 @@ def detect_failures(name: str, seed_count: int, job_count: int) -> bool:
         [PROGRAM_DIRECTORY / "simulator", f"--count={seed_count}", f"--jobs={job_count}"],
         capture_output=True, text=True)
     scenarios = subprocess.run(
-        [PROGRAM_DIRECTORY / "simulation_test", "--gtest_filter=-RandomSeedTest.*"],
+        [PROGRAM_DIRECTORY / "simulation_test", f"--gtest_filter=-{SKIPPED_TESTS}"],
         capture_output=True, text=True)
     failed_names = sorted(set(re.findall(r"FAILED  \] \w+\.([\w/]+)", scenarios.stdout)))
     seed_lines = seeds.stdout.splitlines() or [f"exit status {seeds.returncode}"]
@@ -243,8 +246,13 @@ def main() -> None:
     parser.add_argument("--mutation", action="append", choices=MUTATIONS, help="default: all")
     parser.add_argument("--count", type=int, default=3000, help="the most seeds per mutation")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--check", action="store_true", help="only check that each edit applies")
     options = parser.parse_args()
 
+    for edit in MUTATIONS.values():
+        apply_edit(edit, (REPOSITORY_DIRECTORY / "src" / edit.path).read_text())
+    if options.check:
+        return
     copy_sources()
     if detect_failures("unchanged", options.count, options.jobs):
         sys.exit("the unchanged sources fail")
