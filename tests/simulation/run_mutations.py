@@ -18,7 +18,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
 PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
 # The simulator runs the seeds. The scenarios under load take minutes, and test no protocol rule.
-SKIPPED_TESTS = "RandomSeedTest.*:*Loaded*:*Slow*:*Distant*:Wrong*:*Uneven*"
+SKIPPED_TESTS = "RandomSeedTest.*:*Load*:*Slow*:*Distant*:*Weak*:Wrong*"
 
 
 @dataclass(frozen=True)
