@@ -79,6 +79,8 @@ class EventRunner:
         try:
             with ThreadPoolExecutor(1) as pool:
                 delay_s = self._random.uniform(0.02, 0.2)
+                if first_name == "pause-service-card":
+                    delay_s += self._read_suspicion_timeout_s()  # B then meets the repair.
                 first_result = pool.submit(self._apply_event, first_name)
                 if second_name:
                     time.sleep(delay_s)
@@ -96,6 +98,10 @@ class EventRunner:
 
     def _read_pids(self) -> dict[str, int]:
         return {path.stem: read_pid(path) for path in self._directory.glob("processes/*.pid")}
+
+    def _read_suspicion_timeout_s(self) -> float:
+        settings = json.loads(self.run_command("settings", "show", "--json"))
+        return float(settings["suspicion_timeout_ms"]) / 1000
 
     def _wait_for_convergence(self) -> JsonObject:
         deadline = time.monotonic() + COMMAND_TIMEOUT_S
