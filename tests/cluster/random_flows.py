@@ -26,6 +26,7 @@ def generate_tcp_flags(random, directions):
         flags = [SYN, SYN | ACK, ACK, ACK, FIN | ACK, RST, RST | ACK, random.randrange(256)]
         events.append((random.randrange(2), random.choice(flags)))
     packets = []
+    has_pending_syn = [False, False]
     awaits_acknowledgement = [False, False]
     for side, flags in events:
         sequence = initial_numbers[side] + (0 if flags & SYN else 1)
@@ -35,9 +36,11 @@ def generate_tcp_flags(random, directions):
             if flags & ACK or not awaits_acknowledgement[side]:
                 sequence = choice
         elif flags & SYN and flags & ACK:
-            awaits_acknowledgement[side] = True
-        elif flags == ACK:
-            awaits_acknowledgement[1 - side] = False
+            awaits_acknowledgement[side] |= has_pending_syn[1 - side]
+        elif flags & SYN:
+            has_pending_syn[side] = True
+        elif flags == ACK and awaits_acknowledgement[1 - side]:
+            has_pending_syn[side] = awaits_acknowledgement[1 - side] = False
         packets.append(directions[side].build_tcp(flags, sequence, initial_numbers[1 - side] + 1))
     return packets
 
