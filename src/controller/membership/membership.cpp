@@ -1,6 +1,7 @@
 #include "controller/membership/membership.h"
 
 #include <algorithm>
+#include <map>
 
 #include <fmt/core.h>
 
@@ -41,12 +42,22 @@ bool Membership::is_awaiting_restart(const MemberTable& members, TimePoint now) 
 void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
   // Each new member gets a snapshot of up to a megabyte, and heartbeat replies queue behind them.
   constexpr std::ptrdiff_t kMaxSnapshotsInFlight = 32;
-  const std::vector<Member>& members = state_.get_members();
-  auto snapshot_count = std::count_if(members.begin(), members.end(), [&](const Member& member) {
-    return member.is_reachable() && peers_.get_record(member.node_id).ring_version == 0 &&
-           peers_.is_heard(member.node_id, now);
-  });
+  std::ptrdiff_t snapshot_count = 0;
+  std::map<std::string_view, std::size_t> counts_by_host;
+  for (const Member& member : state_.get_members()) {
+    if (member.is_reachable() && peers_.get_record(member.node_id).ring_version == 0 &&
+        peers_.is_heard(member.node_id, now)) {
+      ++snapshot_count;
+      ++counts_by_host[member.address.host];
+    }
+  }
+  // Admission alternates between hosts, because loading a snapshot takes CPU time from its host.
+  std::multimap<std::size_t, const PeerRecord*> joiners_by_rank;
   for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+    joiners_by_rank.emplace(counts_by_host[joiner->join_request->address.host]++, joiner);
+  }
+  for (const auto& item : joiners_by_rank) {
+    const PeerRecord* joiner = item.second;
     if (snapshot_count >= kMaxSnapshotsInFlight) {
       return;
     }
