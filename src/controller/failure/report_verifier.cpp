@@ -138,8 +138,9 @@ void ReportVerifier::update_answer_times() {
 }
 
 void ReportVerifier::update_deadline(NodeId node, Probe& probe, TimePoint now) {
-  const TimePoint due_time = timeouts_.get_probe_deadline(probe.send_time, probe.report_time,
-                                                          channel_.get_queueing_delay(node));
+  probe.queueing_delay = std::max(probe.queueing_delay, channel_.get_queueing_delay(node));
+  const TimePoint due_time =
+      timeouts_.get_probe_deadline(probe.send_time, probe.report_time, probe.queueing_delay);
   probe.deadline = std::max(due_time, probe.stall_end_time);
   if (now < probe.deadline || now >= due_time + state_.get_settings().max_stall ||
       !state_.is_reachable(node)) {

@@ -53,6 +53,8 @@ class ReportVerifier {
     TimePoint deadline = send_time;
     /// Of the first credible report. The probe may be older, if the card was itself a reporter.
     std::optional<TimePoint> report_time = std::nullopt;
+    /// The longest since `send_time`: a reply is still late after the queue has drained.
+    Duration queueing_delay{};
     /// The card or the controller was seen waiting for a CPU, so a reply may be on its way.
     bool has_seen_stall = false;
     TimePoint stall_end_time = TimePoint::min();

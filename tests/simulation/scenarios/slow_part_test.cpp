@@ -40,12 +40,8 @@ class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<Car
  protected:
   void check_failover() {
     EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
-    environment_.run_for(500ms);
-    const Duration backlog = check_saved_packets(750ms).max_saved_delay;
-    // The other cards work it off at 95% of their peak, which exceeds the load by this fraction.
-    constexpr double kSpareFraction = 0.95 * 11 / 12 / 0.7 - 1;
-    environment_.run_for(std::chrono::duration_cast<Duration>(backlog / kSpareFraction) - 500ms);
-    check_saved_packets(backlog);
+    environment_.run_for(1500ms);
+    check_saved_packets(750ms);
     environment_.run_for(100ms);
     check_saved_packets(25ms);
     EXPECT_THAT(get_suspected_ids(), ElementsAre(GetParam()));
@@ -299,6 +295,14 @@ TEST_F(SlowPartTest, slowdown_of_every_card_fails_over_none) {
     card->slowdown_factor = 3;
   }
   environment_.run_for(2s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(SlowPartTest, overload_of_the_network_fails_over_no_card) {
+  ClusterConfig config = LoadedCluster::make_config(6);
+  config.network.host_bytes_per_second = 1e6;
+  start_load(config, 3);
+  environment_.run_for(15s);
   EXPECT_THAT(get_suspected_ids(), IsEmpty());
 }
 
