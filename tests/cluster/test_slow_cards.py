@@ -39,6 +39,8 @@ def test_status_names_the_cards_of_a_host_with_too_little_bandwidth(tmp_path):
         with deployment.network.limit_bandwidth(host.ip_address, "2mbit"):
             wait_until_empty(lambda: [f"{card_id} is not slow"
                                       for card_id in expected_ids - list_slow_cards(deployment)])
+        # The backlog outlasts the limit, and can still cause a failover.
+        wait_until_empty(lambda: [f"{card_id} is slow" for card_id in list_slow_cards(deployment)])
 
 
 def test_distant_host_is_failed_over_until_its_delay_ends(tmp_path):
