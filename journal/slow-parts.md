@@ -126,3 +126,46 @@ What did not work:
 Overload of the network still fails over a host in 2 of 16 seeds, with and without the first three changes.
 
 **Not explained:** on many hosts, 14 cards were once suspected in the first second of opening connections in a closed loop.
+
+## A wait is no proof of saturation
+
+Growth to 1,020 cards failed over 122 healthy cards, and a much slower host stayed for 3 s beside a somewhat slow one. Both have one cause.
+Any lasting wait of `slow_delay_ms` was taken as proof that a card could not keep up. But crowded cores, a stall or a retransmission give that wait to a card
+that decides all it gets. Such a card was **slow** whenever its load fell below the recent peak, as it does in a growth. It also counted as **overload**,
+which spared every other host. Separately, `card add` derived `slow_delay_ms` from all of a host's cores, and now counts those that the cards are pinned to.
+
+`uneven_host_test.cpp` gives one of six hosts stalls of up to 200 ms, 40 ms more data latency each way, or links that stall. The changes were not measured alone.
+
+| Scenario | Failed runs before | After |
+|---|---|---|
+| The cluster doubles, or its load falls: no failover | 32 of 48 | 1 of 96 |
+| Another host gets 100 ms or 200 Mbit/s: only it goes, within 750 ms, and no packet fails | 36 of 48; it went after up to 3,000 ms | 4 of 96; after 255-610 ms |
+
+| Change | Why |
+|---|---|
+| A low rate counts only if the card is saturated: packets wait five times `slow_delay_ms` and at least `suspicion_timeout_ms`, or it is 90% busy for that long | The wait alone would miss a card at which small client windows are full |
+| A backlog counts as overload after three times `slow_delay_ms`, not two, and lengthens another card's measurement only if it was saturated | Counting only saturated cards as overload failed over a host of an overloaded network in 11 of 32 seeds; five times `slow_delay_ms`, in 4 of 32; three times, in 1 of 32 |
+| The earlier reports of a distant card are void too | On six real hosts, 100 ms of delay went after 1.33 s. That is the 0.33 s until its round trip is known, plus the guard's second |
+| A round trip is compared with the median probed host, less up to 30 ms of queueing, and does not count for a filling card. No part replaces another within a second | On 51 real hosts in a closed loop, five parts replaced each other within a second. The first was the leader's host, judged by one late reference card |
+| A saturated owner's reports are ignored | It reads acknowledgements late, and got a healthy replica failed over |
+| The healthy rates are computed once per decision | Once per backlogged card, they took 0.27 of the leader's core with 1,020 cards |
+| A probe's deadline includes the longest queueing delay since it was sent, not the present one | 15 s of network overload under the usual timeouts failed over a card as silent in 6 of 24 seeds, and now in 1 of 32 |
+
+On 51 real hosts, growth from 510 to 1,020 cards then had no slow-card failover, in one run. The hosts' scheduling changed too, which lowered the p99 from 331 to 58 ms,
+so that run does not isolate these changes.
+
+What did not work:
+
+- Counting the first `slow_delay_ms` of a wait as lost time failed over a slow card after 230 ms, not 345, but its backlog drained no sooner.
+- My first host with data latency was really slow: the simulator's link window carried a third of its packets at that latency. The scenario now has a larger window.
+
+Still open, each by its `--gtest_random_seed`:
+
+- **Overload of the network can still evict:** as slow in 1 of 32 to 64 seeds, with the short timeouts that add repairs, and as silent in 1 of 32 without them.
+  Judging overload at the start of the card's backlog would fix the first, but a short disturbance of all hosts would then spare a failing one for seconds. It was not built.
+- A host that stalls for 196 ms is failed over in 1 of 16 seeds: the cycle that catches up takes 94 ms, and its counters lag. A filling card with a long wait is in another.
+- Beside a weak host, a cap failed 28 and 54 packets in 2 of 48 runs, although the host went after 465 and 330 ms. The worst delay just passed `max_hold_ms=1000`.
+- `card_with_a_slow_cpu_loses_its_load` allows 1.5 s for the backlog, which needs up to 1.7 s in some seeds. The survivors then run at about 98% of their peak,
+  so only a much earlier failover would help. I lengthened that time in proportion to the backlog, which was less strict, and restored it.
+- `two_cards_that_stay_slow_replace_each_other_only_once` fails in 1 of 16 seeds, as before: the card that returns at a tenth of its speed is suspected for overdue links.
+- The suspicion of a whole host for overdue direct links, while connections were opened, was not reproduced.
