@@ -13,6 +13,10 @@ steps of one `bench/run.py T1-search --duration 3 --warm-up 3` at 97206e3, on 32
 
 The first step passed only because its echo was slow. Against the other echoes it is a **miss**. One echo can thus decide a search.
 
+So each step is now judged again after every echo, against the median of all echoes of the search, of which there are at least three. With
+`--duration 2 --warm-up 2 --connections 10M --capacity 24M`, a step takes 11 s. In a noisy hour the first six gave limits of 123, 105, 122, 105, 105
+and 94 µs, which 5.2 M packets/s kept and 7.4 M missed. The p99.9 was 0.5 to 8 ms in every step. That run was stopped one or two steps before its end.
+
 ## Counts
 
 For each card and second at 84 M packets/s and 50 M connections, from `perf stat`, `/proc/interrupts` and temporary timing probes around each
