@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 #include <optional>
-#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -296,7 +295,10 @@ void SlowCardMonitor::update_host_response_times(TimePoint now) {
     }
   }
   std::vector<Duration> times;
-  std::ranges::copy(times_by_host | std::views::values, std::back_inserter(times));
+  times.reserve(times_by_host.size());
+  for (const auto& [host, time] : times_by_host) {
+    times.push_back(time);
+  }
   std::ranges::sort(times);
   median_response_time_ = times.size() < 2 ? Duration{} : times[(times.size() - 2) / 2];
 }
