@@ -180,3 +180,26 @@ Twelve such guests ran 19 + 1 cards each at that rate, for 8 s per run. The echo
 
 Only the session changed in the product. With 4 + 1 cards on six guests of seven usable cores, three alternating pairs of peaks gave 48.4, 43.2 and 41.4 M packets/s
 before, and 49.9, 51.6 and 46.0 M after. At 36 M their p99 was 124, 72 and 189 ms before, and 101, 72 and 171 ms after.
+
+### Clients and added cards have sessions too
+
+A growth from 9 + 1 to 19 + 1 cards per host still ended with a p99 of 180 ms. My driver had started the cluster, the generator and `card add` in three sessions, as three
+shells would. Twelve guests repeated that growth once for each row.
+
+| `kernel.sched_autogroup_enabled` | p50, ms | p99, ms | Worst, ms | Cores of the generator |
+|---|---|---|---|---|
+| 1 | 30.1 | 388 | 1,399, with a wrong suspicion | 0.53 |
+| **0** | 8.9 | 39 | 143 | 0.07 |
+| 0, with twice the polling intervals and a shorter time slice for the interface card | 10.0 | 43 | 177 | 0.06 |
+
+A process cannot join another session. The supervisor could start added cards, but not clients, so that was not built, and the deployment steps disable autogroups.
+Earlier runs across hosts probably had separate sessions too.
+
+## Delays of 200 ms beside an echo of 60
+
+At 70% of the peak on six guests, packets waited about 210 ms every few seconds, without any event. I suspected `RelayedStream`'s probe timer or the lease, which both
+have 200 ms. A capture of the relays' datagram headers on every host showed another cause, in the two episodes that I examined. The rate between one pair of hosts fell from 30 MB/s to
+between 2 and 12, both ways, for 140 to 200 ms. Datagrams that had already been sent arrived at that rate, the echo's among them, and the other pairs were unaffected until their clients' windows filled.
+
+So the tunnel's bandwidth collapses. The delay window then keeps about 30 ms of the backlog in the network, which is all that the echo sees, and the rest waits in the relay.
+With direct links the echo itself takes 150 to 200 ms. Nothing was changed. A detour through a third host could avoid such a pair; it was not tried.

@@ -400,7 +400,7 @@ cards of each role, a link carries 12,000 packets/s, so datagrams of 50 packets 
 
 [host-path.md](host-path.md) has since measured the CPU time and the bytes per packet.
 
-# Figures of version 0.2.0
+# First figures of version 0.2.0
 
 The build is e1bd7b9, on 8-vCPU guests at MTU 9,000, with etcd and default settings. Every figure is one run. No generator that reported had a wrong
 verdict or lost a connection. At any time, about one guest in six lost 3 to 5 cores to steal time.
@@ -483,4 +483,69 @@ out. So in both rounds, saved packets failed only where a second host was alread
 
 ## Balance while cards refill
 
-On six hosts, while cards that had been failed over refilled, the fullest card was up to 38% above a mean that counts those cards. This was not traced.
+On six hosts, while cards that had been failed over refilled, the fullest card was up to 38% above a mean that counts those cards. Most of that is the definition: 15 of 18 cards own 20% more than the mean
+of all. In later runs the fullest was 25 to 36% above that mean, and 4 to 16% above that of the cards that had stayed.
+
+# Later figures of version 0.2.0
+
+[deployment.md](../docs/deployment.md#measurements) has the method and the last run of each kind. This part has the others, and what they showed. Every figure is one run.
+No generator reported a wrong verdict or a lost connection. One that ran on a destroyed host left no report. Runs with different commits had different guests too.
+
+## Growing from 510 to 1,020 cards
+
+51 guests of 4 vCPUs ran 9 + 1 cards each, 20 M connections and 15 M packets/s. After 11 s every host ran `card add --count 10`. No packet failed in any run.
+
+| Build | Leader changes | Wrong suspicions | The median host's p99; worst; the echo's worst, ms | Worst host, ms | Duration |
+|---|---|---|---|---|---|
+| 0e813ae, with autogroups | 1 | 3, then host after host during the generators' final probe | 331; 995; 72 | 2,456 | Half done after 55 s |
+| db6b4aa, [without autogroups](host-path.md#relays-that-starved-their-cards) | 0 | 1 | 58; 1,186; 108 | 1,579 | 49 s |
+| c9ec21b: admission alternates between hosts | 0 | 0 | 58; 364; 76 | 576 | 49 s |
+
+- The second row also has the controller's new [test of slowness](slow-parts.md). Autogroups alone were measured on 12 hosts.
+- In the first row, the leader spent about a quarter of a core on medians in `SlowCardMonitor`, one for each backlogged card.
+- Cards were admitted in the order of their ids, so the ten of one host loaded their snapshots together. In the second row, the card that sent them missed a probe. No profile of
+  that card exists, so its lack of CPU time is inferred.
+- **The bound on delay, 202 ms in the last row, is missed.** The worst delay came in the 5 s of admissions. Afterwards the median host's worst of each 5 s was 125 to 190 ms, against about 110 before.
+- The fullest card was at most 2% above the mean from before the growth, and 8% in the runs with a failover. It ended 2% above the new mean. Samples were 3 s apart. Against a mean
+  that counts the empty cards, a doubling starts at 100%.
+
+## 151 M connections on 64 hosts
+
+The peak carried 500 M packets/s for 130 s. Each 5 s in which all generators ran had 473 to 525 M. None of 66 G packets failed, and the leader stayed. One guest with 34 MB/s of plain UDP was
+failed over while the connections opened. The load shifted seven times, and the fullest card ended 7% above the mean.
+
+**Most of the gain over the 280 M above is the network's.** Plain UDP carried 225 MB/s on the median host, against 139 then, and the cards sent 82% of that, against 85%. On one host a fifth of the
+vCPUs was idle, about as much went to `sched_yield` and 12% to the tunnel. The largest function of the product was `memmove`, with 4%.
+
+The events ran on other guests, whose median had 172 MB/s. Three were slow by themselves: one had 6 MB/s of plain UDP, and another lost 2 to 4 cores for most of the run.
+
+| Event | Outcome |
+|---|---|
+| A card added | It had its share after about 75 s. `card add` had not returned after 90 s, because the slow guests' failovers kept the cluster rebalancing |
+| The two slowest guests were refilling | **186,162 packets failed within 15 s**, 98% of them on six hosts. On every host some packets waited 3 s, twice. One guest was failed over after 4 s, and the waits went on |
+| A host destroyed | Failed over within 0.7 s; two copies again after 9 s, with another failover in between |
+| A host delayed; capped | Failed over after 1.9 s, in place of a slow guest that was out; within 1.8 s. One of its cards had gone 0.5 s before the cap, while it refilled, and went again during the flood |
+| 5.1 M SYNs a second for 20 s | 98.7% were refused. The p99 of saved packets rose from about 65 ms to 100, and one new connection of the flooding generators was refused |
+
+Only one slow part is out at a time, so the slow guests took turns, and each return delayed packets again. The failed packets are probably those that waited for the guest with 6 MB/s while
+the other was out; the logs do not prove it. **On many hosts, several are slow at any time, so that limit should grow with the cluster.** That was not built.
+The generators of five hosts fell 7 to 17 s behind their schedules, and 99.6% of the requested packets were sent.
+
+## Events on six hosts
+
+No saved packet of a healthy host failed in five runs. A cell has the median host's worst delay and the echo's, in ms.
+
+| | 0e813ae, direct links, autogroups | db6b4aa, relays | c8f8eba, relays | c8f8eba, direct links |
+|---|---|---|---|---|
+| Plain UDP of the slowest; the median host, MB/s | 122; 281 | 240; 286 | 98; 204 | The same hosts |
+| Undisturbed | 303 (167) | 232 (61) | 248 (101) | 264 (147) |
+| A card added and removed | 340 (186) | 259 (61) | 225 (61) | 297 (157) |
+| Seconds until a delayed host is failed over; a capped one | 1.3; 0.7 | 0.4; 0.4 | 0.4; 0.4 | 1.0; 0.3 |
+| The controller's host cut off for 4 s | 830 (156) | 1,036 (84) | 884 (77) | 522 (160) |
+| A host's power lost | 431 (150) | 908 (71) | 424 (66) | 405 (173) |
+
+- With direct links a rebalance is within its bound of 50 ms plus twice the echo's worst. **With relays it is not, and neither is the undisturbed p99.** A rebalance adds little: both misses are
+  [collapses of the network](host-path.md#delays-of-200-ms-beside-an-echo-of-60) that relays hide from the echo.
+- In the last run one healthy card was suspected for overdue links, in the second in which two hosts' echoes took 650 ms.
+- The fifth run had relays at 0e813ae. Its delayed host also went after 1.3 s. One guest lost up to 3.7 cores for 40 s and was never failed over, so the generators fell up to 17 s behind. My driver stopped
+  that cluster while two generators were still probing, so only three reports exist.
