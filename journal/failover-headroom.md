@@ -229,3 +229,7 @@ Only a successor that the log shows as complete counts now. If a second replica 
 A seed beyond 10,000 then overflowed the stack. A request that is held again released the short requests of its id, which first ran the older requests. They are now taken before that.
 
 The costs: a record whose timeout is shorter than a sweep is deleted one pass later, and a packet that finds it expired waits for one more round trip and a retry.
+
+At first every re-sent packet that reached the executor was a write, although the steady path answers a re-sent data packet. The packets that wait out the old owner's lease all take that
+route. In `SecondSlowHostTest`, a successor that stalls a quarter of the time then fell a second behind, and four packets timed out. Sorting re-sent packets ahead of a link's queue did not
+help (47 timed out). Exempting data packets lowered the worst delay from 1,016 to 641 ms; three other seeds have 684 to 916.

@@ -165,7 +165,7 @@ Still open, each by its `--gtest_random_seed`:
   Judging overload at the start of the card's backlog would fix the first, but a short disturbance of all hosts would then spare a failing one for seconds. It was not built.
 - A host that stalls for 196 ms is failed over in 1 of 16 seeds: the cycle that catches up takes 94 ms, and its counters lag. A filling card with a long wait is in another.
 - Beside a weak host, a cap failed 28 and 54 packets in 2 of 48 runs, although the host went after 465 and 330 ms. The worst delay just passed `max_hold_ms=1000`.
-  Later changes moved this to the default seed, with 4 packets.
+  Later changes moved this to the default seed, with 4 packets, until [re-sent data packets became cheaper](failover-headroom.md#the-writes-after-a-pause). The 48 runs were not repeated.
 - `card_with_a_slow_cpu_loses_its_load` allows 1.5 s for the backlog, which is too short in 7 of 16 seeds. The survivors then run at about 98% of their peak,
   so only a much earlier failover would help. I lengthened that time in proportion to the backlog, which was less strict, and restored it.
 - `two_cards_that_stay_slow_replace_each_other_only_once` fails in 1 of 16 seeds, as before: the card that returns at a tenth of its speed is suspected for overdue links.

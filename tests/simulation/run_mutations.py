@@ -110,8 +110,8 @@ MUTATIONS = {
         "service/maintenance/expiry_sweeper.cpp",
         "replicator_.mark_clean_if_acknowledged(partition, slot);", ""),
     "resent_packet_in_repair": Edit(
-        "service/partition/partition.h", "may_lack_writes_ || is_resent ||",
-        "may_lack_writes_ || (is_resent && false) ||"),
+        "service/partition/partition.h", "|| may_have_changed_state ||",
+        "|| (may_have_changed_state && false) ||"),
     "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor_ = {};", ""),
     "inherited_steady_flag": Edit(
         "service/partition/partition.h", "is_unsent(table, slot) ?",

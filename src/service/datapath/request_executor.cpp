@@ -353,6 +353,9 @@ Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoi
   const auto may_lack_fence = [&](const RemoteCopy& remote) {
     return peers_.may_lack_session_fence(remote.peer, now);
   };
+  // A data packet changes no steady record, so the steady path answers a re-sent one too.
+  const bool may_have_changed_state =
+      request.is_resent() && request.get_kind() != PacketKind::kData;
   if (decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
   }
@@ -365,7 +368,7 @@ Verdict RequestExecutor::commit_decision(StagedRequest<Address>& staged, TimePoi
     decision.device_path_id = 0;
   } else if (!has_entry) {
     return decision.verdict;
-  } else if (const bool is_unsent = partition.is_unsent(table, slot, request.is_resent());
+  } else if (const bool is_unsent = partition.is_unsent(table, slot, may_have_changed_state);
              (is_unsent && !partition.is_backfill_sent()) ||
              (request.is_resent() &&
               std::ranges::any_of(partition.get_remote_copies(), may_lack_fence))) {

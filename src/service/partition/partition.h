@@ -181,12 +181,13 @@ class alignas(kCacheLineSize) Partition {
   }
 
   /// Rule 9: returns true if a verdict from `slot` waits for the new replica, to which no write has
-  /// sent it. Such a write marks the entry. If `is_resent`, a retired copy may have the effect of
-  /// the packet's earlier attempt.
-  bool is_unsent(const RecordTable& table, const Slot& slot, bool is_resent = false) const {
+  /// sent it. Such a write marks the entry. With `may_have_changed_state`, a retired copy may have
+  /// the effect of the packet's earlier attempt.
+  bool is_unsent(const RecordTable& table, const Slot& slot,
+                 bool may_have_changed_state = false) const {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
     return is_repairing_ && !table.is_marked(slot) &&
-           (may_lack_writes_ || is_resent ||
+           (may_lack_writes_ || may_have_changed_state ||
             (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
 
