@@ -233,3 +233,7 @@ The costs: a record whose timeout is shorter than a sweep is deleted one pass la
 At first every re-sent packet that reached the executor was a write, although the steady path answers a re-sent data packet. The packets that wait out the old owner's lease all take that
 route. In `SecondSlowHostTest`, a successor that stalls a quarter of the time then fell a second behind, and four packets timed out. Sorting re-sent packets ahead of a link's queue did not
 help (47 timed out). Exempting data packets lowered the worst delay from 1,016 to 641 ms; three other seeds have 684 to 916.
+
+That exemption made `host_with_capped_bandwidth_loses_its_load` worse: 752 to 1,029 ms in seven seeds, against 648 to 712, and the default seed did not recover in time. One card kept alternating
+between holding about 1,000 requests and running them in one long cycle, probably because its leases ran out meanwhile. A step of 128 held requests, not 1,024, gave 610 to 681 ms in three seeds, and 707 to
+800 in `SecondSlowHostTest`. The simulator charges 100 times a request's real cost, so it overstates this effect. **The step was not measured alone on a real cluster.**

@@ -79,7 +79,8 @@ class HeldRequests {
   template <typename Predicate>
   std::vector<HeldRequest> extract_ready_groups(Duration interval, TimePoint now,
                                                 Predicate&& can_progress) {
-    constexpr std::size_t kStepSize = 1024;
+    // About 20 us, like a step of background work. See journal/failover-headroom.md.
+    constexpr std::size_t kStepSize = 128;
     std::vector<HeldRequest> requests;
     if (now < get_next_step_time(now)) {
       return requests;
