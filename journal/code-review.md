@@ -273,3 +273,25 @@ The test stays, without a mutation.
 | `exit_is_reported_on_an_idle_link` waited once for any input | **No.** It could end before the link was idle. It now waits for 50 ms |
 | A growing queue refuses only the 257th SYN | It follows the change, and a new test requires that ordinary SYNs pass |
 | A re-sent deletion answers (accept, unknown) | Stricter: it no longer claims a record |
+
+## Sixth review
+
+A reader who wrote none of it read the changes from 97206e3 to c8f8eba in the request path, replication, the remainder sender, listings, datagram tags
+and failure detection, and searched for a schedule that breaks [the answers without a write after a pause](failover-headroom.md#the-writes-after-a-pause).
+**It found no wrong verdict, returning record or early expiry.** It missed an endless recursion in `release_unkeyed_requests()`, which the simulator found.
+The AVX-512 kernels and the pacing of moves were not read.
+
+| # | Fault | Fix |
+|---|---|---|
+| 34 | An idle record kept its dirty flag, so an unacknowledged write of any key in its hash bucket made it count as unacknowledged. With 600 such writes, the sweep left 35 of 600 expired records, and a merge restarted the timers of 28 | The sweep clears the flag of an acknowledged exact record. Both counts are then 0. A record that no sweep has found acknowledged since its write is still exposed |
+| 35 | No scenario revoked an age on a releasing owner, across a snapshot, or before a second repair | Three scenarios, which passed at once |
+| 36 | `docs/guarantees.md` did not say that a packet that timed out can act at a merge | It does |
+| 37 | With a suspicion timeout of 150 ms, the audit's crash mostly preceded the repair after a pause | The second event waits for that timeout |
+
+| Changed test | As strict as before? |
+|---|---|
+| Three scenarios of rules 4 and 9, with the new ones of `suspected_owner_test.cpp` | Yes, except for the intended change of fault 36 |
+| `SlowCardTest` had 1.6 to 1.9 s to recover, and up to 3.1 s, in place of 1.5 s | **No.** The 1.5 s are back. Seeds 1 and 2 missed them at db6b4aa, with 26 and 55 ms against 25 |
+| Random flows send no wrong RST without ACK after their sender's SYN-ACK | A unit test covers the case on which kernels differ, but the change affected 645 of 4,000 flows. It now needs a pending SYN, and affects 324 |
+| The audit takes no dropped wrong RST as proof of a deleted record | Yes. Such an RST is also dropped as invalid while its record exists, and the next packet still shows a return |
+| The bandwidth test waits until no card is slow | Yes. Its assertions are unchanged |
