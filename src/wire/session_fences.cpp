@@ -4,6 +4,13 @@
 #include <vector>
 
 namespace flowring {
+namespace {
+
+/// How long an expired fence stays known. Transit prolongs a fence, so one that counted as new
+/// again would circulate among the service cards, and invalidate each confirmation of its card.
+constexpr Duration kExpiredFenceRetention = std::chrono::minutes(1);
+
+}  // namespace
 
 std::span<const SessionFence> read_fences(ByteSpan message) {
   const ByteSpan payload = message.subspan(sizeof(MessageHeader));
@@ -29,9 +36,10 @@ bool send_fences(MessageSink& sink, NodeId peer, MessageHeader header,
 bool SessionFences::add_fence(const SessionFence& fence, TimePoint now) {
   const TimePoint expiry_time = now + std::chrono::milliseconds(fence.lifetime_ms);
   if (now >= next_cleanup_time_) {
-    next_cleanup_time_ = expiry_time;
-    boost::unordered::erase_if(entries_,
-                               [&](const auto& item) { return item.second.expiry_time <= now; });
+    next_cleanup_time_ = now + kExpiredFenceRetention;
+    boost::unordered::erase_if(entries_, [&](const auto& item) {
+      return item.second.expiry_time + kExpiredFenceRetention <= now;
+    });
     sent_sequences_.clear();
   }
   const auto [position, is_new] = entries_.try_emplace({fence.interface_card, fence.client});

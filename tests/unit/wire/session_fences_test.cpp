@@ -54,6 +54,23 @@ TEST_F(SessionFencesTest, fence_is_sent_once_per_link_with_its_remaining_lifetim
   EXPECT_TRUE(forward_fences().empty());
 }
 
+TEST_F(SessionFencesTest, fence_whose_transit_outlasts_it_does_not_circulate) {
+  SessionFences peer_fences;
+  SessionFence fence{kCard, kClient, 5, 10};
+  int hop_count = 0;
+  for (; hop_count < 100 && fences.add_fence(fence, now); ++hop_count) {
+    fence = forward_fences().at(0);
+    now += 20ms;
+    std::swap(fences, peer_fences);
+  }
+  EXPECT_EQ(hop_count, 2);
+}
+
+TEST_F(SessionFencesTest, expired_fence_is_forgotten_after_a_minute) {
+  EXPECT_TRUE(fences.add_fence({kCard, kClient, 5, 100}, now));
+  EXPECT_TRUE(fences.add_fence({kCard, kClient, 5, 100}, now + 61s));
+}
+
 TEST_F(SessionFencesTest, only_the_last_message_of_a_long_notice_has_its_number) {
   EXPECT_TRUE(send_fences(sink, kPeer, {.type = MessageType::kFenceNotice, .fence_number = 7},
                           std::vector<SessionFence>(1000)));
