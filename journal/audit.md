@@ -1,5 +1,49 @@
 # Independent audit of the promises
 
+## Eighth audit
+
+The audit was independent of the implementation. [code-review.md](code-review.md#sixth-review) has what reading found. All guests had 8 vCPUs, every recorder a new seed and a
+closed loop, and the idle timeouts were 4.5 to 9 s. Several hosts had 3 + 1 cards and two relays each, with etcd on three. The generator checked every verdict, and the
+audit's checker 106 M sampled and scripted packets. The code was c8f8eba, and in the rows marked "fixed" that commit with the fix below.
+
+**In 17 runs with 45 G packets, no verdict was wrong, no record was lost, duplicated or returned, and no process exited unexpectedly.**
+They include 88 pauses, most of them longer than the suspicion timeout, after which a second card was crashed. One defect refused saved packets.
+
+| Cluster | M packets/s + flood | Events | Worst delay, ms | Findings |
+|---|---|---|---|---|
+| Six hosts, six recorders | 36 + 0.3 | 35: cards, relays, rebalancing | 725 | 12 of 12 rebalances over 50 ms, up to 322 |
+| The same | 36 + 0.3 | 24 faults of a controller and etcd, during 22 rebalances | 654 | 22 of 22, up to 599 |
+| Four recorders, one embedded | 27 + 0.3 | 12 pauses of a card or of a host's three, each with a crash on another host | 2,206 | One repeated SYN of a saved connection refused |
+| The same, one on a host that was cut off | 23 + 0.3 | During 42 rebalances, hosts cut off for 5 and 2 s, paused for 4 s, delayed by 100 ms, without power, destroyed | 2,181 | **10,386 saved packets refused**; 42 of 42; movement |
+| Five hosts, three runs | 19 to 21 | Pauses of interface cards, and rebalancing | 909 | **3,049 saved packets refused** in one run; movement |
+| Five hosts, fixed | 23 | 15 such pauses, each with an addition when its fences expire | 495 | |
+| The same, fixed | 19 + 0.2 | 39: cards, relays, a controller, etcd, rebalancing | 475 | 4 of 6 |
+| 4 + 2 on one machine; fixed | 17; 20 | 33; 32, with policy loads | 219; 243 | 3 of 10; 2 of 9 |
+| The same, with etcd; fixed | 12; 13, + 1 | 33; 33 | 273; 238 | 6 of 10; 4 of 9 |
+| 5 + 2, also embedded in a flood; 6 + 2; 5 + 2, fixed | 16 to 24 | 126 pauses, 76 with a crash and 24 with a second pause | 1,034 | 272,463 timeouts |
+
+The last row's timeouts are expected: recovery waits for the paused card, whose pause of up to 2 s exceeded `max_hold_ms` of 1 s. With 3 s, across hosts, none timed out.
+
+### Defect fixed
+
+Twelve seconds after a host's pause, its healthy interface card refused 80% of its packets for 15 s, and counted 12 M redirects. That is the lifetime of a
+[session fence](../docs/protocol.md#interface-cards). A card erased a fence when it expired, but transit prolongs each copy. A copy with less lifetime than transit time
+therefore counted as new at each receiver, and was passed on again. Each arrival changed the number that the fenced card has to confirm. The loop needs a first
+message between two cards just before the expiry, which a rebalance supplies. An expired fence now stays known for a minute.
+
+| Evidence | Before | After |
+|---|---|---|
+| Hops of a fence of 10 ms with 20 ms of transit, in `fence_whose_transit_outlasts_it_does_not_circulate` | 100, the test's limit | 2 |
+| A card added 11.8 to 12.3 s after two interface cards were paused: trials with a loop | 1 of 9, with 5.9 M redirects | 0 of 15 |
+
+The second row is too few trials to prove the fix by itself. No trace of the fences was taken, so the cause rests on the timing, the counters and the first row.
+
+### Still open
+
+1. **Promise 3 is missed in a closed loop:** in 113 of 119 rebalances across machines, many of them beside faults, and in 15 of 38 on one machine.
+2. **At least eight service cards were failed over as slow with no slowness injected,** each alone, in about 25 minutes across machines. Two of those fell into the loop of fences.
+3. Three additions reported 0, 6.5 and 5.5% of the records as moved, for shares of 5.0, 5.2 and 6.2%. The first card was failed over while it filled. The others were not examined.
+
 ## Seventh audit
 
 The audit was independent of the implementation. [code-review.md](code-review.md#fifth-review) has what reading found. The scripted client

@@ -295,3 +295,5 @@ The AVX-512 kernels and the pacing of moves were not read.
 | Random flows send no wrong RST without ACK after their sender's SYN-ACK | A unit test covers the case on which kernels differ, but the change affected 645 of 4,000 flows. It now needs a pending SYN, and affects 324 |
 | The audit takes no dropped wrong RST as proof of a deleted record | Yes. Such an RST is also dropped as invalid while its record exists, and the next packet still shows a return |
 | The bandwidth test waits until no card is slow | Yes. Its assertions are unchanged |
+
+37b13df and 761b268 came after the [eighth audit](audit.md#eighth-audit)'s build, and were only read. The first gives a re-sent data packet the answer that the steady path already gave.
