@@ -90,7 +90,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         fenced_cards_.remove_dead_members();
       }
       resizer_.handle_member_change(state_.get_members());
-      admission_.update_capacity(state_.get_members(), state_.get_partition_count(), now);
+      admission_.update_capacity(state_.get_members(), state_.get_partition_count(),
+                                 store_.get_table_context().get_entry_limit(), now);
     }
   }
 

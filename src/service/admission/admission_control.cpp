@@ -57,8 +57,10 @@ double compute_cluster_capacity(std::span<const Member> members) {
 }  // namespace
 
 void AdmissionControl::update_capacity(std::span<const Member> members,
-                                       std::uint32_t partition_count, TimePoint now) {
+                                       std::uint32_t partition_count, std::uint64_t record_limit,
+                                       TimePoint now) {
   reduce_capacity(now);
+  record_limit_ = record_limit;
   const auto card_count = std::ranges::count_if(members, [](const Member& member) {
     return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
   });
@@ -79,11 +81,18 @@ void AdmissionControl::reduce_capacity(TimePoint now) {
                partition_capacity_ * (1 - kCapacityReductionPerSecond * elapsed_s));
 }
 
+// A survivor of many failures, or a card whose weight is high for its record limit, owns partitions
+// for more connections than it can hold. Reserves for that many would take its whole table.
+double AdmissionControl::compute_capacity(std::uint32_t partition_count) const {
+  return std::min(partition_capacity_ * partition_count, static_cast<double>(record_limit_));
+}
+
 std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
-  const double partition_quota = partition_capacity_ * settings_.unconfirmed_quota_percent * 0.01;
-  const double min_quota = std::min(kMinQuota, partition_quota * mean_partition_count_);
+  const double fraction = settings_.unconfirmed_quota_percent * 0.01;
+  const double min_quota =
+      std::min(kMinQuota, fraction * partition_capacity_ * mean_partition_count_);
   return static_cast<std::int64_t>(
-      std::ceil(std::max(partition_quota * partition_count, min_quota)));
+      std::ceil(std::max(fraction * compute_capacity(partition_count), min_quota)));
 }
 
 // A repair restarts the idle timers of a flood that repeats its tuples (rule 9), so the repaired
@@ -97,7 +106,7 @@ void AdmissionControl::update_quota_if_due(const Occupancy& occupancy, TimePoint
   }
   next_quota_update_time_ = now + kQuotaUpdateInterval;
   reduce_capacity(now);
-  capacity_ = static_cast<std::int64_t>(partition_capacity_ * occupancy.owned_partition_count);
+  capacity_ = static_cast<std::int64_t>(compute_capacity(occupancy.owned_partition_count));
   quota_ = get_quota(occupancy.owned_partition_count);
   if (occupancy.owned_partition_count != owned_partition_count_) {
     owned_partition_count_ = occupancy.owned_partition_count;

@@ -41,8 +41,9 @@ class AdmissionControl {
         source_sample_(std::move(read_random_source)) {}
 
   /// Derives the cluster's capacity, of which the quota is a share. Call it when members change.
+  /// `record_limit` is that of this card.
   void update_capacity(std::span<const Member> members, std::uint32_t partition_count,
-                       TimePoint now);
+                       std::uint64_t record_limit, TimePoint now);
 
   /// Returns why `request` must not create an unconfirmed record, or counts it as admitted.
   template <typename Address>
@@ -204,6 +205,8 @@ class AdmissionControl {
   }
   /// Also sets `sample_period_`, `has_ample_room_` and `retained_count_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
+  /// Returns this card's share of the cluster's capacity if it owns `partition_count` partitions.
+  double compute_capacity(std::uint32_t partition_count) const;
   void reduce_capacity(TimePoint now);
   void update_quota_if_due(const Occupancy& occupancy, TimePoint now);
   void update_overload_heavy_count(TimePoint now);
@@ -225,6 +228,7 @@ class AdmissionControl {
   double partition_capacity_ = 0;
   double target_partition_capacity_ = 0;
   TimePoint capacity_update_time_;
+  std::uint64_t record_limit_ = 0;
   double mean_partition_count_ = 0;
   /// What each owned partition adds to the target of `overload_heavy_count_`.
   double partition_heavy_count_ = 0;

@@ -34,7 +34,9 @@ class AdmissionControlTest : public testing::Test {
     update_capacity();
   }
 
-  void update_capacity() { admission_.update_capacity(members_, partition_count_, now_); }
+  void update_capacity() {
+    admission_.update_capacity(members_, partition_count_, members_[0].record_limit, now_);
+  }
   void remove_record_limits() {
     for (Member& member : members_) {
       member.record_limit = free_record_count_ = 1'000'000'000;
@@ -227,6 +229,22 @@ TEST_F(AdmissionControlTest, nearly_full_table_takes_only_the_fragment_records_t
   EXPECT_EQ(admit_fragment(2, Action::kAccept, Reason::kNew), std::nullopt);
   EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kNew), Reason::kTableFull);
   EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kEstablished), std::nullopt);
+}
+
+TEST_F(AdmissionControlTest, empty_table_of_a_survivor_of_many_failures_is_not_nearly_full) {
+  set_card_count(100);
+  for (Member& member : std::span(members_).subspan(2)) {
+    member.state = MemberState::kDead;
+  }
+  update_capacity();
+  owned_partition_count_ = partition_count_ / 2;
+  const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kDrop, Reason::kPolicy));
+  EXPECT_EQ(
+      admission_.admit_fragment(make_request(1, 2), {{}, 0, RecordState::kFragment, verdict, 0, 0},
+                                get_occupancy(), now_),
+      std::nullopt);
+  EXPECT_EQ(hold_connections(kCapacity, [] { return 1; }), kCapacity);
+  EXPECT_LT(admission_.get_quota(owned_partition_count_), kRecordLimit / 2);
 }
 
 TEST_F(AdmissionControlTest, flooded_destination_is_admitted_after_the_flood_expires) {
