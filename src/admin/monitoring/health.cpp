@@ -45,6 +45,11 @@ void check_control_plane(const ClusterStatus& status, Problems& problems) {
     problems.push_back({kWarning, "store_disk_full",
                         "the metadata store is using its reserved space: " + status.store_problem});
   }
+  if (status.has_lost_policy_sets) {
+    problems.push_back({kCritical, "policy_sets_lost",
+                        "neither the metadata store nor a member has the policy's large sets, so "
+                        "no service card can join: run `flowring policy load`"});
+  }
 }
 
 std::string_view describe_failure_cause(Reason reason) {

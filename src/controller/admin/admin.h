@@ -116,6 +116,8 @@ struct ClusterStatus {
   bool is_store_available = true;
   /// Why the store is unavailable, or soon will be. Empty for a healthy one.
   std::string store_problem;
+  /// See ChunkKeeper::has_lost_chunks().
+  bool has_lost_policy_sets = false;
   std::uint64_t connection_count = 0;
   std::uint32_t degraded_partition_count = 0;
   /// The degraded partitions without a complete copy on a reachable card.

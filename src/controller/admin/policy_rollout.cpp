@@ -6,6 +6,17 @@
 #include <fmt/format.h>
 
 namespace flowring {
+namespace {
+
+/// Such a partition has no record left to sweep. Its next owner may be unable to join before the
+/// activation, if the active policy's large sets are lost.
+bool are_all_holders_dead(const Assignment& assignment, const ClusterState& state) {
+  const auto is_dead = [&](const Copy& copy) { return state.is_confirmed_dead(copy.holder); };
+  return is_dead(assignment.owner) && std::ranges::all_of(assignment.replicas, is_dead) &&
+         std::ranges::all_of(assignment.retired_copies, is_dead, &RetiredCopy::copy);
+}
+
+}  // namespace
 
 bool is_policy_compiled(RingVersion policy_version, const ControllerContext& context) {
   const std::vector<Member>& members = context.state.get_members();
@@ -78,6 +89,9 @@ bool PolicyActivator::poll_sweeps() {
   const ClusterState& state = context_.state;
   const RingVersion policy_version = state.get_active_policy().version;
   const auto is_run_swept = [&](const AssignmentRun& run) {
+    if (are_all_holders_dead(run.assignment, state)) {
+      return true;
+    }
     const PeerRecord& owner = context_.peers.get_record(run.assignment.owner.holder);
     // A card that is ahead of this controller may have skipped the run as no longer its own.
     return owner.heartbeat_version <= state.get_version() &&

@@ -109,6 +109,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
   status.has_leader = state.get_leader() == context_.config.member.node_id;
   status.is_store_available = store_.is_available(now);
   status.store_problem = store_.describe_problem(now);
+  status.has_lost_policy_sets = context_.chunk_keeper.has_lost_chunks();
   status.is_rebalancing = !context_.is_started() || context_.rebalancer.is_rebalancing();
   std::map<CardId, Member> members;
   if (context_.is_started()) {

@@ -1,6 +1,26 @@
 #include "simulation/checks/log_monitor.h"
 
 namespace flowring::simulation {
+namespace {
+
+LoadPolicyCommand make_load_command(std::uint16_t denied_port) {
+  // No rule uses the set, but no card can compile the policy without it.
+  StoredSets sets;
+  if (denied_port != 0) {
+    sets.push_back({StoredSet::Type::kIpv4Address,
+                    {make_set_chunk(std::string(8, '\0')),
+                     make_set_chunk(fmt::format("{:08}", denied_port))}});
+  }
+  return {make_policy_text(denied_port), sets};
+}
+
+void check_load_result(const AdminResult& result) {
+  if (result.outcome != AdminResult::Outcome::kSuccess) {
+    throw Violation("a policy load failed: {}", result.error_message);
+  }
+}
+
+}  // namespace
 
 bool is_settled(const Assignment& assignment) {
   return assignment.transfer_source == kNoNode && !assignment.replicas.empty() &&
@@ -20,21 +40,23 @@ void LogMonitor::load_policy(std::uint16_t denied_port) {
   }
   environment_.write_trace("loading a policy with denied_port={}", denied_port);
   policy_timelines_.try_emplace(denied_port);
-  // No rule uses the set, but no card can compile the policy without it.
-  StoredSets sets;
-  if (denied_port != 0) {
-    sets.push_back({StoredSet::Type::kIpv4Address,
-                    {make_set_chunk(std::string(8, '\0')),
-                     make_set_chunk(fmt::format("{:08}", denied_port))}});
+  cluster_.submit_command(make_load_command(denied_port), [this](const AdminResult& result) {
+    check_load_result(result);
+    is_loading_policy_ = false;
+    update_policy_timelines(true);
+  });
+}
+
+void LogMonitor::reload_active_policy() {
+  if (!cluster_.store.has_rolled_back()) {
+    throw Violation("the policy's large sets were reported lost, but the store has lost nothing");
   }
-  cluster_.submit_command(LoadPolicyCommand{make_policy_text(denied_port), sets},
-                          [this](const AdminResult& result) {
-                            if (result.outcome != AdminResult::Outcome::kSuccess) {
-                              throw Violation("a policy load failed: {}", result.error_message);
-                            }
-                            is_loading_policy_ = false;
-                            update_policy_timelines(true);
-                          });
+  environment_.count_probe("lost_policy_sets");
+  for (const auto& [port, timeline] : policy_timelines_) {
+    if (*cluster_.get_state().get_active_policy().text == make_policy_text(port)) {
+      cluster_.submit_command(make_load_command(port), check_load_result);
+    }
+  }
 }
 
 void LogMonitor::update_policy_timelines(bool is_load_complete) {

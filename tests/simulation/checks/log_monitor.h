@@ -16,6 +16,8 @@ class LogMonitor {
 
   /// Loads make_policy_text(`denied_port`), unless another load is in progress.
   void load_policy(std::uint16_t denied_port);
+  /// Restores large sets that are reported lost. Throws Violation if no fault explains that.
+  void reload_active_policy();
 
   const PartitionTimeline& get_partition_timeline(PartitionId id) const { return timelines_[id]; }
   const PolicyTimeline& get_policy_timeline(std::uint16_t port) { return policy_timelines_[port]; }

@@ -119,10 +119,16 @@ void remove_stopped_cards(Cluster& cluster) {
 }
 
 /// Repeatedly does what the protocol leaves to an operator after a failure.
-void supervise_cluster(Cluster& cluster) {
+void supervise_cluster(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
   keep_minimum_card_counts(cluster);
   remove_stopped_cards(cluster);
-  cluster.environment.schedule_event(200ms, [&cluster] { supervise_cluster(cluster); });
+  auto& leader =
+      static_cast<ControllerProcess&>(cluster.get_process(cluster.get_state().get_leader()));
+  if (leader.take_error_message().find("load the policy again") != std::string::npos) {
+    simulation.monitor.reload_active_policy();
+  }
+  cluster.environment.schedule_event(200ms, [&simulation] { supervise_cluster(simulation); });
 }
 
 }  // namespace
@@ -172,7 +178,7 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
   }
   faults.end_faults();
   if (profile == Profile::kConcurrentFaults) {
-    supervise_cluster(simulation.cluster);
+    supervise_cluster(simulation);
   }
   // An append with an unknown outcome is a fault until it can no longer take effect.
   environment.run_for(2 * Store::kMaxUnknownOutcomeLatency);

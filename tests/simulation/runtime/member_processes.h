@@ -98,6 +98,8 @@ class ControllerProcess final : public MemberProcess, private Controller::Listen
   const ClusterState& get_state() const override { return controller_.get_state(); }
   /// Survives the crash of the process, and the loss of the store.
   bool has_cluster_started() const { return has_cluster_started_; }
+  /// Returns the latest error event since the last call, or an empty string.
+  std::string take_error_message() { return std::exchange(error_message_, {}); }
 
   AdminCommandId submit_command(const AdminCommand& command) {
     post_action([this, id = ++last_command_id_, command](TimePoint now) {
@@ -137,10 +139,14 @@ class ControllerProcess final : public MemberProcess, private Controller::Listen
 
   void handle_event(const ControllerEvent& event) override {
     environment_.write_trace("{}: {}", name, event.message);
+    if (event.severity == ControllerEvent::Severity::kError) {
+      error_message_ = event.message;
+    }
   }
 
   Store& store_;
   bool has_cluster_started_;
+  std::string error_message_;
   Controller controller_;
   AdminCommandId last_command_id_ = 0;
   std::map<AdminCommandId, AdminResult> results_;

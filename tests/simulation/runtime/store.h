@@ -23,6 +23,7 @@ class Store {
   StoreResult execute_request(const StoreRequest& request);
   /// Restarts with a disk that ends at `version`, and drops the requests in progress.
   void roll_back_disk(RingVersion version);
+  bool has_rolled_back() const { return restart_count_ != 0; }
   bool is_disk_current() const { return disk_version_ == state_.get_version(); }
 
   /// Returns the state after every entry that was ever committed.

@@ -52,6 +52,28 @@ class LargeSetTest : public Scenario {
     controller_.crash_process(true);
     cluster_.start_member(kFirstControllerId);
   }
+
+  /// Destroys every copy of the set of make_load(1), and restarts the processes that had one.
+  void lose_active_set() {
+    cluster_.run_command(make_load(1));
+    cluster_.store.roll_back_disk(cluster_.get_state().get_version());
+    cluster_.store.chunks.clear();
+    restart_controller();
+    for (MemberProcess* card : cluster_.list_live_members(MemberRole::kServiceCard)) {
+      card->crash_process(false);
+      cluster_.start_member(card->get_config().card_id);
+    }
+    expects_loss_ = true;
+    environment_.run_for(ChunkKeeper::kTimeout + 1s);
+    EXPECT_TRUE(cluster_.run_command(GetStatusCommand{}).status.has_lost_policy_sets);
+    EXPECT_TRUE(is_failure(decide_packet(kData)));
+  }
+
+  void expect_recovery() {
+    simulation_.wait_until_recovered();
+    EXPECT_FALSE(cluster_.run_command(GetStatusCommand{}).status.has_lost_policy_sets);
+    open_connection();
+  }
 };
 
 TEST_F(LargeSetTest, failover_does_not_wait_for_a_load) {
@@ -113,6 +135,23 @@ TEST_F(LargeSetTest, empty_store_gets_the_set_back_from_the_cards) {
   restart_controller();
   expect_one_stored_set();
   join_card();
+}
+
+TEST_F(LargeSetTest, same_policy_restores_a_lost_set) {
+  lose_active_set();
+  cluster_.run_command(make_load(1));
+  expect_recovery();
+  expect_one_stored_set();
+}
+
+TEST_F(LargeSetTest, other_policy_replaces_a_lost_set_after_a_forced_removal) {
+  for (const LoadPolicyCommand& load : {make_load(2), LoadPolicyCommand{make_policy_text(0)}}) {
+    lose_active_set();
+    cluster_.submit_command(
+        RemoveCardsCommand{{1, 2, 3, 4, 5}, "", RemoveCardsCommand::Mode::kForce});
+    cluster_.run_command(load);
+    expect_recovery();
+  }
 }
 
 }  // namespace

@@ -71,6 +71,12 @@ TEST_F(HealthTest, nearly_full_resources_and_slow_cards_are_warnings) {
   EXPECT_THAT(describe_health(), StartsWith("warning [store_disk_full]"));
 }
 
+TEST_F(HealthTest, lost_policy_sets_precede_the_repair_that_they_block) {
+  status_.degraded_partition_count = status_.unreachable_partition_count = 9;
+  status_.has_lost_policy_sets = true;
+  EXPECT_THAT(describe_health(), StartsWith("critical [policy_sets_lost]"));
+}
+
 TEST_F(HealthTest, blocked_repair_names_its_cause) {
   status_.degraded_partition_count = 9;
   EXPECT_THAT(describe_health(), StartsWith("warning [repairing]"));
