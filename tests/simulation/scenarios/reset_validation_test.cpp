@@ -70,6 +70,20 @@ TEST_F(ResetValidationTest, wrong_reset_after_a_merge_of_the_old_replica_ends_no
   EXPECT_TRUE(stays_open());
 }
 
+// The RST closes A's record. B has only a lower bound, so there the re-sent RST changes nothing.
+TEST_F(ResetValidationTest, resent_reset_overrides_the_close_in_a_retired_copy) {
+  advance_locally();
+  cut_data(a_, b_);
+  const auto reset = submit_packet({PacketKind::kTcpRst, false, kAckNumbers[1]});
+  const auto cut = cut_data(b_, c_);
+  commit_repair(a_, c_);
+  EXPECT_TRUE(stays_pending(reset));
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
+  crash_and_repair(b_, d_);
+  EXPECT_TRUE(stays_open());
+}
+
 TEST_F(ResetValidationTest, replica_has_the_numbers_of_an_idle_connection) {
   advance_locally();
   environment_.run_for(12s);
