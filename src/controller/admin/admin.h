@@ -67,6 +67,8 @@ struct SetWeightCommand {
 /// Completes when every card of `card_ids` is active, no move is left, and every reachable card
 /// has the latest ring version and policy. AdminResult::rebalance covers the latest rebalance, so
 /// the command may be given before or after starting the cards.
+///
+/// No command that names cards waits for the moves that a suspicion of another card causes.
 struct WaitUntilBalancedCommand {
   std::vector<CardId> card_ids;
 };

@@ -28,15 +28,6 @@ bool has_heartbeats_from(RingVersion version, const ControllerContext& context) 
   });
 }
 
-/// Completes when the cluster is balanced, with what has moved since `first_version`.
-Completion poll_balance(RingVersion first_version, const ControllerContext& context) {
-  if (context.rebalancer.is_rebalancing() ||
-      !has_heartbeats_from(context.state.get_version(), context)) {
-    return std::nullopt;
-  }
-  return context.rebalancer.summarize_rebalance(first_version);
-}
-
 const Member& get_card(CardId card_id, const ClusterState& state) {
   const Member* member = state.find_card(card_id);
   if (member == nullptr) {
@@ -103,10 +94,28 @@ class OperationBase : public AdminOperation {
         first_version_(context.state.get_version() + 1) {}
 
  protected:
+  /// Completes when the cluster is balanced, with what has moved since `first_version`. Unless
+  /// `nodes`, the command's cards, is empty, it does not wait for the failovers of other cards.
+  Completion poll_balance(RingVersion first_version, const std::set<NodeId>& nodes) {
+    const Rebalancer& rebalancer = context_.rebalancer;
+    if (!move_end_version_ && !nodes.empty() && rebalancer.has_only_failover_moves(nodes)) {
+      move_end_version_ = state_.get_version();
+    }
+    const std::optional<RingVersion> version =
+        rebalancer.is_rebalancing() ? move_end_version_ : state_.get_version();
+    if (!version || !has_heartbeats_from(*version, context_)) {
+      return std::nullopt;
+    }
+    return rebalancer.summarize_rebalance(first_version);
+  }
+
   Command command_;
   const ControllerContext& context_;
   const ClusterState& state_;
   RingVersion first_version_;
+
+ private:
+  std::optional<RingVersion> move_end_version_;
 };
 
 class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
@@ -231,7 +240,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
         return std::nullopt;
       }
     }
-    return poll_balance(first_version_, context_);
+    return poll_balance(first_version_, nodes_);
   }
 
   std::set<NodeId> list_stopped_nodes(TimePoint now) const override {
@@ -284,9 +293,8 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
   using OperationBase::OperationBase;
 
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
-    const std::set<NodeId> nodes =
-        select_nodes(command_.card_ids, command_.host, false, context_, now);
-    return update_members(nodes, builder, [](Member& member) {
+    nodes_ = select_nodes(command_.card_ids, command_.host, false, context_, now);
+    return update_members(nodes_, builder, [](Member& member) {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;
         member.is_leaving = false;
@@ -295,8 +303,11 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return poll_balance(first_version_, context_);
+    return poll_balance(first_version_, nodes_);
   }
+
+ private:
+  std::set<NodeId> nodes_;
 };
 
 class SetWeightOperation : public OperationBase<SetWeightCommand> {
@@ -312,13 +323,17 @@ class SetWeightOperation : public OperationBase<SetWeightCommand> {
     if (card.weight != command_.weight) {
       check_weight_change(card.node_id, command_.weight, state_, context_.peers);
     }
-    return update_members({card.node_id}, builder,
+    nodes_ = {card.node_id};
+    return update_members(nodes_, builder,
                           [&](Member& member) { member.weight = command_.weight; });
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return poll_balance(first_version_, context_);
+    return poll_balance(first_version_, nodes_);
   }
+
+ private:
+  std::set<NodeId> nodes_;
 };
 
 class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand> {
@@ -329,18 +344,20 @@ class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand
 
   Completion poll_completion(TimePoint /*now*/) override {
     std::optional<RingVersion> first_join_version;
+    std::set<NodeId> nodes;
     for (const CardId card_id : command_.card_ids) {
       const Member* member = state_.find_card(card_id);
       if (member == nullptr || !member->is_available()) {
         return std::nullopt;
       }
+      nodes.insert(member->node_id);
       first_join_version =
           std::min(first_join_version.value_or(member->joined_version), member->joined_version);
     }
     if (!is_policy_compiled(state_.get_active_policy().version, context_)) {
       return std::nullopt;
     }
-    return poll_balance(first_join_version.value_or(0), context_);
+    return poll_balance(first_join_version.value_or(0), nodes);
   }
 };
 

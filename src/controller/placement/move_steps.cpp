@@ -34,6 +34,21 @@ std::int64_t compute_backfill_budget(const ClusterState& state, const Assignment
   return limit - std::max<std::int64_t>(open_count - summary.degraded_partition_count, 0);
 }
 
+/// Returns by what factor the other cards exceed their targets because they still have the
+/// partitions of cards that rejoined.
+double compute_excess_factor(const ClusterState& state, const TargetMap& targets,
+                             const AssignmentTracker& tracker) {
+  const auto& usage_by_node = tracker.get_summary().usage_by_node;
+  double missing_count = 0;
+  for (const NodeId node : tracker.get_suspected_nodes()) {
+    if (targets.is_target(node)) {
+      const double count = usage_by_node.contains(node) ? usage_by_node.at(node).owned_count : 0;
+      missing_count += std::max(targets.get_gain_limits(node).owned_count - count, 0.0);
+    }
+  }
+  return 1 / std::max(1 - missing_count / state.get_partition_count(), 0.5);
+}
+
 class MovePlanner {
  public:
   MovePlanner(const ClusterState& state, const TargetMap& targets, const PeerRecordTable& peers,
@@ -45,7 +60,8 @@ class MovePlanner {
         summary_(summary),
         builder_(builder) {}
 
-  void add_steps(const boost::dynamic_bitset<>& moving_partitions) {
+  void add_steps(const boost::dynamic_bitset<>& moving_partitions, double gain_limit_factor = 1) {
+    gain_limit_factor_ = gain_limit_factor;
     for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
       const auto partition = static_cast<PartitionId>(index);
       const AssignmentRun& run = state_.get_assignments().get_run(partition);
@@ -128,7 +144,7 @@ class MovePlanner {
     const bool is_transfer = step.kind == StepKind::kTransfer;
     const GainLimits& limits = targets_.get_gain_limits(step.node);
     std::uint32_t& count = is_transfer ? receiver.owned_count : receiver.copy_count;
-    if (count >= (is_transfer ? limits.owned_count : limits.copy_count) &&
+    if (count >= gain_limit_factor_ * (is_transfer ? limits.owned_count : limits.copy_count) &&
         !assignment.replicas.empty() && !std::exchange(allows_excess_, false)) {
       has_deferred_gain_ = true;
       return false;
@@ -195,6 +211,7 @@ class MovePlanner {
   EntryBuilder& builder_;
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
   std::uint64_t connection_count_ = peers_.count_connections();
+  double gain_limit_factor_ = 1;
   bool has_deferred_gain_ = false;
   bool has_paced_step_ = false;
   bool allows_excess_ = false;
@@ -213,13 +230,20 @@ bool is_at_target(const Assignment& assignment, const TargetRun& target) {
 }
 
 void add_move_steps(const ClusterState& state, const TargetMap& targets,
-                    const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
+                    const AssignmentTracker& tracker, const PeerRecordTable& peers,
                     PromotionPacer& promotion_pacer, AssignmentSummary& summary,
                     EntryBuilder& builder) {
   MovePlanner planner(state, targets, peers, promotion_pacer, summary, builder);
-  planner.add_steps(moving_partitions);
+  // A card that rejoins repeatedly never gets all its partitions back. No other move may wait for
+  // that, behind either the pacing limits or the gain limits.
+  planner.add_steps(tracker.get_replanned_partitions(),
+                    compute_excess_factor(state, targets, tracker));
+  const boost::dynamic_bitset<> other_partitions =
+      tracker.get_moving_partitions() - tracker.get_replanned_partitions();
+  planner.add_steps(other_partitions - tracker.get_unstable_partitions());
+  planner.add_steps(other_partitions & tracker.get_unstable_partitions());
   if (planner.allow_excess_if_blocked()) {
-    planner.add_steps(moving_partitions);
+    planner.add_steps(tracker.get_moving_partitions());
   }
 }
 

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
-
 #include "cluster/entry_builder.h"
 #include "controller/membership/peer_record_table.h"
-#include "controller/placement/assignment_summary.h"
+#include "controller/placement/assignment_tracker.h"
 #include "controller/placement/promotion_pacer.h"
 #include "controller/placement/target_map.h"
 
@@ -16,10 +14,10 @@ namespace flowring {
 /// Returns true if the copies are where `target` puts them, and no transfer or backfill is open.
 bool is_at_target(const Assignment& assignment, const TargetRun& target);
 
-/// Adds the next step toward `targets` for each of `moving_partitions` that has no step yet, within
+/// Adds the next step toward `targets` for each moving partition that has no step yet, within
 /// the pacing and gain limits. Adds the transfers and backfills that it starts to `summary`.
 void add_move_steps(const ClusterState& state, const TargetMap& targets,
-                    const boost::dynamic_bitset<>& moving_partitions, const PeerRecordTable& peers,
+                    const AssignmentTracker& tracker, const PeerRecordTable& peers,
                     PromotionPacer& promotion_pacer, AssignmentSummary& summary,
                     EntryBuilder& builder);
 

@@ -1,5 +1,6 @@
 #include "controller/placement/rebalancer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "controller/placement/move_steps.h"
@@ -34,8 +35,7 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, Tim
     targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                             state_.get_partition_count());
     promotion_pacer_.advance_time(now);
-    add_move_steps(state_, targets_, tracker_.get_moving_partitions(), peers_, promotion_pacer_,
-                   summary, builder);
+    add_move_steps(state_, targets_, tracker_, peers_, promotion_pacer_, summary, builder);
   }
 }
 
@@ -76,6 +76,23 @@ void Rebalancer::update_progress(TimePoint now) {
       initial_owners_[partition] = state_.get_assignment(partition).owner.holder;
     }
   }
+}
+
+bool Rebalancer::has_only_failover_moves(const std::set<NodeId>& nodes) const {
+  if (!is_rebalancing_ || std::ranges::includes(nodes, tracker_.get_suspected_nodes()) ||
+      ring_manager_.has_stale_tokens() || tracker_.get_replanned_partitions().any()) {
+    return false;
+  }
+  bool owns_shares = true;
+  for (const TargetRun& target : targets_.get_runs()) {
+    if (nodes.contains(target.owner)) {
+      state_.get_assignments().visit_range(
+          target.range, [&](PartitionRange /*range*/, const Assignment& assignment) {
+            owns_shares = owns_shares && assignment.owner.holder == target.owner;
+          });
+    }
+  }
+  return owns_shares;
 }
 
 RebalanceSummary Rebalancer::summarize_rebalance(RingVersion first_version) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/placement/assignment_tracker.h"
 #include "controller/placement/promotion_pacer.h"
@@ -41,6 +42,9 @@ class Rebalancer {
   TimePoint get_repair_progress_time() const { return repair_progress_time_; }
   bool is_degraded() const { return get_summary().degraded_partition_count != 0; }
   bool is_rebalancing() const { return is_rebalancing_; }
+  /// Returns true if `nodes` own their shares, and the rebalance continues only because other cards
+  /// were suspected. That can last for any time.
+  bool has_only_failover_moves(const std::set<NodeId>& nodes) const;
   /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
   RebalanceSummary summarize_rebalance(RingVersion first_version) const;
 

@@ -1,6 +1,7 @@
 #include "controller/placement/target_map.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "ring/placement.h"
 
@@ -21,6 +22,13 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
   std::vector<Member> service_cards = list_service_cards(members);
   if (!runs_.empty() && service_cards == service_cards_ && tokens == tokens_) {
     return;
+  }
+  const auto get_plan_inputs = [](const Member& card) {
+    return std::tuple(card.node_id, card.state, card.weight);
+  };
+  if (tokens != tokens_ ||
+      !std::ranges::equal(service_cards, service_cards_, {}, get_plan_inputs, get_plan_inputs)) {
+    ++plan_generation_;
   }
   service_cards_ = std::move(service_cards);
   tokens_ = tokens;

@@ -35,10 +35,13 @@ class TargetMap {
   const std::vector<TargetRun>& get_runs() const { return runs_; }
   /// Returns the runs that overlap `range`.
   std::span<const TargetRun> get_runs(PartitionRange range) const;
-  /// Requires that `node` is in a run.
+  bool is_target(NodeId node) const { return gain_limits_.contains(node); }
+  /// Requires is_target(`node`).
   const GainLimits& get_gain_limits(NodeId node) const { return gain_limits_.at(node); }
   /// Returns a number that changes whenever the runs are recomputed.
   std::uint64_t get_generation() const { return generation_; }
+  /// Likewise, but ignores suspicions and rejoins.
+  std::uint64_t get_plan_generation() const { return plan_generation_; }
 
  private:
   void update_gain_limits(std::uint32_t partition_count);
@@ -48,6 +51,7 @@ class TargetMap {
   std::vector<TargetRun> runs_;
   boost::unordered_flat_map<NodeId, GainLimits> gain_limits_;
   std::uint64_t generation_ = 0;
+  std::uint64_t plan_generation_ = 0;
 };
 
 inline PartitionRange intersect_ranges(PartitionRange first, PartitionRange second) {

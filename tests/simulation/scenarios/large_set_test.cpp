@@ -49,7 +49,7 @@ class LargeSetTest : public Scenario {
   }
 
   void restart_controller() {
-    controller_.crash_process(true);
+    cluster_.get_member(kFirstControllerId).crash_process(true);
     cluster_.start_member(kFirstControllerId);
   }
 
