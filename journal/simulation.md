@@ -118,3 +118,26 @@ Each occurred once in 100,000 seeds, and none has to do with RSTs.
 | A packet was decided after a later one of its ingress | The owner redirected it after holding it for `max_hold_ms`, and the interface card, whose clock was slower, sent it again | The owner answers `timeout` |
 | A client waited for a removed interface card for good | While it had no usable card, it took that card's older view for a new cluster | An older view counts only if it lists no known card |
 | A timeout under single faults | The workload removed one of three cards during its restart, while another had crashed | The workload: that is two failures |
+
+## Seeds 200,001 to 400,000
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 228945 | The store was rolled back, and the controller and all service cards crashed before a large set was written again. No card could join, as documented. But only the controller's log said why, and only the same policy could be loaded: another waited for a sweep by dead owners | `status` reports `policy_sets_lost`. A partition whose holders are all dead counts as swept. The simulated operator loads the policy again when told to, which fails the run unless the store was rolled back |
+| 266845 at 37b13df | A nearly empty table refused a fragment. The first guess, a capacity near 0, was the opposite of the cause: one card owned all partitions while most of 30 were dead but listed, so a sixteenth of its share exceeded its whole room | The share, and so the quota, is bounded by the card's record limit |
+| 335744 | A right RST closed nothing after a merge, although no number had advanced since the handshake. A retired owner with an unacknowledged exact age cleared both marks | It keeps saved numbers, unless a write that saved some in that partition is unacknowledged too. That remainder errs towards keeping a connection |
+
+All 66 mutations were run at b7d8d5b. Scenarios detected 62 and seeds three more. `resent_packet_in_repair` passed all scenarios and 3,000 seeds, and now has a scenario, as have two new mutations for seed 335744.
+
+## Repeated suspicions starved other moves
+
+On 64 hosts, `card add` had not returned after 90 s ([scale-out.md](scale-out.md)). `RepeatedSuspicionTest` suspects two of eight cards alternately, faster than either refills. After 50 suspicions, an added card owned 84 partitions of its 114, a draining card still held 104 copies, and no command had returned. Each change below includes those above it.
+
+| Cause | Change | Finishes |
+|---|---|---|
+| Moves start in partition order, so each rejoin took the pacing limits for the same low partitions. Commands waited until nothing moved | Moves that follow from new tokens or members start first, and a command waits only for those | An addition |
+| The other cards stayed at their gain limits, with partitions that they could not return | For those moves, the limits grow by what the rejoined cards lack | A lower weight |
+| A draining card's substitute copies kept their target, so they did not count as such moves | They count | A removal |
+| A card that was suspected once competed with the two | A card suspected twice in one rebalance comes last | An addition of a card that is suspected itself |
+
+Each now takes 5 to 7 suspicions. The run on 64 hosts was not repeated. A controller that starts during a rebalance knows no earlier suspicion, and gives all open moves the first rank once.

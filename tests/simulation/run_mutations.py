@@ -103,6 +103,10 @@ MUTATIONS = {
     "unacknowledged_ages": Edit(
         "service/partition/assignment_applier.cpp",
         "replicator_.revoke_unacknowledged_ages(partition, now);", "(void)now;"),
+    "unacknowledged_saved_numbers": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "partition.record_saved_acks_write();", ""),
+    "acknowledged_saved_numbers": Edit(
+        "service/replication/replicator.cpp", "slot.value.has_exact_age() &&", "false &&"),
     "releasing_owner_ages": Edit(
         "service/partition/assignment_applier.cpp",
         "partition.get_role() == PartitionRole::kReleasing)) {", "false)) {"),

@@ -149,7 +149,11 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
           expiry_excess_ += kEntriesPerExpiredRecord;
         }
         --budget.write_count;
+        const bool saves_acks = has_saved_acks(*value) && !has_saved_acks(slot.value);
         replicator_.write_value(partition, table, slot, *value, now);
+        if (saves_acks) {
+          partition.record_saved_acks_write();
+        }
       }
     }
     slot_index_ += group.size();

@@ -100,6 +100,28 @@ TEST_F(ResetValidationTest, right_reset_closes_after_a_crash_if_no_number_has_ad
   EXPECT_FALSE(stays_open());
 }
 
+TEST_F(ResetValidationTest, unacknowledged_exact_age_revokes_no_saved_number) {
+  cut_data(a_, b_);
+  environment_.run_for(kLongTimeout / 8 + 3s);
+  b_.crash_process(false);
+  commit_repair(a_, c_);
+  commit_repair(b_, d_);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(ResetValidationTest, retired_owner_revokes_saved_numbers_that_its_successor_lacks) {
+  decide_packet({PacketKind::kData, false, kAckNumbers[1]});
+  cut_data(a_, b_);
+  cut_data(c_, b_);
+  environment_.run_for(kLongTimeout / 8 + 3s);
+  commit_repair(a_, c_);
+  EXPECT_EQ(decide_packet(kAdvance), kAcceptEstablished);
+  crash_and_repair(b_, d_);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+}
+
 TEST_F(ResetValidationTest, first_advance_of_a_saved_number_waits_for_the_replica) {
   decide_packet({PacketKind::kData, false, kAckNumbers[1]});
   environment_.run_for(12s);
