@@ -60,3 +60,15 @@ afterwards, no function of rehashing or page faulting was among the first 25.
   branches instead.
 - The arena returns no memory. After a takeover or a shift from IPv6 to IPv4, the resident size stays
   at its peak.
+
+## The headroom beyond the highest allocation
+
+A card kept 64 MiB resident ahead of its allocator, which is 3 GiB in the chassis, and no run had shown a need for that much. These are
+three alternating runs of `T6-T7 --events 2 --roles service --failures crash --rate 55M`, on an Ice Lake guest.
+
+| Headroom | GiB of all processes | Worst delay of an event, ms | Longest addition, s |
+|---|---|---|---|
+| 64 MiB | 54.2, 54.2, 54.2 | 26, 20, 30 | 2.03, 2.04, 2.04 |
+| **16 MiB** | 52.0, 51.9, 51.9 | 19, 19, 25 | 1.96, 2.03, 1.96 |
+
+Filling the tables took equally long. The lower delays are within the noise.

@@ -56,7 +56,7 @@ using BestFitAllocator = boost::interprocess::basic_managed_external_buffer<
 
 /// Returns how far beyond `used_size` pages are faulted in.
 std::size_t compute_headroom(std::size_t used_size) {
-  return std::clamp(used_size / 2, 3 * kHugePageSize, 32 * kHugePageSize);
+  return std::clamp(used_size / 2, 3 * kHugePageSize, 8 * kHugePageSize);
 }
 
 }  // namespace
