@@ -237,3 +237,20 @@ help (47 timed out). Exempting data packets lowered the worst delay from 1,016 t
 That exemption made `host_with_capped_bandwidth_loses_its_load` worse: 752 to 1,029 ms in seven seeds, against 648 to 712, and the default seed did not recover in time. One card kept alternating
 between holding about 1,000 requests and running them in one long cycle, probably because its leases ran out meanwhile. A step of 128 held requests, not 1,024, gave 610 to 681 ms in three seeds, and 707 to
 800 in `SecondSlowHostTest`. The simulator charges 100 times a request's real cost, so it overstates this effect. **The step was not measured alone on a real cluster.**
+
+With that change, 20 events of each kind at 149 M packets/s (37b13df) had these worst and median delays in ms: 138 and 41 for a crash, 111 and 58 for a pause, 285 and 12 for a return.
+
+## What remains after the writes
+
+On an Ice Lake guest, five events of each kind, one run each, each at 70% of its own peak:
+
+| Worst and median, ms | M packets/s | Crash | Pause | Return | Refused connections |
+|---|---|---|---|---|---|
+| b7d8d5b | 89 | 127, 40 | 389, 212 | 385, 88 | 0 |
+| 1f1bd9e | 83 | 244, 89 | 260, 144 | 206, 24 | 21,382 |
+
+The median round trips were 9 to 31 ms, so most of each delay is the generator's backlog. `perf record -a` over two repairs shows why that drains slowly:
+
+- The slow path and the promotion sweep are no longer visible. Lookups take 18 to 38% of the survivors' time, so the busiest successor still has about twice the work of the idlest.
+- While one card lags, nearly every client batch waits for it. Compacting those batches then takes about 16% of a worker: 8% in `compact_batch`, mostly a page walk for the cold target, and 8 more in `memmove`.
+  The three workers already limit the peak, so that is half of the 30% to spare.

@@ -110,13 +110,14 @@ the previous connection had raised `max_ack`.
 Remembering an unverified RST until an ACK confirms its number gains nothing. After a right RST the receiver is silent, or its crossing ACK draws
 an exact RST. An equal ACK can also be the challenge of a live connection whose data arrived after the RST. Any shorter timeout ends some idle connection.
 
-## Why the last cases are inherent
+## Why the last cases remain
 
 - **A late duplicate after a failover.** The new owner sees an ACK of number D, then an RST of number D. Either D is current and the RST is right, or the failed owner
   saw a later ACK. The two histories differ only in a packet that no second card knows of, so only a write for each advance separates them. Distrusting every ACK for a
   segment lifetime after a failover would leave each right RST of those two minutes unverified, to avoid one wrong number in 2^32. A blind RST has that chance without a failover too.
 - **A forged ACK.** Linux ignores an ACK of data that it has not seen, because it has both numbers of each segment and a window per direction. That needs 4 more bytes per
   request and 8 or more per record, and a slot of 32 bytes is full. A limit on each advance does not help: the forger then sends more ACKs. In Linux the same sender needs three packets (FIN, RST, SYN).
+  So this case is inherent in a descriptor with one number, but not in a replicated table. It is a trade-off of cost, and closing it would cost a forger only one more packet.
 
 ## A deletion that is sent again
 
