@@ -125,7 +125,9 @@ Each occurred once in 100,000 seeds, and none has to do with RSTs.
 |---|---|---|
 | 228945 | The store was rolled back, and the controller and all service cards crashed before a large set was written again. No card could join, as documented. But only the controller's log said why, and only the same policy could be loaded: another waited for a sweep by dead owners | `status` reports `policy_sets_lost`. A partition whose holders are all dead counts as swept. The simulated operator loads the policy again when told to, which fails the run unless the store was rolled back |
 | 266845 at 37b13df | A nearly empty table refused a fragment. The first guess, a capacity near 0, was the opposite of the cause: one card owned all partitions while most of 30 were dead but listed, so a sixteenth of its share exceeded its whole room | The share, and so the quota, is bounded by the card's record limit |
-| 335744 | A right RST closed nothing after a merge, although no number had advanced since the handshake. A retired owner with an unacknowledged exact age cleared both marks | It keeps saved numbers, unless a write that saved some in that partition is unacknowledged too. That remainder errs towards keeping a connection |
+| 335744; 310298 with `--embedded` | A right RST closed nothing after a merge, although no number had advanced since the handshake. A retired owner with an unacknowledged exact age cleared both marks | It keeps saved numbers, unless a write that saved some in that partition is unacknowledged too. That remainder errs towards keeping a connection |
+
+At 02b890c, seeds 400,001 to 480,000 pass, and 300,001 to 320,000 with `--embedded`.
 
 All 66 mutations were run at b7d8d5b. Scenarios detected 62 and seeds three more. `resent_packet_in_repair` passed all scenarios and 3,000 seeds, and now has a scenario, as have two new mutations for seed 335744.
 
