@@ -16,6 +16,14 @@ constexpr Duration kMaxTickDuration = 30ms;
 /// The drain rate is a mean over at most this duration.
 constexpr Duration kMaxDrainRateWindow = 2s;
 
+// Fractions of `max_hold`, because they predict whether a packet expires.
+/// Every packet is refused once the oldest one has waited this long.
+constexpr double kMaxDelayFraction = 0.75;
+/// The same, if a packet that arrives now would wait this long.
+constexpr double kMaxPredictedDelayFraction = 0.875;
+/// A prediction counts only after the oldest packet has waited this long.
+constexpr double kMinDelayFractionForPrediction = 0.25;
+
 }  // namespace
 
 LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queue,
@@ -38,9 +46,10 @@ LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queu
   // A saved packet is refused only if it would expire after `max_hold`. In a growing queue, one
   // that arrives now will wait much longer than the oldest one has. But the failover of a slow card
   // ends its queue before any packet expires.
-  if (queueing_delay > max_hold * 3 / 4 ||
-      (draining_duration_ > max_hold * 3 / 4 && queueing_delay > max_hold / 4 &&
-       predict_queueing_delay(queue, now) > max_hold * 7 / 8)) {
+  if (queueing_delay > kMaxDelayFraction * max_hold ||
+      (draining_duration_ > kMaxDelayFraction * max_hold &&
+       queueing_delay > kMinDelayFractionForPrediction * max_hold &&
+       predict_queueing_delay(queue, now) > kMaxPredictedDelayFraction * max_hold)) {
     return Congestion::kRefuseAll;
   }
   // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
