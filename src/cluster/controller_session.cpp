@@ -23,7 +23,8 @@ ControllerSession::ControllerSession(const MemberConfig& config, const ClusterSt
       fill_statistics_(std::move(fill_statistics)),
       discovered_controllers_(config.controller_addresses.size(), kNoNode) {}
 
-void ControllerSession::handle_message(NodeId sender, const proto::ControlMessage& message) {
+void ControllerSession::handle_message(NodeId sender, const proto::ControlMessage& message,
+                                       TimePoint now) {
   if (message.has_heartbeat_reply()) {
     if (observed_version_ == 0 && message.ring_version() != 0) {
       request_heartbeat();  // Completes the join request.
@@ -45,7 +46,10 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
       }
     }
     if (message.probe().requests_load()) {
-      *reply.mutable_probe_reply()->mutable_load() = encode_statistics(collect_statistics(false));
+      CardStatistics load = collect_statistics(false);
+      // The card's own value may be the start of its previous cycle, before a stall.
+      load.clock_seconds = to_seconds(now.time_since_epoch());
+      *reply.mutable_probe_reply()->mutable_load() = encode_statistics(load);
     }
     channel_.send_message(sender, reply);
   }

@@ -25,7 +25,7 @@ class ControllerSession {
                     ControlChannel& channel, StatisticsFiller fill_statistics);
 
   /// Handles HeartbeatReply and Probe, and ignores other messages.
-  void handle_message(NodeId sender, const proto::ControlMessage& message);
+  void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
   void handle_peer_event(const PeerEvent& event);
   void handle_state_change(const StateChange& change);
   TimePoint process_timeouts(TimePoint now);

@@ -83,7 +83,7 @@ class MemberAgent::Implementation {
     if (agent_.is_joined() || message.heartbeat_reply().is_member()) {
       replicator_.note_peer_version(sender, message.ring_version(), now);
     }
-    session_.handle_message(sender, message);
+    session_.handle_message(sender, message, now);
     replicator_.handle_message(sender, message, now);
     chunk_replicator_.handle_message(sender, message, now);
     const proto::HeartbeatReply& reply = message.heartbeat_reply();

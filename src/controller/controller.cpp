@@ -173,7 +173,7 @@ class Controller::Implementation {
     if (store_.has_read_store()) {
       replicator_.note_peer_version(sender, message.ring_version(), now);
     }
-    session_.handle_message(sender, message);
+    session_.handle_message(sender, message, now);
     replicator_.handle_message(sender, message, now);
     chunk_replicator_.handle_message(sender, message, now);
     if (failure_detector_) {

@@ -21,10 +21,14 @@ using namespace std::chrono_literals;
 constexpr double kMinRateFraction = 2.0 / 3;
 /// The same, of their present rate, if the backlog is severe and packets will soon fail.
 constexpr double kMinSevereRateFraction = 0.9;
+/// The same, in a saturated cluster, where the rates of healthy cards vary widely.
+constexpr double kMinSaturatedRateFraction = 0.25;
 // These intervals are multiples of `slow_delay`.
 /// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
 constexpr int kMinLostTimeFactor = 3;
 constexpr int kMaxMeasurementFactor = 10;
+/// A shorter backlog can be a retransmission or a stall, so it starts no overload.
+constexpr int kLongBacklogFactor = 4;
 /// Multiplies both if a failover would itself make packets wait, or the cause may soon end.
 constexpr int kCostlyFailoverFactor = 3;
 /// Of the shortest response time. A regulated queue gets short within it, unlike a path.
@@ -144,12 +148,16 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   }
   record.reporter = reporter;
   record.backlog_start_time = start_time;
-  if (now - start_time >= kMinLostTimeFactor * state_.get_settings().slow_delay) {
+  const bool is_long = now - start_time >= kLongBacklogFactor * state_.get_settings().slow_delay;
+  if (is_long) {
     record.last_long_report_time = now;
     record.long_backlog_reporter = reporter;
     if (is_saturated(record, now)) {
       record.first_saturation_time = std::min(record.first_saturation_time, start_time);
     }
+  }
+  // Once the clients' windows have gathered in one queue, the other cards' backlogs are short.
+  if (is_long || record.extended_backlog_end_time > now) {
     record.extended_backlog_end_time =
         std::max(record.extended_backlog_end_time,
                  now + std::clamp(now - record.first_report_time, kRecurrenceInterval,
@@ -202,8 +210,12 @@ bool SlowCardMonitor::is_saturated(const CardRecord& record, TimePoint now) cons
   }
   // Full client windows limit the wait.
   const TimePoint start_time = now - get_severe_wait(settings);
-  const auto first = std::ranges::lower_bound(record.replies, start_time, {}, &LoadSample::time);
-  return record.backlog_start_time <= start_time && record.replies.end() - first >= 2 &&
+  auto first = std::ranges::upper_bound(record.replies, start_time, {}, &LoadSample::time);
+  if (first == record.replies.begin() || first == record.replies.end()) {
+    return false;
+  }
+  --first;  // The replies must span the whole interval: any card is busy just after a stall.
+  return record.backlog_start_time <= start_time &&
          record.replies.back().busy_seconds - first->busy_seconds >=
              kMinBusyFraction * (record.replies.back().clock_seconds - first->clock_seconds);
 }
@@ -436,9 +448,9 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   }
   // The card was saturated between these replies, so it decided as many packets as it could.
   const bool is_rest_full = is_rest_saturated(card, now);
-  const bool is_costly = is_rest_full || is_sole_interface_card_of_host(state_, card) ||
-                         is_card_starting_beside(card, now);
-  const Duration time_unit = slow_delay * (is_costly ? kCostlyFailoverFactor : 1);
+  const bool is_costly =
+      is_sole_interface_card_of_host(state_, card) || is_card_starting_beside(card, now);
+  const Duration time_unit = slow_delay * (is_costly || is_rest_full ? kCostlyFailoverFactor : 1);
   const auto first = std::ranges::lower_bound(
       record.replies, std::max(record.backlog_start_time, now - kMaxMeasurementFactor * time_unit),
       {}, &LoadSample::time);
@@ -466,7 +478,10 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
       is_severe && !is_rest_full &&
       seconds >= std::max(min_seconds, to_seconds(2 * kMinLostTimeFactor * slow_delay)) &&
       rate < kMinSevereRateFraction * medians.rate;
-  if (!is_far_behind && !is_failing) {
+  const bool is_nearly_stopped = is_severe && !is_costly &&
+                                 seconds >= to_seconds(kMinLostTimeFactor * slow_delay) &&
+                                 rate < kMinSaturatedRateFraction * medians.rate;
+  if (!is_far_behind && !is_failing && !is_nearly_stopped) {
     return {};
   }
   return fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does",

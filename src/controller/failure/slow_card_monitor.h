@@ -45,9 +45,9 @@ class SlowCardMonitor {
   bool displaces_card(NodeId node, NodeId suspect) const;
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
-  /// Returns whether it had a lasting backlog within the last second. With `is_extended`, one that
-  /// has recurred for several seconds counts for as long again, or until a second has passed
-  /// without a backlog of any card.
+  /// Returns whether it had a lasting backlog within the last second. With `is_extended`, short
+  /// backlogs prolong that. One that has recurred for several seconds then counts for as long
+  /// again, or until a second has passed without a backlog of any card.
   bool has_recent_backlog(NodeId node, bool is_extended, TimePoint now) const;
   /// Returns whether it has returned from a failover for slowness, and its back-off has not ended.
   bool was_recently_slow(NodeId node, TimePoint now) const;

@@ -34,6 +34,14 @@ class UnevenHostTest : public LoadedScenario {
     }
   }
 
+  /// Causes a severe backlog: the card's leases expire, and held packets cost more.
+  void run_long_stall(Process& card) {
+    card.stall_process(220ms);
+    card.slowdown_factor = 3;
+    environment_.run_for(320ms);
+    card.slowdown_factor = 1;
+  }
+
  private:
   void repeat_stalls(const Host& host, Weakness weakness) {
     Random& random = environment_.random;
@@ -63,6 +71,27 @@ class UnevenHostTest : public LoadedScenario {
   }
 };
 
+TEST_F(UnevenHostTest, stalls_below_the_suspicion_timeout_fail_over_no_card) {
+  Cluster& cluster = start_load(make_config(), 0.5);
+  for (CardId card_id = 1; card_id <= 3; ++card_id) {
+    run_long_stall(cluster.get_member(card_id));
+    environment_.run_for(1500ms);
+  }
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_F(UnevenHostTest, saturation_of_another_card_delays_no_failover_of_a_capped_host) {
+  Cluster& cluster = start_load(make_config(), 0.5);
+  run_long_stall(cluster.get_member(kWeakCardId));
+  environment_.run_for(400ms);
+  Process& card = cluster.get_member(2);
+  cap_bandwidth(card);
+  EXPECT_LE(wait_for_suspicion(2), 500ms);
+  environment_.run_for(1500ms);
+  check_saved_packets(1s, card.address.host);
+  check_suspected_host(card.address.host);
+}
+
 const auto kWeaknesses =
     testing::Values(Weakness::kStalls, Weakness::kDataLatency, Weakness::kLossyLinks);
 
@@ -85,6 +114,24 @@ TEST_P(WeakHostTest, falling_load_fails_over_no_card) {
   loaded_->set_packet_rate(0.1 * peak_rate_);
   environment_.run_for(2s);
   EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+TEST_P(WeakHostTest, overload_ends_although_the_weak_host_still_has_backlogs) {
+  Cluster& cluster = start_load(make_config(), 0.4);
+  weaken_host(cluster.get_member(kWeakCardId).host, GetParam());
+  const auto set_data_latencies = [&](Duration latency) {
+    for (Process* card : cluster.list_live_members()) {
+      if (&card->host != &cluster.get_member(kWeakCardId).host) {
+        card->host.outbound.added_data_latency = latency;
+      }
+    }
+  };
+  set_data_latencies(40ms);
+  environment_.run_for(1s);
+  set_data_latencies({});
+  environment_.run_for(3s);
+  cap_bandwidth(cluster.get_member(2));
+  EXPECT_LE(wait_for_suspicion(2, true, 4s), 750ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Weaknesses, WeakHostTest, kWeaknesses);
