@@ -33,7 +33,7 @@ The last rule is a trade-off. When the offered load is just above the weakest ho
 | **A quarter of the other cards had one** | **2 of 16** |
 
 That schedule offers three times the peak, with a timeout so short that wrong suspicions add repairs. In the two remaining
-seeds the backlog had gathered at one host, whose cards decided 17 and 34% of the healthy rate. **So "never for overload" is
+seeds the backlog had gathered at one host, whose cards decided 17 and 34% of the healthy rate. **So "never for overload" was
 not fully met.** The last two rows do not differ measurably. The guard costs time: a host that slowed down 0.3 s after an
 overload went after 0.6 to 0.8 s, and packets failed.
 
@@ -159,7 +159,7 @@ What did not work:
 - Counting the first `slow_delay_ms` of a wait as lost time failed over a slow card after 230 ms, not 345, but its backlog drained no sooner.
 - My first host with data latency was really slow: the simulator's link window carried a third of its packets at that latency. The scenario now has a larger window.
 
-Still open, each by its `--gtest_random_seed`:
+Open at that time, each by its `--gtest_random_seed`. [The next section](#overload-that-gathers-and-stalls-that-count-twice) has the present list.
 
 - **Overload of the network can still evict:** as slow in 1 of 32 to 64 seeds, with the short timeouts that add repairs, and as silent in 1 of 32 without them.
   Judging overload at the start of the card's backlog would fix the first, but a short disturbance of all hosts would then spare a failing one for seconds. It was not built.
@@ -170,3 +170,59 @@ Still open, each by its `--gtest_random_seed`:
   so only a much earlier failover would help. I lengthened that time in proportion to the backlog, which was less strict, and restored it.
 - `two_cards_that_stay_slow_replace_each_other_only_once` fails in 1 of 16 seeds, as before: the card that returns at a tenth of its speed is suspected for overdue links.
 - The suspicion of a whole host for overdue direct links, while connections were opened, was not reproduced.
+
+## Overload that gathers, and stalls that count twice
+
+On new seeds, from 101 on, several scenarios failed far more often than recorded above. A dump of the monitor's state showed four causes.
+
+| Cause | Change | Failed seeds, each change on top of the earlier ones |
+|---|---|---|
+| On an overloaded network the clients' windows gather at one host. The other cards still have backlogs, but short ones, so the guard expired in the middle of the overload | Only a long backlog starts an overload, but any backlog prolongs it | `overload_of_the_network_makes_no_card_slow`: 11 of 56, then 0 of 64 |
+| A service card's probe reply carried the time of its previous cycle. After a stall, the measured interval therefore included the whole stall. The needless failover then blocked that of a really slow host, and up to 226,000 packets failed | The reply has the present time. The replies that show a card 90% busy must span the whole interval | Delayed host beside a stalling one: 6, then 2 of 32. Capped host: 9, then 8 of 32 |
+| One retransmission made a quarter of the cards wait 225 ms, which counted as overload | A long backlog lasts four times `slow_delay_ms`, not three. The first change makes that affordable | Capped host beside lossy links: 3, then 0 of 96. Network overload: still 0 of 64 |
+| A card that catches up after a stall is saturated. That tripled the evidence needed against a host at a tenth of its rate, which went after 700 ms | A severe backlog at under a quarter of the others' present rate needs no extra time | Capped host beside a stalling one: 8, then 2 of 32, together with the previous row |
+
+| Scenario | Failed seeds before | After |
+|---|---|---|
+| `overload_of_the_network_makes_no_card_slow` | 11 of 56 | 0 of 128 |
+| `overload_of_the_network_fails_over_no_card` | 0 of 56 | 0 of 32 |
+| `much_slower_host_loses_its_load_within_a_second`, six variants | 16 of 192; packets failed in 12 | 4 of 192; packets failed in all 4 |
+| `falling_load_fails_over_no_card`, with stalls | 1 of 32 | 0 of 32 |
+| `stalls_below_the_suspicion_timeout_fail_over_no_card`, new | 15 of 16 | 0 of 16 |
+| `saturation_of_another_card_delays_no_failover_of_a_capped_host`, new | 16 of 16 | 0 of 16 |
+| `card_with_a_slow_cpu_loses_its_load`, two variants | 5 of 64 | 5 of 64 |
+| `two_cards_that_stay_slow_replace_each_other_only_once` | 2 of 32 | 1 of 32, by chance |
+| `distant_host_replaces_a_part_that_is_out_for_its_rate` | 1 of 32: the host went as silent | 0 of 32, by chance |
+
+The changes were chosen on the same seeds, up to 164 for the first row. None has run on several real hosts.
+
+The first change has a cost: a host with lossy links can prolong an overload that has ended. In `overload_ends_although_the_weak_host_still_has_backlogs`,
+a capped host then stayed for 2.7 s in 1 of 48 runs. Before, 1 of 48 failed for the second cause.
+
+What did not work:
+
+- The present time in replies, without the longer busy interval, failed 26 of 32 seeds with a capped host. Two replies just after a stall made a card saturated.
+- Counting another card's saturation only from its first reply changed no seed. Forgetting it after a second left 4 of 32, but also weakens the guard against mild slowdowns.
+- More evidence against a card that is itself starting fixed both failures of the growth below, but `slow_card_that_is_only_a_replica_is_failed_over` then fails.
+- Taking a card's highest rate since any reply, not only since the first and a recent one, fixed one seed of 32. With it, the default seed diverged after an
+  unchanged failover and met the first open case below, with 25 packets. One seed is too little evidence, so it was left out. The default seed passes by chance.
+
+Still open:
+
+- **A stall of one host during the failover of another fails 2 to 41 packets in 3 of 64 runs.** The slow host goes after 320 to 470 ms, and its lease ends 200 ms later.
+  In the traced runs a promoted replica then stalled for 150 to 185 ms, and had to catch up, so the worst delay is 1,013 to 1,046 ms. The failover cannot be much earlier,
+  because a shorter wait may be a stall.
+- **A needless failover blocks a needed one that starts within a second.** In 1 of 64 runs, two stalls in a row got a card failed over at 65% of the healthy rate.
+  The delayed host then stayed for 2 s, and 41,000 packets failed.
+- Overload evicted no card as silent in 88 runs, but nothing was changed for that. With a timeout of 60 ms it still does.
+- A new card behind 80 ms of data latency is failed over with its host in 2 of 32 seeds of `growth_fails_over_no_card`. It is mostly idle, but its packets have a severe wait,
+  presumably in transfers. No packet fails.
+- `card_with_a_slow_cpu_loses_its_load` fails no packet. The card goes after 335 to 375 ms in the failing seeds. In four, packets still wait 69 to 162 ms after 1.5 s;
+  in one, the worst delay is 771 ms, against a limit of 750.
+- A card that returns at a tenth of its speed, or its interface card, can be suspected for overdue links.
+
+## Three thresholds that follow `max_hold_ms`
+
+`LinkBacklog` refuses saved packets at three fractions of `max_hold_ms`: `kMaxDelayFraction`, `kMaxPredictedDelayFraction` and `kMinDelayFractionForPrediction`.
+They do not detect congestion, for which it has fixed delays. They predict whether a packet will expire, and `max_hold_ms` defines that. With fixed values, a longer
+`max_hold_ms` would still refuse saved packets that could get their verdict, and a shorter one would let them time out before any refusal.
