@@ -113,3 +113,9 @@ passed yet**. [audit.md](audit.md) has the later runs on quiet machines.
   not proven.
 - The third failed in one event: a host crash, then three wrong suspicions, then a recovery of 5 s. That
   matches finding 5, which its binary lacked. The run has not been repeated with the fix.
+
+## On a starved machine
+
+At a lowered priority, beside other work with a load average of 90 on 32 vCPUs, 2 of 538 cluster tests failed at 473de0f. A flood test had packets that waited 4 s and timed out.
+In `test_network_fault_of_each_role`, five of six service cards were suspected within a second, without an injected fault of any of them. For 0.9 s the sixth was the last reachable card: it
+refused 65 packets, and five records stayed established after their FIN or RST. The one that was examined was closed in that interval, so this is the documented behavior of that card, and no lost write.
