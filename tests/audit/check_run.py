@@ -50,7 +50,7 @@ def find_violations(directory: Path, allows_load_refusals: bool) -> Iterator[Vio
         # The scripted client has no core of its own, so its delays include its own stalls.
         if key in generated_connections:
             slow_packets += [packet for packet in checker.saved_packets
-                             if packet.receive_ns - packet.send_ns > MIN_REPORTED_DELAY_NS]
+                             if packet.receive_ns - packet.due_ns > MIN_REPORTED_DELAY_NS]
     if not saved_packet_count:
         yield Violation("history_empty", "saved_packet_count=0")
     delays_ms = defaultdict(list)

@@ -19,9 +19,10 @@ def get_sampling_margin(expected_count: float) -> float:
 
 
 def get_max_delay_ms(event: JsonObject, packets: Sequence[Packet]) -> float:
+    """Counts from `due_ns`, because a client whose window is full sends late."""
     start_ns, end_ns = event["start_ns"], event["end_ns"]
-    return max((packet.receive_ns - packet.send_ns for packet in packets
-                if packet.send_ns < end_ns and packet.receive_ns > start_ns), default=0) / 1e6
+    return max((packet.receive_ns - packet.due_ns for packet in packets
+                if packet.due_ns < end_ns and packet.receive_ns > start_ns), default=0) / 1e6
 
 
 def check_event(event: JsonObject, max_delay_ms: float) -> Iterator[Violation]:

@@ -27,6 +27,7 @@ class Packet(NamedTuple):
     kind: str
     verdict: str
     reason: str
+    due_ns: int
 
 
 class Violation(NamedTuple):
@@ -43,12 +44,12 @@ def parse_history(lines: Iterable[str]) -> dict[ConnectionKey, list[Packet]]:
     if (header := next(rows, None)) != HISTORY_COLUMNS:
         raise ValueError(f"header={header} must be {HISTORY_COLUMNS}")
     connections = defaultdict(list)
-    for (_, send_ns, receive_ns, ingress, protocol, source, source_port, destination,
+    for (due_ns, send_ns, receive_ns, ingress, protocol, source, source_port, destination,
          destination_port, kind, _, _, _, verdict, reason) in rows:
         packet = Packet(int(send_ns), int(receive_ns), int(ingress), intern(protocol),
                         (intern(source), int(source_port)),
                         (intern(destination), int(destination_port)),
-                        intern(kind), intern(verdict), intern(reason))
+                        intern(kind), intern(verdict), intern(reason), int(due_ns))
         connections[make_key(protocol, packet.source, packet.destination)].append(packet)
     return dict(connections)
 

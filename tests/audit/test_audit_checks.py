@@ -30,14 +30,15 @@ def run_checks(tmp_path):
     """Returns the failed checks of one connection. `states` are those of its listed records."""
     def run(packets=HANDSHAKE, states=("ESTABLISHED",), protocol="tcp", client="100.64.0.1",
             port=443, events=(), report=(), gauges=(), history_name="history.tsv",
-            allows_load_refusals=False, loads=()):
+            allows_load_refusals=False, loads=(), lag_ms=0):
         lines, end_ns = ["\t".join(HISTORY_COLUMNS)], 0
         for packet in packets:
             send_ms, receive_ms, direction, kind, verdict, reason = packet.split()
             endpoints = [(client, 4000), ("203.0.113.1", port)][::1 if direction == "out" else -1]
             end_ns = max(end_ns, int(receive_ms) * 10**6)
             lines.append("\t".join(map(str, [
-                0, int(send_ms) * 10**6, int(receive_ms) * 10**6, int(direction == "in"), protocol,
+                (int(send_ms) - lag_ms) * 10**6, int(send_ms) * 10**6, int(receive_ms) * 10**6,
+                int(direction == "in"), protocol,
                 *endpoints[0], *endpoints[1], kind, 0, "session", "data", verdict, reason])))
         for name in ("history.tsv", "scripted-history.tsv"):
             (tmp_path / name).write_text("\n".join(lines if name == history_name else lines[:1]))
@@ -194,6 +195,10 @@ def make_event(owned_count=100_000, replica_count=100_000, lost_partition_count=
 def test_event(run_checks, event, delay_ms, expected):
     packets = [*HANDSHAKE, f"5 {5 + delay_ms} in data accept established"]
     assert run_checks(packets, events=[event]) == {expected} - {None}
+
+
+def test_delay_includes_the_time_before_a_due_packet_is_sent(run_checks):
+    assert run_checks(events=[make_event()], lag_ms=50) == {"rebalancing_delay"}
 
 
 @pytest.mark.parametrize("name", REPORT_COUNTS)
