@@ -1,5 +1,62 @@
 # Independent audit of the promises
 
+## Ninth audit
+
+The audit was independent of the implementation, at 651ec5c. [code-review.md](code-review.md#seventh-review) has what reading found. All guests had 8 vCPUs, of which one was
+left free, and every recorder a new seed. Several hosts had 3 + 1 cards and two relays each, with etcd on three; the leader's host had up to four added cards in the first four rows.
+Idle timeouts were 4.5 to 9 s, or 10 to 60 s in the rows marked "long". The generator checked every verdict, and the audit's checker 115 M packets.
+Delays are the generator's, from each packet's due time. The load is a closed loop unless a fixed rate is stated.
+
+**In 24 runs with 51 G packets, no single fault, and none of 59 pauses with a crash of another card, by itself caused a wrong verdict or a lost, duplicated or returning record.
+Two crashes 9.8 s apart lost connections, because the first repair had not ended.** That loss was declared. No process exited unexpectedly, and no product code was changed.
+
+| Cluster | M packets/s + flood | Events | Worst delay, ms | Findings |
+|---|---|---|---|---|
+| Six hosts, six recorders | 37 + 0.3 | 29: cards, relays, a controller, etcd, policy loads, rebalancing | 1,173 | 8 of 8 rebalances over 50 ms. One repeated SYN of a saved connection and 11,287 new connections refused |
+| The same, one embedded | 38 + 0.3 | Every 10 s, a pause of one or three cards and a crash on another host; 10 times | 2,220 | **114 partitions lost in the last** |
+| The same | 45 + 0.3 | 12 more | 1,239 | |
+| Six recorders | 49 | Two interface cards paused, and a card added 12 s later; 7 times, once 6 s late | 735 | No loop of fences |
+| Fixed, 70% of the peak without recorders | 46 of 52 | 23 rebalances | 31,561 | An overload, in which no packet failed |
+| Fixed, 70% of the third row; long | 31 | 15 rebalances | 592; 4,160 on two hosts that were failed over | 15 of 15, from 58 ms. A plain echo's worst was 102 to 154 |
+| The same | 31 | A host delayed by 100 ms; another capped at 200 Mbit/s | 796 on the others | Each was failed over in 0.4 s. Packets failed only on the delayed host |
+| The same | 16 of 31 | Both together for 70 s, and a card added | 67,534 | `card add` returned in 31 s. **On the four other hosts, 12.2 M saved packets were refused and 2.3 M timed out** |
+| Four recorders, one embedded | 30 + 0.3 | During 29 rebalances and 7 policy loads, hosts cut off in both directions and in one, paused, without power, destroyed | 663 on the others | 28 of 29. Packets failed only on the host that was cut off |
+| Five hosts; again with long timeouts. Each also had an unsampled recorder | 25; 28, + 0.3 | That host cut off for 5 s, three times, during 15 rebalances | 447 on the others | The same, with 15 of 15 |
+| 4 + 2 on a guest with up to 56% steal time; with etcd | 7; 3 + 1 | 53; 41, with 23 policy events | 267; 300 | 10 of 23 |
+| The same, and 3 + 1, fixed at 70% of the peak without a recorder | 1.6; 3.0 | 68 rebalances | 154; 142 | 56 of 68. One addition moved 29% for a share of 25% |
+| 5 + 2 on a guest without steal time; embedded | 17; 15 + 0.5 | 63 pauses, 38 with a crash and 12 with a policy load | 2,188 | One card 16% above the mean |
+| The same | 24 | Five pauses of an interface card, each with an addition 12 s later | 168 | No loop of fences |
+| 3 + 1; 4 + 2 there, fixed at 70% of the peak without a recorder | 29; 27 | 55; 58 rebalances | 1,140; 28,944 | Overloads, in which no packet failed |
+| The same, at 70% of the peak with one | 17; 17 | 47; 48 rebalances | 312; 908 | 6 of 47; 25 of 48 |
+
+### The declared loss
+
+A card crashed while another was paused. Both were back within about a second, and were refilled by planned moves. When a third card crashed 9.8 s later, it had the only complete
+copy of 114 partitions. The generators lost 56 connections, with 6,966 wrong verdicts; the 19 dropped packets in the histories all came after the declaration.
+Promise 1 excludes this case, and the schedule was at fault for not waiting until two copies were back. The next run checked that before each crash.
+
+The length of that repair is not explained. The eight before it took 1.4 to 6.3 s, and the twelve of the next run, which sampled `status`, under 4 s. The third card's host was the
+busiest, and had been failed over as slow a minute earlier. By reading, only the receiver puts a repair ahead of planned backfills. `CopySender` serves both in arrival order, at
+15,600 records a second on a congested link, and the controller starts planned moves while partitions are degraded. Neither was shown to be the cause.
+
+### Still open
+
+1. **At the peak, a repair across hosts can take 10 s or more,** for about 3 M records.
+2. **Promise 3 is missed at a fixed 70% too:** always across machines, and in 31 of 95 rebalances on the quiet guest. Its seven cores also ran the generator and the scripted
+   client, and a generator's lag carries over into later events. Counted from its submission, a sampled packet exceeded 50 ms in 1 of those 95.
+3. **Six failovers for slowness, of 23 cards, had no injected cause,** in 18 minutes across machines. Three were at the fixed 70%, and none failed a packet. One of these guests had 41% steal time.
+   There was none on one machine.
+4. **The second of two slow hosts stays in service,** as documented, and 1.3% of the packets that the other hosts sent failed.
+5. With `--history`, the generator's `max_round_trip_us` is always 0.
+
+### Where the audit was wrong
+
+| Report | Cause | Evidence |
+|---|---|---|
+| The generator of the host that was cut off had 42 lost connections, and in a repetition 857 wrong verdicts | The cut of 5 s outlasted the short timeouts | Each of the 857 came at least 9.03 s after the last accepted packet was sent, with a timeout of 9 s. The 42 were not sampled; the ten printed ones were handshake and close steps, with timeouts of 5 and 4.5 s. Two cuts with long timeouts gave none |
+| The checker found 161,345 wrong first verdicts in three runs | The previous recording had left a policy that denies some ports | Given that policy, it finds none in the same histories |
+| The checker passed a run whose generator was 29 s behind | It counted a delay from the packet's submission | It now counts from the due time |
+
 ## Eighth audit
 
 The audit was independent of the implementation. [code-review.md](code-review.md#sixth-review) has what reading found. All guests had 8 vCPUs, every recorder a new seed and a

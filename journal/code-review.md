@@ -297,3 +297,23 @@ The AVX-512 kernels and the pacing of moves were not read.
 | The bandwidth test waits until no card is slow | Yes. Its assertions are unchanged |
 
 37b13df and 761b268 came after the [eighth audit](audit.md#eighth-audit)'s build, and were only read. The first gives a re-sent data packet the answer that the steady path already gave.
+
+## Seventh review
+
+A reader who wrote none of it read the changes from c8f8eba to 651ec5c in `src/` and `tests/`. **It found no schedule with a wrong verdict, a lost record or a stalled control plane.**
+Every test that `docs/guarantees.md` names exists. These findings come from reading, and were left as they are:
+
+| # | Finding | Effect |
+|---|---|---|
+| 38 | `poll_balance()` keeps `move_end_version_` once it is set | If the added card is suspected just then, `card add` can return at its rejoin, before it has its share again |
+| 39 | A command that returns during other cards' failovers reports the figures of the whole rebalance | In the [ninth audit](audit.md#ninth-audit), an addition of 31 s reported 36 s |
+| 40 | `CopySender` does not put repairs ahead of planned backfills | It may [prolong a repair](audit.md#the-declared-loss) |
+
+| Changed test | As strict as before? |
+|---|---|
+| Random runs load the policy again when the leader reports its sets as lost | **Not quite.** Any rollback of the store excuses the report, even if a card still has the sets. `empty_store_gets_the_set_back_from_the_cards` covers that case |
+| `resent_packet_in_repair` follows a renamed parameter | Yes, and a scenario now detects it |
+| The scenarios run in eight shards; `update_capacity()` has another argument | Yes. No assertion changed |
+
+The other changes only add tests. With eight new seeds, 391 of 392 runs of the scenarios for slow parts and repeated suspicions passed.
+`two_cards_that_stay_slow_replace_each_other_only_once` failed with seed 9105, as it does before the last change to the monitor; [slow-parts.md](slow-parts.md) lists that scenario as open.
