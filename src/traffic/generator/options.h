@@ -83,6 +83,9 @@ struct GeneratorOptions {
   /// The history holds one connection in this many.
   std::uint32_t history_sample_period = 1;
 
+  /// A worker that steers polls after each burst, so a burst must fill messages to all service
+  /// cards. See journal/embedded-steering.md.
+  std::uint32_t get_max_burst_size() const { return burst_size.value_or(is_embedded ? 2048 : 512); }
   bool has_data_packets() const {
     return profile == Profile::kMobile || profile == Profile::kUniform;
   }

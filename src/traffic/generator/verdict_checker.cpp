@@ -58,6 +58,11 @@ inline void VerdictChecker::finish_packets(PendingBatch& batch, std::uint64_t pa
   }
 }
 
+inline void VerdictChecker::record_round_trip(const PendingBatch& batch, TimePoint now) {
+  latest_results_.max_round_trip_ns =
+      std::max<std::uint64_t>(latest_results_.max_round_trip_ns, (now - batch.send_time).count());
+}
+
 inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
                                                   std::uint64_t packet_mask, TimePoint now) {
   const auto get_max_latency_ns = [&]() -> std::uint64_t {
@@ -66,8 +71,7 @@ inline void VerdictChecker::record_data_latencies(const PendingBatch& batch,
   Histogram& histogram = statistics_.saved_latency_ns;
   latest_results_.max_saved_latency_ns =
       std::max(latest_results_.max_saved_latency_ns, get_max_latency_ns());
-  latest_results_.max_round_trip_ns =
-      std::max<std::uint64_t>(latest_results_.max_round_trip_ns, (now - batch.send_time).count());
+  record_round_trip(batch, now);
   // Finding the packets of a bucket takes a division, which pays from about 8 packets.
   if (get_max_latency_ns() < kMinBucketedIntervalCount * batch.due_interval >>
       PendingBatch::kIntervalFractionBits) {
@@ -150,6 +154,9 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   }
   ++counters_->verdict_counts[static_cast<std::size_t>(result.verdict)];
   record_latency(packet, now - batch->get_due_time(offset));
+  if (is_timing_ && packet.step == Step::kData) {
+    record_round_trip(*batch, now);
+  }
   record_history(*batch, offset, result.verdict, now);
   finish_packets(*batch, std::uint64_t{1} << offset);
 }

@@ -30,6 +30,7 @@ class VerdictChecker {
  private:
   /// Handles the correct verdicts of pending data packets. Returns the mask of the other packets.
   std::uint64_t check_data_results(const ResultGroup& group, TimePoint now);
+  void record_round_trip(const PendingBatch& batch, TimePoint now);
   void record_data_latencies(const PendingBatch& batch, std::uint64_t packet_mask, TimePoint now);
   void check_result(PacketResult result, TimePoint now);
   void handle_correct_verdict(Packet packet, Workload& workload);

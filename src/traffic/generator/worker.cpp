@@ -24,12 +24,6 @@ constexpr Duration kMaxWait = 1ms;
 /// without a result, for this long.
 constexpr Duration kStallTimeout = 15s;
 
-/// A worker that steers polls after each burst, so a burst must fill messages to all service cards.
-/// See journal/embedded-steering.md.
-std::uint32_t get_max_burst_size(const GeneratorOptions& options) {
-  return options.burst_size.value_or(options.is_embedded ? 2048 : 512);
-}
-
 class Worker {
  public:
   Worker(const GeneratorOptions& options, std::uint32_t worker_index, Environment& environment,
@@ -39,7 +33,7 @@ class Worker {
         statistics_(statistics),
         tuples_(options, worker_index),
         checker_(options, tuples_, batches_, environment, statistics),
-        results_(std::max<std::size_t>(std::size_t{4} * get_max_burst_size(options), 1024)) {
+        results_(std::max<std::size_t>(std::size_t{4} * options.get_max_burst_size(), 1024)) {
     for (const StreamConfig& config : plan_streams(options, worker_index)) {
       streams_.push_back(
           std::make_unique<Stream>(config, options, tuples_, batches_, checker_, environment));
@@ -88,7 +82,7 @@ class Worker {
       window_size_ = std::min(window_size_, session_count / 32 + PacketBatch::kCapacity);
     }
     burst_size_ = static_cast<std::uint32_t>(
-        std::clamp<std::uint64_t>(window_size_ / 8, 1, get_max_burst_size(options_)));
+        std::clamp<std::uint64_t>(window_size_ / 8, 1, options_.get_max_burst_size()));
   }
 
   /// Runs a phase that ends with its work. Returns false if the cluster stalls first.

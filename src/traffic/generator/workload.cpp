@@ -8,8 +8,7 @@ namespace {
 constexpr std::uint64_t kPacketsPerUnknownPacket = 10'000;
 constexpr std::uint64_t kClosesPerReset = 5;
 constexpr std::uint32_t kMaxCloseCredit = 256;
-/// No connection starts while the other side has this many packets queued.
-constexpr std::size_t kMaxQueueLength = 512;
+constexpr std::uint32_t kMinQueueLimit = 512;
 /// How often the data packets that fall on failed sessions are drawn again.
 constexpr int kMaxDrawAttemptCount = 8;
 
@@ -46,6 +45,7 @@ bool is_session_handshake(Packet packet) {
 
 Workload::Workload(const StreamConfig& config, const GeneratorOptions& options, TimePoint now)
     : config_(config),
+      queue_limit_(std::max(options.get_max_burst_size(), kMinQueueLimit)),
       random_(config.seed),
       sessions_(config.session_count, config.hot_count),
       sweeps_{KeepaliveSweep(false, options.udp_timeout_s, now),
@@ -144,7 +144,7 @@ std::uint64_t Workload::get_new_connection_count() const {
 }
 
 bool Workload::has_room(const PacketBatch& batch, std::uint32_t due_count) const {
-  return batch.packet_count < due_count && queues_[batch.side ^ 1U].get_size() < kMaxQueueLength;
+  return batch.packet_count < due_count && queues_[batch.side ^ 1U].get_size() < queue_limit_;
 }
 
 void Workload::route_packet(Packet packet, PacketBatch& batch) {

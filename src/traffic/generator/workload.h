@@ -58,6 +58,9 @@ class Workload {
   void append_probes(PacketBatch& batch, std::uint32_t due_count);
 
   StreamConfig config_;
+  /// No connection starts while the other side has this many packets queued. A limit below the
+  /// burst size would slow only the larger address family, and so change the mix.
+  std::size_t queue_limit_;
   Random random_;
   SessionWindow sessions_;
   std::array<KeepaliveSweep, 2> sweeps_;

@@ -102,6 +102,28 @@ TEST_F(GeneratorTest, ClosedLoopKeepsTheFamilyRatioAndTheWindow) {
   EXPECT_NEAR(cluster.ipv6_packet_count, 0.7 * cluster.packet_count, 1000);
 }
 
+TEST_F(GeneratorTest, OpeningKeepsTheFamilyRatioWithLargeBursts) {
+  options.connection_count = 600'000;
+  options.burst_size = 2048;
+  options.duration_s = 0.01;
+  std::optional<double> ipv6_fraction;
+  cluster.deliver_result = [&](PacketResult result) {
+    if (!ipv6_fraction && cluster.records.size() >= options.connection_count / 2) {
+      ipv6_fraction = count_records(&Record::is_ipv6) / static_cast<double>(cluster.records.size());
+    }
+    cluster.results.push_back(result);
+  };
+  ASSERT_EQ(run_workers(), 0) << cluster.messages;
+  EXPECT_NEAR(ipv6_fraction.value_or(0), 0.7, 0.02);
+}
+
+TEST_F(GeneratorTest, TimelineHasTheRoundTripWithAHistory) {
+  options.history_path = "history.tsv";
+  cluster.draw_delay = [] { return 10ms; };
+  ASSERT_EQ(run_workers(), 0) << cluster.messages;
+  EXPECT_NEAR(report.statistics->timeline[0].max_round_trip_ns, 10e6, 1e6);
+}
+
 TEST_F(GeneratorTest, ExpectationsHoldUnderLongDelaysAndDuplicates) {
   options.connection_count = 200;
   options.connection_rate = 2000;
