@@ -47,7 +47,7 @@ busiest, and had been failed over as slow a minute earlier. By reading, only the
 3. **Six failovers for slowness, of 23 cards, had no injected cause,** in 18 minutes across machines. Three were at the fixed 70%, and none failed a packet. One of these guests had 41% steal time.
    There was none on one machine.
 4. **The second of two slow hosts stays in service,** as documented, and 1.3% of the packets that the other hosts sent failed.
-5. With `--history`, the generator's `max_round_trip_us` is always 0.
+5. With `--history`, the generator's `max_round_trip_us` was always 0. Since fixed.
 
 ### Where the audit was wrong
 
