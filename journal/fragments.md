@@ -88,3 +88,17 @@ other value was measured, and no verdict depends on it.
 The first fragment is decided before its datagram is complete, to keep its connection's order. A
 fragmented datagram's transport checksum is therefore not verified. TCP segments without SYN, FIN or
 RST are not verified either: they are most of the bytes, and neither create nor close a record.
+
+## Later fragments overtook their first
+
+The bridge's test of reused identifiers once delivered all 15,000 fragments, but only 4,999 of 5,000 datagrams. A first fragment waited for an earlier frame of its flow, while its later
+fragments, which had no flow, left at once. Linux discards a partial datagram after 64 other fragments from its source. With the bridge and the cards stopped at random for up to 40 ms:
+
+| | Runs with failed reassemblies | Datagrams lost by that, of 5,000 |
+|---|---|---|
+| Before | 12 of 12 | 36 to 246 |
+| Before, with `ipfrag_max_dist=0` at the receiver | 0 of 12 | 0 |
+| **A later fragment joins the flow of the pending one that it continues** | 0 of 96 | 0 |
+
+Only a contiguous fragment joins, and only while its predecessor is pending, because an orphan would delay the flow for 500 ms. The table has 255 slots per thread, and a collision only loses the order.
+In a sixth of the later runs, with 24 clusters at once, whole datagrams timed out or were refused. In those that were examined, the stops had caused several suspicions.

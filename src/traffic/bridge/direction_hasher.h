@@ -24,15 +24,26 @@ class DirectionHasher {
     if (descriptor.kind == PacketKind::kLaterFragment) {
       return PendingFrames::kNoFlow;
     }
-    const std::uint64_t addresses = hash_address(descriptor.source_address, 0) ^
-                                    hash_address(descriptor.destination_address, 2);
     const std::uint64_t other_fields = std::uint64_t{descriptor.source_port} << 48U |
                                        std::uint64_t{descriptor.destination_port} << 32U |
                                        std::uint64_t{descriptor.zone} << 16U | descriptor.protocol;
-    return mix_words(addresses, other_fields, 4) | 1U;
+    return mix_words(hash_addresses(descriptor), other_fields, 4) | 1U;
+  }
+
+  template <typename Address>
+  std::uint64_t compute_datagram_hash(const Descriptor<Address>& descriptor,
+                                      std::uint32_t datagram_id) const {
+    return mix_words(hash_addresses(descriptor),
+                     std::uint64_t{descriptor.zone} << 32U | datagram_id, 4);
   }
 
  private:
+  template <typename Address>
+  std::uint64_t hash_addresses(const Descriptor<Address>& descriptor) const {
+    return hash_address(descriptor.source_address, 0) ^
+           hash_address(descriptor.destination_address, 2);
+  }
+
   std::uint64_t mix_words(std::uint64_t left, std::uint64_t right, std::size_t key_index) const {
     const __uint128_t product =
         static_cast<__uint128_t>(left ^ key_[key_index]) * (right ^ key_[key_index + 1]);

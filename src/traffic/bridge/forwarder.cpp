@@ -99,6 +99,7 @@ void Forwarder::finish_pending_frames() {
 }
 
 inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome) {
+  fragment_flows_.remove_frame(frame);
   QueueState& state = queues_[frame.queue_index];
   if (outcome == Outcome::kForwarded) [[likely]] {
     state.output.push_back(frame.buffer);
@@ -115,13 +116,11 @@ inline void Forwarder::set_outcome(PendingFrames::FrameId id, Outcome outcome) {
                               });
 }
 
-inline PendingFrames::FrameId Forwarder::add_pending_frame(const Frame& frame,
-                                                           std::uint32_t queue_index,
+inline PendingFrames::FrameId Forwarder::add_pending_frame(const PendingFrame& frame,
                                                            PendingFrames::DirectionHash hash) {
-  const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
-  const PendingFrames::FrameId id = pending_frames_.add_frame(pending_frame, hash);
+  const PendingFrames::FrameId id = pending_frames_.add_frame(frame, hash);
   if (id == PendingFrames::kNoFrame) [[unlikely]] {
-    release_frame(pending_frame, Outcome::kBufferFull);
+    release_frame(frame, Outcome::kBufferFull);
   }
   return id;
 }
@@ -144,7 +143,8 @@ bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
                           descriptor)) [[unlikely]] {
     return false;
   }
-  const auto id = add_pending_frame(frame, queue_index, hasher_.compute_hash(descriptor));
+  const auto id = add_pending_frame({frame.buffer, frame.memory_size, queue_index},
+                                    hasher_.compute_hash(descriptor));
   if (id != PendingFrames::kNoFrame) [[likely]] {
     batch.frame_ids[batch.count++] = id;
   }
@@ -164,16 +164,26 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
 [[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
   const ParsedPacket packet =
       classify_frame(frame.bytes, get_checksum_mode(frame), options_.classifier, &segment_ends_);
+  PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
   if (const auto* verdict = std::get_if<Verdict>(&packet)) {
-    release_frame({frame.buffer, frame.memory_size, queue_index}, get_outcome(*verdict));
+    release_frame(pending_frame, get_outcome(*verdict));
     return;
   }
+  const auto assign_flow = [&](const auto& steps) {
+    const PendingFrames::DirectionHash own_hash = hasher_.compute_hash(steps.get_descriptor());
+    if (!steps.is_fragment()) {
+      return own_hash;
+    }
+    const std::uint64_t datagram_hash = hasher_.compute_datagram_hash(
+        steps.get_all_descriptors().back(), steps.fragment.datagram_id);
+    return fragment_flows_.add_fragment(pending_frame, datagram_hash, steps.fragment.extent,
+                                        own_hash);
+  };
   const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet);
-  const auto id = add_pending_frame(
-      frame, queue_index,
-      ipv4_steps != nullptr
-          ? hasher_.compute_hash(ipv4_steps->get_descriptor())
-          : hasher_.compute_hash(std::get<Ipv6PacketSteps>(packet).get_descriptor()));
+  const PendingFrames::DirectionHash hash = ipv4_steps != nullptr
+                                                ? assign_flow(*ipv4_steps)
+                                                : assign_flow(std::get<Ipv6PacketSteps>(packet));
+  const auto id = add_pending_frame(pending_frame, hash);
   if (id != PendingFrames::kNoFrame) {
     Client& client = connection_.get_client();
     record_submission(

@@ -7,6 +7,7 @@
 #include "traffic/bridge/bridge_report.h"
 #include "traffic/bridge/cluster_connection.h"
 #include "traffic/bridge/direction_hasher.h"
+#include "traffic/bridge/fragment_flows.h"
 #include "traffic/bridge/packet_id_table.h"
 #include "traffic/bridge/pending_frames.h"
 
@@ -56,7 +57,7 @@ class alignas(64) Forwarder {
   void submit_batch(DescriptorBatch<Address>& batch);
   void submit_frame(const Frame& frame, std::uint32_t queue_index);
   /// Returns kNoFrame, and discards the frame, if the buffer is full.
-  PendingFrames::FrameId add_pending_frame(const Frame& frame, std::uint32_t queue_index,
+  PendingFrames::FrameId add_pending_frame(const PendingFrame& frame,
                                            PendingFrames::DirectionHash hash);
   /// Discards the frames beyond the `submitted_count` that the client has taken.
   void record_submission(std::span<const PendingFrames::FrameId> frame_ids,
@@ -79,6 +80,7 @@ class alignas(64) Forwarder {
   PendingFrames pending_frames_;
   PacketIdTable packet_ids_;
   DirectionHasher hasher_;
+  FragmentFlows fragment_flows_;
   SegmentEndCache segment_ends_;
   std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};

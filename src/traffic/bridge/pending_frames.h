@@ -11,7 +11,9 @@ struct PendingFrame {
   FrameBuffer* buffer;
   std::uint32_t memory_size;
   /// Among the queues of the thread.
-  std::uint32_t queue_index;
+  std::uint32_t queue_index : 24;
+  /// An index of FragmentFlows, or 0 if the frame is no fragment.
+  std::uint32_t fragment_slot : 8 = 0;
 };
 
 /// The frames that await a verdict. Verdicts arrive in any order, but the frames of one flow leave
@@ -23,7 +25,7 @@ class PendingFrames {
   using DirectionHash = std::uint64_t;
 
   static constexpr FrameId kNoFrame = UINT32_MAX;
-  /// For a later fragment. It has no ports and can wait long for its first fragment, so it is not
+  /// For a later fragment of an unknown flow. It can wait long for its first fragment, so it is not
   /// ordered, and such frames may use only a quarter of the buffer.
   static constexpr DirectionHash kNoFlow = 0;
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "support/packet_builder.h"
+#include "traffic/bridge/fragment_flows.h"
 #include "traffic/bridge/frame_classifier.h"
 #include "traffic/bridge/pending_frames.h"
 #include "traffic/bridge/socket_frame.h"
@@ -57,6 +58,26 @@ TEST(FrameClassifier, only_on_link_discovery_bypasses_the_policy) {
     EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 255}),
                                  {.passed_ether_types = {}, .filters_neighbor_discovery = true}));
   }
+}
+
+TEST(FragmentFlows, fragment_joins_a_flow_only_directly_after_a_pending_one) {
+  constexpr PendingFrames::DirectionHash kFlow = 7;
+  constexpr PendingFrames::DirectionHash kNoFlow = PendingFrames::kNoFlow;
+  FragmentFlows flows;
+  PendingFrame frame{reinterpret_cast<FrameBuffer*>(&flows), 0, 0};
+  const auto add_fragment = [&](std::uint64_t datagram_hash, std::uint32_t begin) {
+    return flows.add_fragment(frame, datagram_hash, {begin, begin + 8, true},
+                              begin == 0 ? kFlow : kNoFlow);
+  };
+  EXPECT_EQ(add_fragment(1, 0), kFlow);
+  EXPECT_EQ(add_fragment(2, 8), kNoFlow);
+  EXPECT_EQ(add_fragment(1, 8), kFlow);
+  EXPECT_EQ(add_fragment(1, 16), kFlow);
+  EXPECT_EQ(add_fragment(1, 32), kNoFlow);
+
+  EXPECT_EQ(add_fragment(3, 0), kFlow);
+  flows.remove_frame(frame);
+  EXPECT_EQ(add_fragment(3, 8), kNoFlow);
 }
 
 TEST(SocketFrame, restored_vlan_tag_moves_the_offload_offsets) {
