@@ -119,3 +119,7 @@ passed yet**. [audit.md](audit.md) has the later runs on quiet machines.
 At a lowered priority, beside other work with a load average of 90 on 32 vCPUs, 2 of 538 cluster tests failed at 473de0f. A flood test had packets that waited 4 s and timed out.
 In `test_network_fault_of_each_role`, five of six service cards were suspected within a second, without an injected fault of any of them. For 0.9 s the sixth was the last reachable card: it
 refused 65 packets, and five records stayed established after their FIN or RST. The one that was examined was closed in that interval, so this is the documented behavior of that card, and no lost write.
+
+At 96a32ee, on a guest with much steal time, five other tests failed, and each passed when run again. Three had timeouts behind delays of 1 to 6 s, and one found a card empty after a needless slow-card failover.
+**The fifth is not explained.** In `test_tcp_has_the_kernel_verdicts_across_an_owner_change[move_every_record]`, packet 5 of one IPv6 flow got `drop invalid` in the run with a rolling restart, and `accept established`
+in the undisturbed one. Expiry was off, and no card was suspected. A packet that a client sent again after a stall, and that acted twice, could explain it; that was not shown. The assertion's message truncates the flow.
