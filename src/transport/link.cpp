@@ -37,6 +37,7 @@ std::map<std::string, std::uint64_t> TransportCounters::to_map() const {
       {"udp_dropped_closed_link", udp_dropped_closed_link},
       {"relay_frames_sent", relay_frames_sent},
       {"relay_frames_dropped", relay_frames_dropped},
+      {"relay_resynchronizations", relay_resynchronizations},
   };
 }
 

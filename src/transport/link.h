@@ -70,6 +70,7 @@ struct TransportCounters {
   std::uint64_t udp_dropped_closed_link = 0;
   std::uint64_t relay_frames_sent = 0;
   std::uint64_t relay_frames_dropped = 0;
+  std::uint64_t relay_resynchronizations = 0;
 
   std::map<std::string, std::uint64_t> to_map() const;
 };

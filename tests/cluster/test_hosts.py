@@ -113,7 +113,8 @@ def test_second_relay_takes_over_from_a_killed_one(start_cluster, create_cluster
         cards = first_host.wait_until_balanced()["service_cards"]
         assert all(card["reachable"] for card in cards)
         assert f"restarting crashed {name}\n" in second_host.run("restart", "--crashed").stderr
-    assert sum(card["counters"]["links_reset"] for card in cards) > 0
+    assert sum(card["counters"]["relay_resynchronizations"] for card in cards) > 0
+    assert sum(card["counters"]["links_reset"] for card in cards) == 0
 
 
 def test_join_raises_the_timeouts(start_cluster, create_cluster):

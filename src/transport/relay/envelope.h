@@ -12,6 +12,7 @@ enum class EnvelopeType : std::uint8_t {
   kAcknowledgement,  ///< Returns credit, or answers a kProbe.
   kProbe,            ///< Asks for a kAcknowledgement.
   kReset,            ///< The sender has closed all links before `generation`.
+  kRetransmissionRequest,  ///< Asks for all messages from `acknowledged_offset` again.
 };
 
 /// Bit `i` stands for the relays with index `i` of two hosts.

@@ -32,7 +32,7 @@ struct RouteNotice {
 };
 static_assert(sizeof(RouteNotice) < sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader));
 
-/// The limit of each queue of envelopes. A relay's overflow resets the links that it hits.
+/// The limit of each queue of envelopes. The nodes retransmit what an overflow drops.
 inline constexpr std::size_t kMaxRelayBacklogSize = std::size_t{16} << 20U;
 /// A shared memory reader does not signal that it has made room.
 inline constexpr Duration kRelayBacklogRetryInterval = std::chrono::microseconds(200);

@@ -12,8 +12,8 @@ struct RelayedEndpoint::Route {
   RelayMessageHeader destination;
   RelaySelector selector;
   std::uint32_t relay_index = 0;
-  /// That relay has lost envelopes, or may have.
-  bool needs_reset = false;
+  /// A relay may have lost envelopes, in either direction.
+  bool needs_resynchronization = false;
   DelaySample noticed_delay{};
 };
 
@@ -29,10 +29,10 @@ struct RelayedEndpoint::RelayedLink final : Link, RelayedStream::Output {
     return streams[to_index(channel)].send_message(parts);
   }
 
-  bool send_envelope(Channel channel, EnvelopeHeader header, MessageParts parts) override {
+  bool send_envelope(Channel channel, EnvelopeHeader header, ByteSpan message) override {
     header.receiver = peer;
     header.generation = generation;
-    return endpoint.send_envelope(route, channel, header, parts);
+    return endpoint.send_envelope(route, channel, header, message);
   }
 
   NodeId get_peer() const { return peer; }
@@ -126,14 +126,6 @@ void RelayedEndpoint::handle_link_end(RelayedLink& link, PeerEvent::Kind kind) {
   close_link(link);
 }
 
-/// The peer may await a reply that was lost, so the next link probes until the peer has it too.
-void RelayedEndpoint::reset_link(RelayedLink& link) {
-  handle_link_end(link, PeerEvent::Kind::kReset);
-  RelayedLink& next_link = add_link(link.peer, link.route);
-  next_link.streams[to_index(Channel::kControl)].start_probing();
-  request_ticks(next_link);
-}
-
 void RelayedEndpoint::send_reset(NodeId peer, const Route& route) {
   send_envelope(route, Channel::kControl,
                 {.receiver = peer, .generation = generations_[peer], .type = EnvelopeType::kReset},
@@ -141,15 +133,12 @@ void RelayedEndpoint::send_reset(NodeId peer, const Route& route) {
 }
 
 bool RelayedEndpoint::send_envelope(const Route& route, Channel channel, EnvelopeHeader header,
-                                    MessageParts parts) {
+                                    ByteSpan message) {
   header.sender = context_.config.node_id;
   header.is_urgent = context_.config.sends_urgent_messages;
   header.failed_relays = route.selector.get_failed_relays(closed_relays_);
-  message_buffer_.remove_prefix(message_buffer_.get_size());
-  message_buffer_.append_padded(to_bytes(header), parts);
   return relays_[route.relay_index].send_message(
-      channel, {to_bytes(route.destination),
-                message_buffer_.get_bytes().first(sizeof header + header.message_size)});
+      channel, {to_bytes(route.destination), to_bytes(header), message});
 }
 
 void RelayedEndpoint::request_ticks(RelayedLink& link) {
@@ -162,11 +151,7 @@ void RelayedEndpoint::consume_relay_events() {
   for (std::uint32_t index = 0; index < relays_.size(); ++index) {
     if (relays_[index].consume_events()) {
       closed_relays_ |= 1U << index;
-      has_route_change_ = true;
-      for (const auto& [key, route] : routes_) {
-        route->needs_reset |= route->relay_index == index;
-        route->selector.set_counterpart_down(index, false);
-      }
+      handle_relay_change(index);
     }
   }
 }
@@ -175,33 +160,38 @@ void RelayedEndpoint::flush_relays() {
   for (std::uint32_t index = 0; index < relays_.size(); ++index) {
     if (relays_[index].flush_output()) {
       closed_relays_ &= ~(1U << index);
-      has_route_change_ = true;
+      handle_relay_change(index);
     }
   }
 }
 
-/// Only take_envelopes() calls this, because the transport expects no link to end in other calls.
+/// Any host may have sent through the relay, which drops the envelopes for a node without a link.
+void RelayedEndpoint::handle_relay_change(std::uint32_t relay_index) {
+  has_route_change_ = true;
+  for (const auto& [key, route] : routes_) {
+    route->needs_resynchronization = true;
+    route->selector.set_counterpart_down(relay_index, false);
+  }
+}
+
 void RelayedEndpoint::update_routes() {
-  bool needs_reset = false;
+  bool needs_resynchronization = false;
   for (const auto& [key, route] : routes_) {
     const std::uint32_t index = route->selector.select_relay(closed_relays_);
-    route->needs_reset |= std::exchange(route->relay_index, index) != index;
-    needs_reset |= route->needs_reset;
+    route->needs_resynchronization |= std::exchange(route->relay_index, index) != index;
+    needs_resynchronization |= route->needs_resynchronization;
   }
-  if (!needs_reset) {
+  if (!needs_resynchronization) {
     return;
   }
-  std::vector<RelayedLink*> links;
   for (const auto& [peer, link] : links_) {
-    if (link->route.needs_reset) {
-      links.push_back(link.get());
+    if (link->route.needs_resynchronization) {
+      ++context_.counters.relay_resynchronizations;
+      std::ranges::for_each(link->streams, &RelayedStream::resynchronize);
     }
   }
-  for (RelayedLink* link : links) {
-    reset_link(*link);
-  }
   for (const auto& [key, route] : routes_) {
-    route->needs_reset = false;
+    route->needs_resynchronization = false;
   }
 }
 
@@ -239,11 +229,7 @@ void RelayedEndpoint::handle_relay_message(std::size_t relay_index, const Inboun
   has_route_change_ |=
       link->route.selector.record_peer_failures(header.failed_relays, context_.now);
   const Duration delay = std::chrono::microseconds(source->queueing_delay_us);
-  RelayedStream& stream = link->streams[to_index(message.channel)];
-  if (!stream.handle_envelope(*envelope, delay, context_.now)) {
-    reset_link(*link);
-    return;
-  }
+  link->streams[to_index(message.channel)].handle_envelope(*envelope, delay, context_.now);
   link->queueing_delay = {delay, context_.now};
   request_ticks(*link);
   if (!std::exchange(link->is_readable, true)) {
@@ -255,7 +241,7 @@ void RelayedEndpoint::handle_notice(std::size_t relay_index, const RouteNotice& 
   Route& route = find_or_add_route(notice.header.host_address);
   route.selector.set_counterpart_down(relay_index, notice.is_counterpart_down != 0);
   if (relay_index == route.relay_index) {
-    route.needs_reset |= notice.has_lost_envelopes != 0;
+    route.needs_resynchronization |= notice.has_lost_envelopes != 0;
     route.noticed_delay = {std::chrono::microseconds(notice.header.queueing_delay_us),
                            context_.now};
   }
@@ -290,7 +276,7 @@ void RelayedEndpoint::read_messages(std::vector<InboundMessage>& messages) {
 void RelayedEndpoint::flush_output() {
   flush_relays();
   for (RelayedLink* link : read_links_) {
-    std::ranges::for_each(link->streams, &RelayedStream::send_requested_acknowledgement);
+    std::ranges::for_each(link->streams, &RelayedStream::flush_output);
   }
   read_links_.clear();
   if (context_.now >= next_tick_time_) {

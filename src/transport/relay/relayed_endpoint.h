@@ -14,9 +14,8 @@ namespace flowring {
 /// Opens and closes a node's links through the relays, which authenticate them. Not thread-safe.
 ///
 /// A link needs no handshake. Both nodes count the links between them that were closed, and each
-/// envelope carries that generation: a lower one is stale, and a higher one ends the open link. A
-/// lost envelope or a change of relay resets the link, and the state machines repeat what they
-/// need.
+/// envelope carries that generation: a lower one is stale, and a higher one ends the open link.
+/// Only a node ends a link: it outlasts any exit, overflow or change of a relay.
 class RelayedEndpoint {
  public:
   /// Both arguments must outlive the endpoint. Requires `context.config.relay_port` != 0.
@@ -35,7 +34,7 @@ class RelayedEndpoint {
   /// Moves the relays' `messages` to the links, which invalidates the messages read so far.
   void take_envelopes(std::vector<InboundMessage>& messages);
   void read_messages(std::vector<InboundMessage>& messages);
-  /// Sends acknowledgements and probes.
+  /// Sends acknowledgements, probes and retransmissions.
   void flush_output();
   /// Returns when read_messages() or flush_output() next has work.
   TimePoint get_deadline() const;
@@ -55,13 +54,12 @@ class RelayedEndpoint {
   RelayedLink& add_link(NodeId peer, Route& route);
   void close_link(RelayedLink& link);
   void handle_link_end(RelayedLink& link, PeerEvent::Kind kind);
-  void reset_link(RelayedLink& link);
   void send_reset(NodeId peer, const Route& route);
-  bool send_envelope(const Route& route, Channel channel, EnvelopeHeader header,
-                     MessageParts parts);
+  bool send_envelope(const Route& route, Channel channel, EnvelopeHeader header, ByteSpan message);
   void request_ticks(RelayedLink& link);
 
   void flush_relays();
+  void handle_relay_change(std::uint32_t relay_index);
   void update_routes();
   void handle_relay_message(std::size_t relay_index, const InboundMessage& message);
   void handle_notice(std::size_t relay_index, const RouteNotice& notice);
@@ -70,7 +68,7 @@ class RelayedEndpoint {
   LinkContext& context_;
   std::vector<RelayClient> relays_;
   RelayMask closed_relays_;
-  /// A route may have to change its relay or reset its links.
+  /// A route may have to change its relay or resynchronize its links.
   bool has_route_change_ = false;
   std::map<RelayAddressKey, std::unique_ptr<Route>> routes_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<RelayedLink>> links_;
@@ -83,8 +81,6 @@ class RelayedEndpoint {
   std::vector<RelayedLink*> ticking_links_;
   /// Kept until the messages that were read from them are invalid.
   std::vector<std::unique_ptr<RelayedLink>> closed_links_;
-  /// Joins the parts of one message.
-  ByteQueue message_buffer_;
   TimePoint next_tick_time_{};
 };
 

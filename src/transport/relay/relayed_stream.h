@@ -8,9 +8,10 @@ namespace flowring {
 
 /// Both directions of one channel between two nodes whose hosts have relays. Performs no I/O.
 ///
-/// The relays keep the order, and lose envelopes only when one fails or overflows. The stream
-/// detects that and repeats nothing: its owner resets the link. Its window keeps a slow reader from
-/// filling the relays.
+/// Delivers each message once and in order, although a relay that exits or overflows loses
+/// envelopes and a change of relay reorders them. The sender keeps a message until the peer has
+/// read it. The receiver discards what is out of order, and requests a retransmission (go-back-N).
+/// The window keeps a slow reader from filling the relays.
 class RelayedStream {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(50);
@@ -19,20 +20,27 @@ class RelayedStream {
    public:
     virtual ~Output() = default;
     /// `header` lacks the fields that identify the link. Returns false if it queued nothing.
-    virtual bool send_envelope(Channel channel, EnvelopeHeader header, MessageParts parts) = 0;
+    virtual bool send_envelope(Channel channel, EnvelopeHeader header, ByteSpan message) = 0;
   };
 
   /// `output` must outlive the stream.
   RelayedStream(Channel channel, Output& output) : output_(output), channel_(channel) {}
 
-  /// Returns false, and sends nothing, if the window or the output is full.
+  /// Returns false, and queues nothing, if the window is full.
   bool send_message(MessageParts parts);
-  /// Sends a probe, and repeats it until the peer sends anything on this stream.
-  void start_probing();
+  /// Makes both ends detect a loss within a round trip. Call when envelopes may have been lost;
+  /// process_tick() finds the other losses later.
+  void resynchronize();
 
-  /// Returns false if an earlier envelope was lost. Invalidates the messages read so far.
-  /// `queueing_delay` is that between the two hosts.
-  bool handle_envelope(const Envelope& envelope, Duration queueing_delay, TimePoint now);
+  /// Invalidates the messages read so far. `queueing_delay` is that between the two hosts.
+  void handle_envelope(const Envelope& envelope, Duration queueing_delay, TimePoint now);
+
+  /// Returns the offset after the last message that send_message() took.
+  std::uint32_t get_send_offset() const {
+    return acknowledged_offset_ + unacknowledged_.get_size();
+  }
+  /// Returns the offset after the last message that arrived in order.
+  std::uint32_t get_receive_offset() const { return read_offset_ + unread_.get_size(); }
 
   bool has_message() const { return unread_.get_size() != 0; }
   /// Requires has_message().
@@ -40,8 +48,8 @@ class RelayedStream {
   /// Returns the next message, 8-byte aligned. Requires has_message().
   ByteSpan read_message();
 
-  /// Sends an acknowledgement if the peer waits for one that no message has carried.
-  void send_requested_acknowledgement();
+  /// Call after handle_envelope() and read_message(). Sends what the peer waits for.
+  void flush_output();
   /// Call every kTickInterval. Returns whether the stream needs another tick.
   bool process_tick();
 
@@ -60,23 +68,29 @@ class RelayedStream {
   const EnvelopeHeader& get_next_header() const {
     return *reinterpret_cast<const EnvelopeHeader*>(unread_.get_bytes().data());
   }
-  std::uint32_t get_in_flight_size() const { return send_offset_ - acknowledged_offset_; }
-  bool awaits_answer() const { return get_in_flight_size() != 0 || is_probing_; }
-  bool send_envelope(EnvelopeHeader header, MessageParts parts);
+  bool awaits_answer() const { return unacknowledged_.get_size() != 0; }
+  void transmit_messages();
+  bool send_envelope(EnvelopeHeader header, ByteSpan message);
+  void handle_unexpected_offset(const EnvelopeHeader& header);
   void handle_acknowledgement(std::uint32_t offset, Duration queueing_delay, TimePoint now);
 
   Output& output_;
-  ByteQueue unread_;  ///< Envelopes from `read_offset_`.
-  std::uint32_t send_offset_ = kInitialStreamPosition;
+  ByteQueue unread_;          ///< Envelopes from `read_offset_`.
+  ByteQueue unacknowledged_;  ///< Envelopes from `acknowledged_offset_`.
+  /// The prefix of `unacknowledged_` that was transmitted since the last retransmission request.
+  std::uint32_t in_flight_size_ = 0;
   std::uint32_t acknowledged_offset_ = kInitialStreamPosition;
   std::uint32_t read_offset_ = kInitialStreamPosition;
   /// The `read_offset_` that the peer was last told.
   std::uint32_t reported_offset_ = kInitialStreamPosition;
+  /// The offset that caused a retransmission request, until its message arrives. Meanwhile only a
+  /// probe causes another request, so a gap does not cause one for each envelope behind it.
+  std::optional<std::uint32_t> gap_end_offset_;
   std::uint8_t unacknowledged_tick_count_ = 0;
   std::uint8_t unreported_tick_count_ = 0;
   Channel channel_;
   bool is_acknowledgement_requested_ = false;
-  bool is_probing_ = false;
+  bool needs_retransmission_request_ = false;
   DelayWindow window_{channel_ == Channel::kData ? kDataWindowLimits : kControlWindowLimits};
 };
 

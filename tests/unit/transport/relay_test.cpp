@@ -16,36 +16,33 @@ class RelayTest : public testing::Test, protected TestHosts {
   }
 };
 
-/// Returns whether `numbers` is a run of consecutive numbers.
-bool is_consecutive(std::span<const std::size_t> numbers) {
-  return std::ranges::adjacent_find(numbers, [](std::size_t left, std::size_t right) {
-           return right != left + 1;
-         }) == numbers.end();
-}
-
-/// Sends numbered messages to its peer, and checks that only a reset interrupts those it receives.
+/// Sends numbered messages to its peer, and checks that it receives each once, in order and without
+/// a reset.
 struct CountingNode {
   explicit CountingNode(const TransportConfig& config) : node(config) {}
 
-  void exchange_messages(NodeId peer) {
+  void send_messages(NodeId peer) {
     for (int count = 0; count < 10 && node.send_text(peer, std::to_string(sent_count)); ++count) {
       ++sent_count;
     }
-    const std::size_t event_count = node.events.size();
+  }
+
+  void receive_messages() {
     node.duty_cycle.run_once();
-    if (node.events.size() != event_count) {
-      EXPECT_EQ(node.events.back().kind, PeerEvent::Kind::kReset);
-      numbers.clear();
-    }
+    ASSERT_EQ(node.get_counter("links_reset"), 0U);
     for (const std::string& message : std::exchange(node.data_messages, {})) {
-      numbers.push_back(std::stoul(message));
+      ASSERT_EQ(std::stoul(message), received_count++);
     }
+  }
+
+  void exchange_messages(NodeId peer) {
+    send_messages(peer);
+    receive_messages();
   }
 
   TestNode node;
   std::size_t sent_count = 0;
-  /// Received since the last reset.
-  std::vector<std::size_t> numbers;
+  std::size_t received_count = 0;
 };
 
 /// The parameter is the host whose relay fails.
@@ -63,11 +60,19 @@ class RelayFailureTest : public RelayTest, public testing::WithParamInterface<st
     ASSERT_TRUE(run_with_relays_until({}, [&] {
       first.exchange_messages(second.node.id);
       second.exchange_messages(first.node.id);
-      return !is_consecutive(first.numbers) || !is_consecutive(second.numbers) ||
-             (!first.numbers.empty() && first.numbers.back() >= second_count &&
-              !second.numbers.empty() && second.numbers.back() >= first_count);
+      return HasFailure() ||
+             (first.received_count > second_count && second.received_count > first_count);
     }));
-    ASSERT_TRUE(is_consecutive(first.numbers) && is_consecutive(second.numbers));
+  }
+
+  /// Runs until both nodes have received all messages, and sends no others.
+  void receive_remaining_messages() {
+    ASSERT_TRUE(run_with_relays_until({}, [&] {
+      first.receive_messages();
+      second.receive_messages();
+      return HasFailure() || (first.received_count == second.sent_count &&
+                              second.received_count == first.sent_count);
+    }));
   }
 
   /// Returns a bit for each relay of `host_index` that carries the next messages.
@@ -116,6 +121,42 @@ TEST_P(RelayFailureTest, other_relay_takes_over_from_a_paused_one_until_it_resum
   wait_until_both_hosts_use(preferred_index);
 }
 
+TEST_P(RelayFailureTest, restarts_at_random_times_lose_no_message_and_reset_no_link) {
+  std::mt19937 random(GetParam());
+  for (int step = 0; step < 20000 && !HasFailure(); ++step) {
+    if (const auto action = random() % 400; action < relays.size()) {
+      start_relay(action % 2, action / 2);
+    } else if (action < 40) {
+      first.exchange_messages(second.node.id);
+    } else if (action < 80) {
+      second.exchange_messages(first.node.id);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    } else {
+      relays[action % relays.size()]->run_once(Clock::now());
+    }
+  }
+  receive_remaining_messages();
+}
+
+TEST_P(RelayFailureTest, takeover_from_an_exited_relay_waits_for_no_timer_of_the_nodes) {
+  const std::uint32_t preferred_index = find_preferred_relay();
+  receive_remaining_messages();
+  first.exchange_messages(second.node.id);
+  second.exchange_messages(first.node.id);
+  get_relay(GetParam(), preferred_index).reset();
+  std::size_t missing_count =
+      first.sent_count + second.sent_count - first.received_count - second.received_count;
+  const TimePoint now = Clock::now() + std::chrono::milliseconds(1);  // A socket poll is due.
+  EXPECT_TRUE(run_with_relays_until({}, [&] {
+    for (Transport* transport : {&first.node.transport, &second.node.transport}) {
+      missing_count -= transport->receive_input(now).messages.size();
+      transport->transmit_output(now);
+      EXPECT_EQ(transport->get_counters().at("links_reset"), 0U);
+    }
+    return missing_count == 0 || HasFailure();
+  }));
+}
+
 TEST_P(RelayFailureTest, stall_of_a_whole_host_resets_no_link) {
   using namespace std::chrono_literals;
   exchange_messages();
@@ -137,32 +178,55 @@ class SingleRelayFailureTest : public RelayFailureTest {
 
 INSTANTIATE_TEST_SUITE_P(Hosts, SingleRelayFailureTest, testing::Values(0, 1));
 
-TEST_P(SingleRelayFailureTest, restart_resets_even_an_idle_link_on_both_sides) {
+TEST_P(SingleRelayFailureTest, restart_loses_no_message_and_resets_no_link) {
   exchange_messages();
+  first.exchange_messages(second.node.id);
+  second.exchange_messages(first.node.id);
   start_relay(GetParam());
-  ASSERT_TRUE(run_with_relays_until({&first.node, &second.node}, [&] {
-    return !first.node.events.empty() && !second.node.events.empty();
-  }));
-  for (CountingNode* end : {&first, &second}) {
-    end->numbers.clear();
-    end->node.data_messages.erase(
-        end->node.data_messages.begin(),
-        end->node.data_messages.begin() +
-            static_cast<std::ptrdiff_t>(end->node.data_message_count_at_event));
-  }
+  receive_remaining_messages();
   exchange_messages();
 }
 
-TEST_F(RelayTest, loss_of_the_last_message_resets_the_link) {
+TEST_P(SingleRelayFailureTest, restart_does_not_hide_the_removal_of_an_idle_link) {
+  exchange_messages();
+  receive_remaining_messages();
+  first.exchange_messages(second.node.id);  // Acknowledges all messages of `second`.
+  receive_remaining_messages();
+  first.node.transport.remove_peer(second.node.id);
+  start_relay(GetParam());
+  ASSERT_TRUE(run_with_relays_until({&first.node, &second.node},
+                                    [&] { return !second.node.events.empty(); }));
+  EXPECT_EQ(second.node.events[0].kind, PeerEvent::Kind::kReset);
+}
+
+TEST_F(RelayTest, lost_last_message_is_retransmitted) {
   TestNode sender(make_config(0));
   TestNode receiver(make_config(1));  // It has no link to its relay before its first cycle.
   sender.add_peer(receiver);
   ASSERT_TRUE(sender.send_text(receiver.id, "lost"));
   ASSERT_TRUE(run_with_relays_until(
       {&sender}, [&] { return get_relay(1)->get_counters().udp_dropped_wrong_receiver != 0; }));
-  ASSERT_TRUE(run_with_relays_until({&sender, &receiver}, [&] { return !sender.events.empty(); }));
-  EXPECT_EQ(sender.events[0].kind, PeerEvent::Kind::kReset);
-  EXPECT_TRUE(receiver.data_messages.empty());
+  ASSERT_TRUE(run_with_relays_until({&sender, &receiver}, [&] {
+    return !sender.events.empty() || !receiver.data_messages.empty();
+  }));
+  EXPECT_TRUE(sender.events.empty());
+  EXPECT_EQ(receiver.data_messages, std::vector<std::string>{"lost"});
+}
+
+TEST_F(RelayTest, exit_is_reported_although_a_relay_lost_the_last_message) {
+  std::optional<TestNode> sender(make_config(0));
+  TestNode receiver(make_config(1));
+  receiver.add_peer(*sender);
+  sender->add_peer(receiver);
+  sender->duty_cycle.run_once();
+  ASSERT_TRUE(receiver.send_text(sender->id, "request"));
+  ASSERT_TRUE(
+      run_with_relays_until({&*sender, &receiver}, [&] { return !sender->data_messages.empty(); }));
+  ASSERT_TRUE(sender->send_text(receiver.id, "lost"));
+  get_relay(0).reset();
+  sender.reset();
+  ASSERT_TRUE(run_with_relays_until({&receiver}, [&] { return !receiver.events.empty(); }));
+  EXPECT_EQ(receiver.events[0].kind, PeerEvent::Kind::kExited);
 }
 
 TEST_F(RelayTest, messages_for_different_nodes_share_a_datagram) {
