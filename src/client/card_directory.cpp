@@ -152,10 +152,36 @@ void CardDirectory::replace_view(const ClusterView& view, TimePoint now) {
     }
     add_session(card.node_id).set_status(card.status);
   }
-  for (const auto& [node_id, session] : unlisted_sessions) {
-    abandon_session(*session, now);
-    sink_.remove_peer(node_id);
+  retiring_cards_.clear();
+  for (auto& [node_id, session] : unlisted_sessions) {
+    const auto card = std::ranges::find(view.cards, node_id, &ClusterView::Card::node_id);
+    const bool has_failed = card != view.cards.end()
+                                ? card->status == ClusterView::CardStatus::kSuspected
+                                : session->get_status() != ClusterView::CardStatus::kDraining;
+    if (has_failed || !session->has_batches()) {
+      abandon_session(*session, now);
+      sink_.remove_peer(node_id);
+    } else {
+      session->set_status(ClusterView::CardStatus::kDraining);
+      sessions_[node_id] = std::move(session);
+      retiring_cards_.push_back(node_id);
+    }
   }
+}
+
+/// Returns whether it has closed a session.
+bool CardDirectory::close_retired_sessions(TimePoint now) {
+  const auto close_if_finished = [&](NodeId node_id) {
+    const CardSession& session = *sessions_.at(node_id);
+    if (session.has_batches()) {
+      return false;
+    }
+    abandon_session(session, now);
+    sink_.remove_peer(node_id);
+    sessions_.erase(node_id);
+    return true;
+  };
+  return std::erase_if(retiring_cards_, close_if_finished) != 0;
 }
 
 CardSession& CardDirectory::add_session(NodeId node_id) {
@@ -225,6 +251,7 @@ void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, Time
       has_change = true;
     }
   }
+  has_change |= close_retired_sessions(now);
   // An overdue card becomes usable again by answering, which the next tick notices here.
   if (std::exchange(had_route_change_, has_change) || has_change) {
     update_routes();

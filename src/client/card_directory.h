@@ -94,6 +94,7 @@ class CardDirectory {
   void restart_session(CardSession& session);
   void abandon_session(const CardSession& session, TimePoint now);
   void replace_view(const ClusterView& view, TimePoint now);
+  bool close_retired_sessions(TimePoint now);
   bool should_abandon(const CardSession& session, bool has_embedded_route) const;
   std::vector<CardSession*> find_best_sessions() const;
   void update_routes();
@@ -106,6 +107,9 @@ class CardDirectory {
   RingVersion view_version_ = 0;
   SessionFences fences_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<CardSession>> sessions_;
+  /// The cards that have left `view_` without a failure. Their sessions last until they have no
+  /// batches.
+  std::vector<NodeId> retiring_cards_;
   /// One per available card, and at least one.
   std::vector<CardSession*> routes_{nullptr};
   std::uint32_t last_session_id_ = 0;

@@ -49,7 +49,12 @@ class PacketRouter {
                          std::span<const PartitionRange> ranges,
                          const AssignmentLookup& get_assignment);
 
-  /// Frees the links of former members, which no assignment may name.
+  /// Sends the packets again that await an unreachable old owner which has no copy of their
+  /// partition any more. No repair would end that wait.
+  void abandon_former_holders(const std::function<bool(NodeId)>& is_reachable,
+                              const AssignmentLookup& get_assignment);
+
+  /// Frees the links of former members, which no assignment may name and no packet may await.
   void remove_links(const std::function<bool(NodeId)>& is_former_member);
 
   /// Sends the packets of `service_card` again after the transport lost messages.

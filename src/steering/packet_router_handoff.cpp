@@ -38,6 +38,30 @@ void PacketRouter::apply_assignments(RingVersion ring_version, std::uint32_t par
   reroute_packets();
 }
 
+void PacketRouter::abandon_former_holders(const std::function<bool(NodeId)>& is_reachable,
+                                          const AssignmentLookup& get_assignment) {
+  boost::container::flat_set<LinkIndex> awaited_indexes;
+  for (const auto& [partition, hold] : holds_) {
+    awaited_indexes.insert(hold.awaited_index);
+  }
+  for (const LinkIndex link_index : awaited_indexes) {
+    const NodeId service_card = links_[link_index].get_node_id();
+    if (is_reachable(service_card)) {
+      continue;
+    }
+    // Such a card does not own the packet's partition, so the packet was sent and has a Hold.
+    links_[link_index].take_packets([&](PendingPacket packet, bool /*is_sent*/) {
+      if (holds_live_copy(get_assignment(get_packet_partition(packet)), service_card)) {
+        return false;
+      }
+      end_outstanding_attempt(packet);
+      withdraw_packet(packet, true);
+      return true;
+    });
+  }
+  reroute_packets();
+}
+
 /// Steers `partition` to its owner and sets its Handoff. Returns the link whose packets that
 /// affects, or kNoLink. `context_.ring_version` is still that of the previous assignments.
 PacketRouter::LinkIndex PacketRouter::reassign_partition(PartitionId partition,
@@ -55,8 +79,7 @@ PacketRouter::LinkIndex PacketRouter::reassign_partition(PartitionId partition,
   if (previous_index == kNoLink) {
     return kNoLink;
   }
-  if (assignment.repair_version > context_.ring_version ||
-      !holds_live_copy(assignment, links_[previous_index].get_node_id())) {
+  if (assignment.repair_version > context_.ring_version) {
     if (is_held) {
       release_hold(partition);
     }

@@ -1,6 +1,7 @@
 #include "steering/router_driver.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowring {
 
@@ -30,11 +31,26 @@ void RouterDriver::handle_state_change(const StateChange& change) {
       [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
   if (change.has_member_change) {
     reachable_service_card_count_ = count_reachable_service_cards(state.get_members());
+    has_member_change_ = true;
+  }
+  has_state_change_ = true;
+}
+
+/// Runs after the input of a duty cycle, in which a card's last replies can follow its removal.
+void RouterDriver::release_unreachable_cards() {
+  const ClusterState& state = agent_.get_state();
+  router_.abandon_former_holders(
+      [&](NodeId node_id) { return state.is_reachable(node_id); },
+      [&](PartitionId partition) -> const Assignment& { return state.get_assignment(partition); });
+  if (std::exchange(has_member_change_, false)) {
     router_.remove_links([&](NodeId node_id) { return state.find_member(node_id) == nullptr; });
   }
 }
 
 bool RouterDriver::monitor_links(TimePoint now) {
+  if (std::exchange(has_state_change_, false) && agent_.is_joined()) [[unlikely]] {
+    release_unreachable_cards();
+  }
   const Settings& settings = agent_.get_state().get_settings();
   const TimePoint router_time = now - router_.get_omitted_time();
   const bool is_tick = silence_timer_.consume_tick(now, settings.suspicion_timeout);

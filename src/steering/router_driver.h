@@ -32,7 +32,8 @@ class RouterDriver {
 
   SlowLinkMonitor& get_slow_link_monitor() { return slow_link_monitor_; }
 
-  /// Reports overdue and slow service cards. Returns whether a SilenceTimer tick was due.
+  /// Stops waiting for unreachable service cards, and reports overdue and slow ones. Returns
+  /// whether a SilenceTimer tick was due.
   bool monitor_links(TimePoint now);
 
   /// Sends requests to about `max_link_count` service cards at most, and passes verdicts on.
@@ -40,11 +41,16 @@ class RouterDriver {
   TimePoint flush_output(TimePoint now, std::size_t max_link_count = SIZE_MAX);
 
  private:
+  void release_unreachable_cards();
+
   MemberAgent& agent_;
   PacketRouter& router_;
   SilenceTimer silence_timer_;
   SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
   std::size_t reachable_service_card_count_ = 0;
+  /// Since the last release_unreachable_cards().
+  bool has_state_change_ = false;
+  bool has_member_change_ = false;
 };
 
 }  // namespace flowring

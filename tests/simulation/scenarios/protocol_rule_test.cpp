@@ -234,7 +234,7 @@ TEST_F(ProtocolRuleTest, rule_12_held_request_does_not_act_when_ownership_return
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
-TEST_F(ProtocolRuleTest, rule_13_removal_of_the_old_owner_ends_the_wait_for_its_replies) {
+TEST_F(ProtocolRuleTest, rule_13_suspicion_of_the_old_owner_ends_the_wait_for_its_replies) {
   open_connection();
   add_complete_replica(c_);
   cut_data(a_, interface_);
@@ -242,8 +242,9 @@ TEST_F(ProtocolRuleTest, rule_13_removal_of_the_old_owner_ends_the_wait_for_its_
   commit_step(StepKind::kTransfer, c_);
   commit_step(StepKind::kFinishTransfer, c_);
   a_.crash_process(false);
-  EXPECT_TRUE(stays_pending(data));
   commit_step(StepKind::kRemoveReplica, a_);
+  EXPECT_TRUE(stays_pending(data));
+  resume_controller();
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
 }
 

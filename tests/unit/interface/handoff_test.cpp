@@ -48,18 +48,19 @@ TEST_F(RouterTest, repair_resends_at_once_even_to_the_same_owner) {
   EXPECT_THAT(verdicts, ElementsAre(Pair(0, kAccept), Pair(1, kDrop), Pair(2, kAccept)));
 }
 
-TEST_F(RouterTest, removing_the_awaited_replica_ends_the_wait) {
+TEST_F(RouterTest, removing_the_old_owners_copy_sends_nothing_again) {
   submit_packet(0);
-  receive_batch(kCardA);
+  const Batch old_batch = receive_batch(kCardA);
   transfer_partition(0, kCardC);
   publish_assignments();
   submit_packet(0);
   ++ring_version;
   assignments[0].replicas = {{kCardB}};
   publish_assignments();
-  const Batch batch = receive_batch(kCardC);
-  EXPECT_THAT(batch.packet_numbers, ElementsAre(0, 1));
-  EXPECT_THAT(batch.resent_flags, ElementsAre(true, false));
+  EXPECT_THAT(receive_batches(kCardC), IsEmpty());
+  answer_all(old_batch, kAccept);
+  EXPECT_THAT(receive_batch(kCardC).packet_numbers, ElementsAre(1));
+  EXPECT_THAT(verdicts, ElementsAre(Pair(0, kAccept)));
 }
 
 TEST_F(RouterTest, snapshot_that_skips_a_repair_still_resends) {
