@@ -13,7 +13,8 @@ inline TransportConfig make_client_transport_config(const std::filesystem::path&
           .cluster_key = load_cluster_key(cluster_directory / "cluster.key"),
           .uses_shared_memory = config.uses_shared_memory,
           .mtu = config.mtu,
-          .uses_receive_timestamps = true};
+          .uses_receive_timestamps = true,
+          .holds_liveness_lock = false};
 }
 
 }  // namespace flowring

@@ -130,4 +130,17 @@ void read_network_links(std::vector<LinkType*>& links, DataReader<LinkType>& dat
   });
 }
 
+/// Moves all messages of the network `link`, whose peer has exited, to `context.final_messages`.
+template <typename LinkType>
+void read_final_messages(LinkType& link, LinkContext& context) {
+  if (context.has_pending_reset(link.get_peer())) {
+    return;  // They would overtake the reset of the previous link.
+  }
+  for (const Channel channel : kChannels) {
+    while (link.has_message(channel)) {
+      context.final_messages.push_back({link.get_peer(), channel, link.read_message(channel)});
+    }
+  }
+}
+
 }  // namespace flowring

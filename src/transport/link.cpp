@@ -66,4 +66,10 @@ bool LinkContext::has_pending_event(NodeId peer) const {
                      [peer](const PeerEvent& event) { return event.peer == peer; });
 }
 
+bool LinkContext::has_pending_reset(NodeId peer) const {
+  return std::ranges::any_of(pending_events, [peer](const PeerEvent& event) {
+    return event.peer == peer && event.kind == PeerEvent::Kind::kReset;
+  });
+}
+
 }  // namespace flowring

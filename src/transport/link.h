@@ -83,6 +83,7 @@ struct LinkContext {
   void log_warning(Warning kind, const std::string& text);
   void log_version_mismatch(const std::string& source, std::uint16_t version);
   bool has_pending_event(NodeId peer) const;
+  bool has_pending_reset(NodeId peer) const;
 
   TransportConfig config;
   /// The time given to the transport's latest call.
@@ -90,6 +91,8 @@ struct LinkContext {
   TransportCounters counters{};
   /// Events that the state machine has yet to receive.
   std::vector<PeerEvent> pending_events{};
+  /// The unread messages of network links whose peers have exited. They precede `pending_events`.
+  std::vector<InboundMessage> final_messages{};
   std::map<Warning, TimePoint> next_warning_times{};
 };
 

@@ -31,9 +31,9 @@ struct Transport::State {
         relay(config.relay_port == 0 ? nullptr
                                      : std::make_unique<RelayedEndpoint>(context, shared_memory)),
         udp(context,
-            [this](NodeId peer) {
+            [this](NodeId peer, std::uint32_t final_offset) {
               if (relay) {
-                relay->handle_peer_exit(peer);
+                relay->handle_peer_exit(peer, final_offset);
               }
             }),
         shared_memory(context) {}
@@ -161,7 +161,7 @@ Transport::~Transport() {
   // The relay may be stopping too, so these notices go directly.
   for (const auto& [peer, address] : state_->addresses) {
     if (state_->relay && state_->relay->find_link(peer) != nullptr && address.port != 0) {
-      state_->udp.announce_exit(peer, address);
+      state_->udp.announce_exit(peer, address, state_->relay->get_final_offset(peer));
     }
   }
 }
@@ -252,8 +252,11 @@ Transport::Input Transport::receive_input(TimePoint now) {
         state.relay->read_messages(state.messages);
       }
     }
-  } else if (state.messages.empty()) {
+  } else if (state.messages.empty() && state.context.final_messages.empty()) {
     state.publish_events();
+  }
+  for (const InboundMessage& message : std::exchange(state.context.final_messages, {})) {
+    state.messages.push_back(message);
   }
   state.context.counters.messages_received += state.messages.size();
   return {state.messages, state.events};

@@ -39,6 +39,9 @@ struct TransportConfig {
   /// client that polls rarely keeps its windows. For a daemon, that time is a sign of load, to
   /// which its peers' timers must adapt. See journal/udp-link.md.
   bool uses_receive_timestamps = false;
+  /// If true, a thread holds a LivenessLock, so local peers see a crash before the kernel has freed
+  /// the process's memory. If false, the node starts no thread, and it can continue after fork().
+  bool holds_liveness_lock = true;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
 };

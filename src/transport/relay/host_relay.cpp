@@ -95,6 +95,9 @@ bool HostRelay::receive_remote_messages() {
   messages_.clear();
   udp_.release_closed_links();
   udp_.poll_socket();
+  for (const InboundMessage& message : std::exchange(context_.final_messages, {})) {
+    handle_remote_message(message);
+  }
   for (const PeerEvent& event : std::exchange(context_.pending_events, {})) {
     for (RemoteHost& host : hosts_) {
       host.handle_peer_event(event);

@@ -43,12 +43,28 @@ struct RelayedEndpoint::RelayedLink final : Link, RelayedStream::Output {
   static std::size_t get_min_read_budget() { return 0; }
   ByteSpan read_message(Channel channel) { return streams[to_index(channel)].read_message(); }
 
+  /// Returns whether the peer has exited, and no further message is expected.
+  bool has_ended() const {
+    constexpr std::uint32_t kExitTickCount = 3;
+    return peer_final_offset == streams[0].get_receive_offset() + streams[1].get_receive_offset() ||
+           exit_tick_count >= kExitTickCount;
+  }
+
+  /// Returns whether the link needs another tick.
+  bool process_tick() {
+    exit_tick_count += peer_final_offset ? 1 : 0;
+    return peer_final_offset || std::ranges::count_if(streams, &RelayedStream::process_tick) != 0;
+  }
+
   RelayedEndpoint& endpoint;
   Route& route;
   NodeId peer;
   std::uint32_t generation;
-  bool is_readable = false;  ///< True exactly while in `readable_links_`.
-  bool is_ticking = false;   ///< True exactly while in `ticking_links_`.
+  bool is_readable = false;                        ///< True exactly while in `readable_links_`.
+  bool is_ticking = false;                         ///< True exactly while in `ticking_links_`.
+  std::optional<std::uint32_t> peer_final_offset;  ///< Set exactly while in `exited_links_`.
+  /// The ticks since the peer's exit or, if that came later, its last envelope.
+  std::uint32_t exit_tick_count = 0;
   DelaySample queueing_delay;
   std::array<RelayedStream, kChannels.size()> streams{
       {{Channel::kControl, *this}, {Channel::kData, *this}}};
@@ -104,15 +120,32 @@ void RelayedEndpoint::remove_peer(NodeId peer) {
   }
 }
 
-void RelayedEndpoint::handle_peer_exit(NodeId peer) {
-  if (RelayedLink* link = find_relayed_link(peer)) {
-    handle_link_end(*link, PeerEvent::Kind::kExited);
+std::uint32_t RelayedEndpoint::get_final_offset(NodeId peer) const {
+  const auto& streams = links_.at(peer)->streams;
+  return streams[0].get_send_offset() + streams[1].get_send_offset();
+}
+
+void RelayedEndpoint::handle_peer_exit(NodeId peer, std::uint32_t final_offset) {
+  RelayedLink* link = find_relayed_link(peer);
+  if (link != nullptr && !link->peer_final_offset) {
+    link->peer_final_offset = final_offset;
+    exited_links_.push_back(link);
+    request_ticks(*link);
+  }
+}
+
+void RelayedEndpoint::end_exited_links() {
+  for (RelayedLink* link : std::vector(exited_links_)) {
+    if (link->has_ended()) {
+      read_final_messages(*link, context_);
+      handle_link_end(*link, PeerEvent::Kind::kExited);
+    }
   }
 }
 
 void RelayedEndpoint::close_link(RelayedLink& link) {
   generations_[link.peer] = link.generation + 1;
-  for (auto* links : {&readable_links_, &read_links_, &ticking_links_}) {
+  for (auto* links : {&readable_links_, &read_links_, &ticking_links_, &exited_links_}) {
     std::erase(*links, &link);
   }
   closed_links_.push_back(std::move(links_.at(link.peer)));
@@ -204,6 +237,7 @@ void RelayedEndpoint::take_envelopes(std::vector<InboundMessage>& messages) {
     }
     return relay != relays_.end();
   });
+  end_exited_links();
   if (std::exchange(has_route_change_, false)) {
     update_routes();
   }
@@ -231,6 +265,7 @@ void RelayedEndpoint::handle_relay_message(std::size_t relay_index, const Inboun
   const Duration delay = std::chrono::microseconds(source->queueing_delay_us);
   link->streams[to_index(message.channel)].handle_envelope(*envelope, delay, context_.now);
   link->queueing_delay = {delay, context_.now};
+  link->exit_tick_count = 0;
   request_ticks(*link);
   if (!std::exchange(link->is_readable, true)) {
     readable_links_.push_back(link);
@@ -282,14 +317,15 @@ void RelayedEndpoint::flush_output() {
   if (context_.now >= next_tick_time_) {
     next_tick_time_ = context_.now + RelayedStream::kTickInterval;
     std::erase_if(ticking_links_, [](RelayedLink* link) {
-      link->is_ticking = std::ranges::count_if(link->streams, &RelayedStream::process_tick) != 0;
+      link->is_ticking = link->process_tick();
       return !link->is_ticking;
     });
   }
 }
 
 TimePoint RelayedEndpoint::get_deadline() const {
-  if (!readable_links_.empty() || has_route_change_) {
+  if (!readable_links_.empty() || has_route_change_ ||
+      std::ranges::any_of(exited_links_, &RelayedLink::has_ended)) {
     return TimePoint::min();
   }
   TimePoint deadline = ticking_links_.empty() ? TimePoint::max() : next_tick_time_;

@@ -27,7 +27,11 @@ class RelayedEndpoint {
   /// Returns nullptr unless `address` is that of a member on another host.
   Link* open_link(NodeId peer, const NodeAddress& address);
   void remove_peer(NodeId peer);
-  void handle_peer_exit(NodeId peer);
+  /// Returns the sum of the send offsets of the link to `peer`, which must exist.
+  std::uint32_t get_final_offset(NodeId peer) const;
+  /// The notice of an exit overtakes the envelopes in the relays. So the link ends once they have
+  /// arrived up to the peer's `final_offset`, or none has arrived for three ticks.
+  void handle_peer_exit(NodeId peer, std::uint32_t final_offset);
 
   /// As RelayClient::consume_events().
   void consume_relay_events();
@@ -54,6 +58,7 @@ class RelayedEndpoint {
   RelayedLink& add_link(NodeId peer, Route& route);
   void close_link(RelayedLink& link);
   void handle_link_end(RelayedLink& link, PeerEvent::Kind kind);
+  void end_exited_links();
   void send_reset(NodeId peer, const Route& route);
   bool send_envelope(const Route& route, Channel channel, EnvelopeHeader header, ByteSpan message);
   void request_ticks(RelayedLink& link);
@@ -79,6 +84,8 @@ class RelayedEndpoint {
   /// The links that had messages in this cycle.
   std::vector<RelayedLink*> read_links_;
   std::vector<RelayedLink*> ticking_links_;
+  /// The links that wait for the last envelopes of an exited peer.
+  std::vector<RelayedLink*> exited_links_;
   /// Kept until the messages that were read from them are invalid.
   std::vector<std::unique_ptr<RelayedLink>> closed_links_;
   TimePoint next_tick_time_{};

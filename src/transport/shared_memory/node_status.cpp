@@ -11,7 +11,8 @@ namespace flowring {
 
 bool NodeStatus::has_exited() const {
   // The futex word holds the owner's thread id. pthread_mutex_trylock() would write to it.
-  return (__atomic_load_n(&liveness_mutex.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_TID_MASK) == 0;
+  return has_liveness_lock &&
+         (__atomic_load_n(&liveness_mutex.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_TID_MASK) == 0;
 }
 
 bool NodeStatus::wake_if_sleeping(const FileDescriptor& wakeup_event) {
@@ -43,6 +44,7 @@ LivenessLock::LivenessLock(NodeStatus& status) {
     pthread_mutex_unlock(&status.liveness_mutex);
   });
   lock_acquired_.wait();
+  status.has_liveness_lock = true;
 }
 
 LivenessLock::~LivenessLock() {

@@ -22,7 +22,7 @@ constexpr std::uint64_t get_doorbell_bit(std::uint32_t link_index) {
 
 /// The memory that a node shares with all its peers on the host.
 struct NodeStatus {
-  /// Returns whether the node's LivenessLock was released, by its destructor or by the kernel.
+  /// Returns whether the node had a LivenessLock, which its destructor or the kernel has released.
   bool has_exited() const;
 
   /// Signals `wakeup_event`, the node's eventfd, if the node is sleeping and no other caller has
@@ -42,6 +42,8 @@ struct NodeStatus {
   }
 
   alignas(128) pthread_mutex_t liveness_mutex;
+  /// Constant once a peer has this memory.
+  bool has_liveness_lock;
   /// Unique for each sleep; 0 if the node is awake or has been signalled.
   std::atomic<std::uint64_t> sleep_id;
   alignas(128) std::array<std::array<std::atomic<std::uint64_t>, kChannels.size()>,

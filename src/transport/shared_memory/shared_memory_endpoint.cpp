@@ -40,7 +40,9 @@ SharedMemoryEndpoint::SharedMemoryEndpoint(LinkContext& context)
       wakeup_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   links_.reset_size(kMaxLinkCount);
   reserve_descriptor_table(epoll_);
-  liveness_lock_.emplace(*status_);
+  if (context.config.holds_liveness_lock) {
+    liveness_lock_.emplace(*status_);
+  }
   watch_descriptor(wakeup_event_, EPOLLIN | EPOLLET);  // Edge-triggered, so it needs no read().
   if (context.config.uses_shared_memory) {
     listener_ = listen_for_local_peers(context.config.cluster_key, context.config.node_id);
@@ -79,7 +81,7 @@ void SharedMemoryEndpoint::remove_peer(NodeId peer) {
     SharedMemoryLink* link = closed_links_.emplace_back(entry.mapped());
     const int descriptor = link->get_socket().get();
     ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-    ::shutdown(descriptor, SHUT_RDWR);
+    link->detach_link();
     links_by_socket_.erase(descriptor);
     std::erase(open_links_, link);
     std::erase(output_.written_links, link);
@@ -308,12 +310,13 @@ void SharedMemoryEndpoint::check_for_exits(std::vector<InboundMessage>& messages
   }
 }
 
+/// Requires that the peer has exited or closed the socket of `link`, or that the handshake failed.
 void SharedMemoryEndpoint::handle_link_end(const SharedMemoryLink& link,
                                            std::vector<InboundMessage>& messages) {
   const NodeId peer = link.get_peer();
   // A node listens for its whole life, so a listener that has disappeared also proves an exit.
   const bool has_exited = link.is_handshake_complete()
-                              ? link.has_peer_exited()
+                              ? link.has_peer_exited() || link.is_peer_attached()
                               : !connect_to_local_peer(context_.config.cluster_key, peer).is_open();
   if (has_exited && !context_.has_pending_event(peer)) {
     for (auto [entry, end] = links_by_peer_.equal_range(peer); entry != end; ++entry) {

@@ -25,7 +25,14 @@ SharedMemoryLink::SharedMemoryLink(NodeId peer, std::uint32_t index, Side side,
       data_writer_(attach_queue<QueueWriter>(*memory_, 1 - side, Channel::kData)),
       control_reader_(attach_queue<QueueReader>(*memory_, side, Channel::kControl)),
       control_writer_(attach_queue<QueueWriter>(*memory_, 1 - side, Channel::kControl)),
-      socket_(std::move(socket)) {}
+      socket_(std::move(socket)) {
+  memory_->is_attached[side_].store(true);
+}
+
+void SharedMemoryLink::detach_link() {
+  memory_->is_attached[side_].store(false);
+  ::shutdown(socket_.get(), SHUT_RDWR);
+}
 
 void SharedMemoryLink::complete_handshake(SharedMapping<NodeStatus> peer_status,
                                           FileDescriptor wakeup_event) {

@@ -17,6 +17,8 @@ struct LinkMemory {
   /// The reader's index of the link plus 1. While it is 0, the writer announces its messages with a
   /// byte on the link's socket.
   std::array<std::atomic<std::uint32_t>, 2> link_numbers;
+  /// True until that side removes the link. A socket that closes before then proves its exit.
+  std::array<std::atomic<bool>, 2> is_attached;
   std::array<std::array<QueueReleaseCount, kChannels.size()>, 2> release_counts;
   std::array<std::array<QueueMemory, kChannels.size()>, 2> queues;
 };
@@ -46,6 +48,9 @@ class alignas(2 * kQueueLineSize) SharedMemoryLink final : public Link {
   void complete_handshake(SharedMapping<NodeStatus> peer_status, FileDescriptor wakeup_event);
   bool is_handshake_complete() const { return peer_status_ != nullptr; }
   bool has_peer_exited() const { return peer_status_ && peer_status_->has_exited(); }
+  bool is_peer_attached() const { return memory_->is_attached[1 - side_].load(); }
+  /// Makes the peer see a reset, and not an exit.
+  void detach_link();
 
   bool send_message(Channel channel, MessageParts parts) override;
 

@@ -54,10 +54,13 @@ struct UdpEndpoint::UdpLink final : Link {
   ReplayWindow replay_window;
 };
 
-UdpEndpoint::UdpEndpoint(LinkContext& context, std::function<void(NodeId)> exit_handler)
+UdpEndpoint::UdpEndpoint(LinkContext& context, ExitHandler exit_handler)
     : context_(context), exit_handler_(std::move(exit_handler)), socket_(context) {}
 
 UdpEndpoint::~UdpEndpoint() {
+  if (!process_reference_.release_reference()) {
+    return;
+  }
   for (const auto& [peer, link] : links_) {
     send_unlinked_frame(FrameType::kExit, peer, kNoEpoch, link->address);
   }
@@ -135,9 +138,13 @@ void UdpEndpoint::discover_peer(const NodeAddress& address) {
   send_unlinked_frame(FrameType::kDiscover, kNoNode, query->first, *socket_address);
 }
 
-void UdpEndpoint::announce_exit(NodeId peer, const NodeAddress& address) {
+void UdpEndpoint::announce_exit(NodeId peer, const NodeAddress& address,
+                                std::uint32_t final_offset) {
+  if (!process_reference_.release_reference()) {
+    return;
+  }
   if (const auto socket_address = parse_peer_address(address)) {
-    send_unlinked_frame(FrameType::kExit, peer, kNoEpoch, *socket_address);
+    send_unlinked_frame(FrameType::kExit, peer, final_offset, *socket_address);
   }
 }
 
@@ -259,7 +266,7 @@ void UdpEndpoint::handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
 void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source) {
   UdpLink* link = find_udp_link(header.sender);
   if (header.type == FrameType::kExit && exit_handler_) {
-    exit_handler_(header.sender);
+    exit_handler_(header.sender, header.receiver_epoch);
   }
   if (header.type == FrameType::kDiscover) {
     send_unlinked_frame(FrameType::kAnnounce, header.sender, header.receiver_epoch, source);
@@ -271,6 +278,7 @@ void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketA
       ++context_.counters.udp_dropped_replayed;
     }
   } else if (link != nullptr && header.type == FrameType::kExit) {
+    read_final_messages(*link, context_);
     handle_link_end(*link, PeerEvent::Kind::kExited);
   } else if (link != nullptr && header.receiver_epoch == link->header.sender_epoch) {
     handle_link_end(*link, PeerEvent::Kind::kReset);

@@ -7,6 +7,7 @@
 
 #include "transport/data_reader.h"
 #include "transport/link.h"
+#include "transport/process_reference.h"
 #include "transport/udp/frame.h"
 #include "transport/udp/udp_socket.h"
 
@@ -21,9 +22,11 @@ class ReliableLink;
 /// only higher ones, so a closed link cannot be replayed.
 class UdpEndpoint {
  public:
+  using ExitHandler = std::function<void(NodeId peer, std::uint32_t final_offset)>;
+
   /// `exit_handler` is told of the exits that peers announce. Throws as UdpSocket does.
-  explicit UdpEndpoint(LinkContext& context, std::function<void(NodeId)> exit_handler = {});
-  /// Tells the peers, unreliably, that this node has exited.
+  explicit UdpEndpoint(LinkContext& context, ExitHandler exit_handler = {});
+  /// Tells the peers, unreliably, that this node has exited, unless a forked process still has it.
   ~UdpEndpoint();
 
   /// A link stays valid until remove_peer() or a kReset or kExited event for its peer.
@@ -33,7 +36,7 @@ class UdpEndpoint {
   void remove_peer(NodeId peer);
   void discover_peer(const NodeAddress& address);
   /// Does for a peer without a link here what the destructor does for the others.
-  void announce_exit(NodeId peer, const NodeAddress& address);
+  void announce_exit(NodeId peer, const NodeAddress& address, std::uint32_t final_offset);
 
   /// Frees closed links, which invalidates the messages received from them.
   void release_closed_links();
@@ -77,7 +80,7 @@ class UdpEndpoint {
   void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
 
   LinkContext& context_;
-  std::function<void(NodeId)> exit_handler_;
+  ExitHandler exit_handler_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<UdpLink>> links_;
   std::vector<UdpLink*> readable_links_;
   DataReader<UdpLink> data_reader_;
@@ -93,6 +96,7 @@ class UdpEndpoint {
   LinkEpoch last_query_id_ = 0;
   std::uint64_t unlinked_frame_number_ = 0;
   UdpSocket socket_;
+  ProcessReference process_reference_;
 };
 
 }  // namespace flowring

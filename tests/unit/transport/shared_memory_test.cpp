@@ -91,10 +91,12 @@ TEST_F(MessageQueueTest, concurrent_reader_sees_every_message_in_order) {
 }
 
 /// `node` has a link from a child process, which sends one message and then only receives.
-class PeerProcessTest : public testing::Test {
+/// The parameter is the child's `holds_liveness_lock`.
+class PeerProcessTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     const TransportConfig config = make_test_config(true);
+    child_config.holds_liveness_lock = GetParam();
     child_pid = ::fork();  // Before this process has threads.
     ASSERT_GE(child_pid, 0);
     if (child_pid == 0) {
@@ -133,16 +135,18 @@ class PeerProcessTest : public testing::Test {
   std::unique_ptr<TestNode> node;
 };
 
-TEST_F(PeerProcessTest, exit_is_reported_on_a_polled_link) { kill_child_and_expect_exit(); }
+INSTANTIATE_TEST_SUITE_P(LivenessLock, PeerProcessTest, testing::Bool());
 
-TEST_F(PeerProcessTest, exit_is_reported_on_an_idle_link) {
+TEST_P(PeerProcessTest, exit_is_reported_on_a_polled_link) { kill_child_and_expect_exit(); }
+
+TEST_P(PeerProcessTest, exit_is_reported_on_an_idle_link) {
   for (const TimePoint deadline = Clock::now() + 50ms; Clock::now() < deadline;) {
     node->duty_cycle.run_or_wait_until(deadline);
   }
   kill_child_and_expect_exit();
 }
 
-TEST_F(PeerProcessTest, paused_peer_blocks_no_call_and_is_not_an_exit) {
+TEST_P(PeerProcessTest, paused_peer_blocks_no_call_and_is_not_an_exit) {
   ::kill(child_pid, SIGSTOP);
   ::waitpid(child_pid, nullptr, WUNTRACED);
   node->transport.remove_peer(child_config.node_id);

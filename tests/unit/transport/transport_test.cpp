@@ -184,6 +184,31 @@ TEST_P(LinkTest, destruction_is_an_exit) {
   EXPECT_FALSE(first.send_text(third_id, "reply"));
 }
 
+TEST_P(LinkTest, unread_messages_precede_their_senders_exit) {
+  constexpr std::size_t kMessageCount = 1500;  // More than one cycle reads.
+  auto third = std::make_unique<TestNode>(make_config(1));
+  third->add_peer(first);
+  third->duty_cycle.run_once();
+  first.add_peer(*third);
+  ASSERT_TRUE(first.send_text(third->id, "request"));
+  first.transport.discover_peer(third->transport.get_address());  // Adds another kind of event.
+  first.duty_cycle.run_once();
+  ASSERT_TRUE(run_until({third.get()}, [&] {
+    return !third->data_messages.empty() && third->get_counter("udp_datagrams_sent") != 0;
+  }));
+  for (std::size_t count = 0; count < kMessageCount; ++count) {
+    ASSERT_TRUE(third->send_text(first.id, "reply"));
+  }
+  ASSERT_TRUE(third->send_text(first.id, "last", Channel::kControl));
+  third->duty_cycle.run_once();
+  third.reset();
+  ASSERT_TRUE(run_until({&first}, [&] {
+    return std::ranges::count(first.events, PeerEvent::Kind::kExited, &PeerEvent::kind) != 0;
+  }));
+  EXPECT_EQ(first.data_message_count_at_event, kMessageCount);
+  EXPECT_THAT(first.control_messages, ElementsAre("last"));
+}
+
 TEST_P(LinkTest, discovery_adds_the_peer) {
   second.transport.discover_peer(first.transport.get_address());
   ASSERT_TRUE(run_both_until([&] { return !second.events.empty(); }));
