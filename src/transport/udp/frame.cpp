@@ -6,25 +6,12 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/check.h"
+#include "transport/cipher_manager.h"
 
 namespace flowring {
 namespace {
 
 static_assert(alignof(gcm_key_data) == 64, "intel-ipsec-mb.h needs the macro LINUX");
-
-/// Returns the library's functions for this CPU. Its GCM functions keep no state in the manager, so
-/// all threads share one.
-const IMB_MGR* get_cipher_manager() {
-  static const IMB_MGR* const kManager = [] {
-    IMB_MGR* manager = alloc_mb_mgr(0);
-    FLOWRING_CHECK(manager != nullptr);
-    init_mb_mgr_auto(manager, nullptr);
-    FLOWRING_CHECK(imb_get_errno(manager) == 0);
-    return manager;
-  }();
-  return kManager;
-}
 
 void destroy_key_schedule(gcm_key_data* key_schedule) {
   OPENSSL_cleanse(key_schedule, sizeof(*key_schedule));

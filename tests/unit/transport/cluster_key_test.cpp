@@ -1,6 +1,7 @@
 #include "transport/cluster_key.h"
 
 #include <gmock/gmock.h>
+#include <openssl/hmac.h>
 
 #include <fstream>
 
@@ -46,6 +47,16 @@ TEST_F(ClusterKeyTest, errors_name_the_cause) {
   expect_load_error("chmod 600");
   std::filesystem::remove(path);
   expect_load_error("No such file");
+}
+
+TEST_F(ClusterKeyTest, derived_keys_match_the_hmac_of_openssl) {
+  for (std::vector<std::uint8_t> input{'x', 0}; input.size() < 200; input.push_back(input.size())) {
+    std::array<std::uint8_t, EVP_MAX_MD_SIZE> expected{};
+    HMAC(EVP_sha256(), key.bytes.data(), sizeof(key.bytes), input.data(), input.size(),
+         expected.data(), nullptr);
+    EXPECT_THAT(derive_key(key, "x", std::as_bytes(std::span(input)).subspan(2)),
+                testing::ElementsAreArray(expected.data(), sizeof(DerivedKey)));
+  }
 }
 
 TEST_F(ClusterKeyTest, derived_keys_depend_on_every_input) {
