@@ -5,7 +5,9 @@
 #include <string>
 
 #include "admin/bridge_registry.h"
+#include "admin/command_order.h"
 #include "controller/controller.h"
+#include "transport/cluster_key.h"
 
 namespace flowring {
 
@@ -34,9 +36,23 @@ class AdminBackend {
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
 
   BridgeRegistry& get_bridges() { return bridges_; }
+  /// Held from before a policy command is parsed until it ends, so they run in order of arrival.
+  FifoMutex& get_policy_mutex() { return policy_mutex_; }
+
+  FencingToken issue_fencing_token() {
+    FencingToken token;
+    read_controller([&](const Controller& controller) {
+      token = {token_issuer_, ++last_token_sequence_, controller.get_state().get_version()};
+    });
+    return token;
+  }
 
  private:
   BridgeRegistry bridges_;
+  FifoMutex policy_mutex_;
+  const std::uint64_t token_issuer_ = generate_node_id();
+  /// Polling thread only.
+  std::uint64_t last_token_sequence_ = 0;
 };
 
 }  // namespace flowring

@@ -99,12 +99,36 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
                       : fmt::format("{}{} returned HTTP status {}", url, path, response->status));
 }
 
+json AdminClient::call_with_fencing_token(const NodeAddress& controller, const std::string& path,
+                                          const std::optional<std::string>& body,
+                                          std::chrono::seconds timeout, std::string& fencing_token,
+                                          const std::function<bool()>& should_abort) const {
+  if (!body) return call_controller(controller, path, body, timeout, should_abort);
+  const TimePoint deadline = Clock::now() + timeout;
+  while (true) {
+    if (fencing_token.empty()) {
+      fencing_token = call_controller(controller, "/v1/fencing-token", {}, timeout, should_abort)
+                          .at("fencing_token");
+    }
+    try {
+      return call_controller(controller,
+                             httplib::append_query_params(path, {{"fencing_token", fencing_token}}),
+                             body, timeout, should_abort);
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpPreconditionFailed || Clock::now() >= deadline) throw;
+      fencing_token.clear();
+    }
+  }
+}
+
 json AdminClient::call_any_controller(const std::string& path,
                                       const std::optional<std::string>& body,
                                       std::chrono::seconds timeout) {
+  std::string fencing_token;
   for (std::size_t attempt = 1;; ++attempt) {
     try {
-      return call_controller(controllers_[preferred_index_], path, body, timeout);
+      return call_with_fencing_token(controllers_[preferred_index_], path, body, timeout,
+                                     fencing_token);
     } catch (const HttpError& error) {
       if (error.get_status() != kHttpUnavailable || attempt == controllers_.size()) throw;
       preferred_index_ = (preferred_index_ + 1) % controllers_.size();
@@ -166,6 +190,7 @@ json AdminClient::call_leader(const std::string& path, const std::optional<std::
                               std::chrono::seconds timeout) {
   const TimePoint deadline = Clock::now() + timeout + kElectionTimeout;
   TimePoint election_deadline = Clock::now() + kElectionTimeout;
+  std::string fencing_token;
   while (true) {
     bool has_leader = false;
     const bool is_last_attempt = Clock::now() >= election_deadline;
@@ -180,9 +205,9 @@ json AdminClient::call_leader(const std::string& path, const std::optional<std::
                                  : "the metadata store is unavailable: " + store_problem_));
       }
       const std::size_t index = preferred_index_;
-      return call_controller(controllers_[index], path, body,
-                             has_leader ? timeout : kElectionTimeout,
-                             [&] { return has_other_leader(index); });
+      return call_with_fencing_token(controllers_[index], path, body,
+                                     has_leader ? timeout : kElectionTimeout, fencing_token,
+                                     [&] { return has_other_leader(index); });
     } catch (const HttpError& error) {
       const bool is_repeatable = error.get_status() == kHttpUnavailable ||
                                  (error.get_status() == kHttpTimeout && !has_leader);

@@ -18,7 +18,8 @@ std::string format_endpoint(const std::string& ip_address, std::uint16_t port);
 /// Returns the base URL of a controller's admin API.
 std::string format_admin_url(const NodeAddress& controller);
 
-/// Calls the admin API. Not thread-safe. Methods throw HttpError.
+/// Calls the admin API. A command takes effect at most once per call, to however many controllers
+/// it is sent. Not thread-safe. Methods throw HttpError.
 class AdminClient {
  public:
   static constexpr std::chrono::seconds kQueryTimeout{5};
@@ -49,6 +50,12 @@ class AdminClient {
                                  const std::optional<std::string>& body,
                                  std::chrono::seconds timeout,
                                  const std::function<bool()>& should_abort = {}) const;
+  /// As call_controller(), but sends a POST with `fencing_token`, which it first obtains if that is
+  /// empty or stale. All attempts of one command share the variable.
+  nlohmann::json call_with_fencing_token(const NodeAddress& controller, const std::string& path,
+                                         const std::optional<std::string>& body,
+                                         std::chrono::seconds timeout, std::string& fencing_token,
+                                         const std::function<bool()>& should_abort = {}) const;
   nlohmann::json call_leader(const std::string& path, const std::optional<std::string>& body,
                              std::chrono::seconds timeout);
   /// Returns whether a controller leads. Makes it, or else one that answers, the preferred one.

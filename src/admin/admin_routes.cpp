@@ -20,19 +20,6 @@ constexpr std::uint32_t kMaxTimeoutSeconds = 3600;
 constexpr std::uint32_t kMaxAllocationCount = 4096;
 constexpr std::size_t kMaxJsonBytes = std::size_t{1} << 20U;
 
-Duration get_timeout(const HttpRequest& request) {
-  const std::string text =
-      request.get_parameter("timeout_s", std::to_string(kDefaultTimeoutSeconds));
-  std::uint32_t seconds = 0;
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, seconds).ptr != end || seconds == 0 ||
-      seconds > kMaxTimeoutSeconds) {
-    throw std::invalid_argument(
-        fmt::format("timeout_s={} must be an integer from 1 to {}", text, kMaxTimeoutSeconds));
-  }
-  return std::chrono::seconds(seconds);
-}
-
 /// Limits the depth, because copying or printing a JSON value is recursive.
 json parse_body(const HttpRequest& request) {
   if (request.body.size() > kMaxJsonBytes) {
@@ -79,6 +66,10 @@ json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
              {"store_problem", controller.describe_store_problem(Clock::now())}};
   });
   return reply;
+}
+
+json get_fencing_token(AdminBackend& backend, const HttpRequest& /*request*/) {
+  return {{"fencing_token", format_fencing_token(backend.issue_fencing_token())}};
 }
 
 json get_status(AdminBackend& backend, const HttpRequest& request) {
@@ -183,6 +174,19 @@ json get_bootstrap_files(AdminBackend& backend, const HttpRequest& /*request*/) 
 
 }  // namespace
 
+Duration get_timeout(const HttpRequest& request) {
+  const std::string text =
+      request.get_parameter("timeout_s", std::to_string(kDefaultTimeoutSeconds));
+  std::uint32_t seconds = 0;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, seconds).ptr != end || seconds == 0 ||
+      seconds > kMaxTimeoutSeconds) {
+    throw std::invalid_argument(
+        fmt::format("timeout_s={} must be an integer from 1 to {}", text, kMaxTimeoutSeconds));
+  }
+  return std::chrono::seconds(seconds);
+}
+
 HttpResponse make_json_response(const json& content) {
   return {.headers = {{"Content-Type", "application/json"}},
           .body = content.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
@@ -191,11 +195,18 @@ HttpResponse make_json_response(const json& content) {
 AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
                               AdminCommand command) {
   const Duration timeout = get_timeout(request);
+  std::visit(
+      [&](auto& alternative) {
+        if constexpr (requires { alternative.token; })
+          alternative.token = parse_fencing_token(request);
+      },
+      command);
   std::optional<AdminResult> result = backend.run_command(std::move(command), timeout);
   if (!result) {
     throw HttpError(kHttpTimeout, fmt::format("the command did not complete within timeout_s={}",
                                               to_seconds(timeout)));
   }
+  if (result->outcome == AdminResult::Outcome::kStaleToken) throw_stale_token_error();
   if (result->outcome != AdminResult::Outcome::kSuccess) {
     const bool is_refused = result->outcome == AdminResult::Outcome::kRefused;
     throw HttpError(is_refused ? kHttpConflict : kHttpUnavailable, result->error_message);
@@ -211,6 +222,7 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
     };
   };
   routes["GET /v1/leader"] = make_handler(get_leadership);
+  routes["GET /v1/fencing-token"] = make_handler(get_fencing_token);
   routes["GET /v1/status"] = make_handler(get_status);
   routes["GET /v1/members"] = make_handler(get_members);
   routes["GET /v1/bootstrap"] = make_handler(get_bootstrap_files);

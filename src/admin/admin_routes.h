@@ -10,7 +10,11 @@ namespace flowring {
 /// Adds the routes of docs/http-api.md.
 void add_admin_routes(HttpRoutes& routes, AdminBackend& backend);
 
-/// Runs `command` within the request's `timeout_s`. Throws HttpError unless it succeeds.
+/// Returns the request's `timeout_s`.
+Duration get_timeout(const HttpRequest& request);
+
+/// Runs `command` with the request's `timeout_s` and `fencing_token`. Throws HttpError unless it
+/// succeeds.
 AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
                               AdminCommand command);
 

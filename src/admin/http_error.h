@@ -10,7 +10,8 @@ enum HttpStatus : int {
   kHttpBadRequest = 400,
   kHttpUnauthorized = 401,
   kHttpNotFound = 404,
-  kHttpConflict = 409,  ///< The controller refused the command.
+  kHttpConflict = 409,            ///< The controller refused the command.
+  kHttpPreconditionFailed = 412,  ///< The command had no effect, and needs a new fencing token.
   kHttpContentTooLarge = 413,
   kHttpInternalError = 500,
   kHttpUnavailable = 503,  ///< This controller does not lead, or is stopping.

@@ -1,5 +1,7 @@
 #include "admin/policy_routes.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "admin/http_error.h"
@@ -26,9 +28,30 @@ PolicySource get_policy_source(AdminBackend& backend, const VersionedPolicy& pol
   return std::move(*source);
 }
 
-// The change is computed again if another command replaces the policy first.
+/// Waits for the earlier policy commands. Rejects a stale token here, which saves the parsing.
+std::unique_lock<FifoMutex> acquire_policy_lock(AdminBackend& backend, const HttpRequest& request) {
+  const std::optional<FencingToken> token = parse_fencing_token(request);
+  const Duration timeout = get_timeout(request);
+  std::unique_lock lock(backend.get_policy_mutex(), timeout);
+  if (!lock) {
+    throw HttpError(kHttpTimeout,
+                    fmt::format("an earlier policy command did not complete within timeout_s={}",
+                                to_seconds(timeout)));
+  }
+  bool is_stale = false;
+  backend.read_controller([&](const Controller& controller) {
+    is_stale = token && controller.is_leader() &&
+               controller.get_state().get_command_history().classify_token(
+                   *token, CommandScope::kPolicy) == CommandHistory::TokenState::kStale;
+  });
+  if (is_stale) throw_stale_token_error();
+  return lock;
+}
+
+// The change is computed again if its base is discarded, or another controller replaces it.
 json change_elements(AdminBackend& backend, const HttpRequest& request,
                      ElementOperation operation) {
+  const std::unique_lock lock = acquire_policy_lock(backend, request);
   while (true) {
     const VersionedPolicy base = read_policy(backend, &ClusterState::get_latest_policy);
     auto [text, sets] =
@@ -66,6 +89,7 @@ json get_policy(AdminBackend& backend, const HttpRequest& /*request*/) {
 }
 
 json load_policy(AdminBackend& backend, const HttpRequest& request) {
+  const std::unique_lock lock = acquire_policy_lock(backend, request);
   const auto [source, policy] = check_policy(request.body);
   run_admin_command(backend, request, LoadPolicyCommand{source.text, source.sets});
   json warnings = json::array();

@@ -11,14 +11,13 @@
 namespace flowring {
 namespace {
 
-void apply_member_update(Member member, MemberTable& members) {
+void check_member_update(const Member& member, const MemberTable& members) {
   if (members.find_member(member.node_id) != nullptr) {
     FLOWRING_CHECK(member.state == MemberState::kDead ||
                    !members.is_confirmed_dead(member.node_id));
   } else if (const Member* predecessor = members.find_card(member.card_id)) {
     FLOWRING_CHECK(predecessor->state == MemberState::kDead);
   }
-  members.update_member(std::move(member));
 }
 
 /// Returns how many partitions lose records by `step` for the first time in their recovery.
@@ -56,6 +55,8 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   std::vector<DevicePath> added_paths;
   std::ranges::transform(entry.added_device_paths(), std::back_inserter(added_paths),
                          decode_device_path);
+  std::vector<CommandRecord> commands;
+  std::ranges::transform(entry.commands(), std::back_inserter(commands), decode_command_record);
   StoredSets staged_sets = decode_stored_sets(entry.staged_sets());
   check_log_field(!entry.stages_active_text() || active_policy_.text, "policy");
   if (entry.activates_policy() && check_activation) {
@@ -79,8 +80,10 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
       entry.has_staged_policy() || entry.activates_policy() || entry.discards_staged_policy();
   change.has_settings_change = !entry.settings().empty();
   for (Member& member : updated_members) {
-    apply_member_update(std::move(member), members_);
+    check_member_update(member, members_);
+    store_member(std::move(member));
   }
+  highest_card_id_ = std::max(highest_card_id_, entry.highest_reserved_card_id());
   for (const PartitionStep& step : steps) {
     lost_partition_count_ += count_lost_partitions(step, assignments_);
     assignments_.update_range(step.range, [&](Assignment& assignment) {
@@ -93,6 +96,9 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   if (entry.has_ring_change()) {
     tokens_ = std::move(tokens);
     ring_input_hash_ = entry.ring_change().input_hash();
+  }
+  for (const CommandRecord& record : commands) {
+    command_history_.add_record(record);
   }
   apply_policy_change(entry, std::move(staged_sets));
   device_paths_.insert(device_paths_.end(), added_paths.begin(), added_paths.end());
@@ -121,15 +127,24 @@ void ClusterState::check_continuity(const proto::LogEntry& entry) const {
   }
 }
 
+void ClusterState::store_member(Member member) {
+  if (!member.is_embedded()) {
+    highest_card_id_ = std::max(highest_card_id_, member.card_id);
+  }
+  members_.update_member(std::move(member));
+}
+
 void ClusterState::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
   start_generation_ = generation;
   assignments_ = AssignmentTable(partition_count);
   lost_partition_count_ = 0;
   members_ = {};
+  highest_card_id_ = 0;
   tokens_.clear();
   ring_input_hash_ = 0;
   device_paths_ = {kUnnamedDevicePath};
   staged_policy_ = {};
+  command_history_.resolve_staged_records(CommandRecord::State::kDiscarded);
 }
 
 void ClusterState::apply_policy_change(proto::LogEntry& entry, StoredSets staged_sets) {
@@ -143,9 +158,11 @@ void ClusterState::apply_policy_change(proto::LogEntry& entry, StoredSets staged
   if (entry.activates_policy()) {
     FLOWRING_CHECK(staged_policy_.version != 0);
     active_policy_ = std::exchange(staged_policy_, {});
+    command_history_.resolve_staged_records(CommandRecord::State::kApplied);
   }
   if (entry.discards_staged_policy()) {
     staged_policy_ = {};
+    command_history_.resolve_staged_records(CommandRecord::State::kDiscarded);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "base/device_path.h"
 #include "base/device_path_id.h"
 #include "cluster/assignment_table.h"
+#include "cluster/command_history.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
 #include "policy/stored_set.h"
@@ -98,6 +99,11 @@ class ClusterState {
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
+  /// The highest id that was reserved, or that a member other than an embedded card has had, since
+  /// the cluster started.
+  CardId get_highest_card_id() const { return highest_card_id_; }
+  const CommandHistory& get_command_history() const { return command_history_; }
+
   /// Of the last entry.
   const EntryAnnotation& get_annotation() const { return annotation_; }
 
@@ -125,6 +131,7 @@ class ClusterState {
 
  private:
   void check_continuity(const proto::LogEntry& entry) const;
+  void store_member(Member member);
   void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
   void apply_policy_change(proto::LogEntry& entry, StoredSets staged_sets);
 
@@ -137,6 +144,8 @@ class ClusterState {
   NodeId leader_ = kNoNode;
   EntryAnnotation annotation_;
   MemberTable members_;
+  CardId highest_card_id_ = 0;
+  CommandHistory command_history_;
   std::vector<Token> tokens_;
   std::uint64_t ring_input_hash_ = 0;
   Settings settings_;

@@ -11,7 +11,8 @@ namespace flowring {
 bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
          added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
-         !activates_policy_ && !discards_staged_policy_;
+         !activates_policy_ && !discards_staged_policy_ && commands_.empty() &&
+         highest_reserved_card_id_ == 0;
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
@@ -92,6 +93,19 @@ void EntryBuilder::add_device_path(const DevicePath& path) {
   }
 }
 
+void EntryBuilder::record_command(const FencingToken& token, CommandScope scope) {
+  const bool is_staged =
+      scope == CommandScope::kPolicy && (staged_policy_ || state_.get_staged_policy().version != 0);
+  commands_.push_back({token, scope, get_version(),
+                       is_staged ? CommandRecord::State::kStaged : CommandRecord::State::kApplied});
+}
+
+void EntryBuilder::reserve_card_ids(CardId highest_card_id) {
+  if (highest_card_id > std::max(state_.get_highest_card_id(), highest_reserved_card_id_)) {
+    highest_reserved_card_id_ = highest_card_id;
+  }
+}
+
 std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) const {
   for (const PartitionStep& step : steps_) {
     check_step(step);
@@ -133,6 +147,10 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   for (const DevicePath& path : added_device_paths_) {
     *entry.add_added_device_paths() = encode_device_path(path);
   }
+  for (const CommandRecord& record : commands_) {
+    *entry.add_commands() = encode_command_record(record);
+  }
+  entry.set_highest_reserved_card_id(highest_reserved_card_id_);
   // The author computes the hash, so that a card only compares two integers.
   entry.set_history_hash(compute_stable_hash(entry.SerializeAsString()));
   return entry.SerializeAsString();

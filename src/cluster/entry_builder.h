@@ -44,6 +44,10 @@ class EntryBuilder {
   void discard_staged_policy() { discards_staged_policy_ = true; }
   /// Has no effect if `path` has an id, or no id is free.
   void add_device_path(const DevicePath& path);
+  /// Records that this entry has all the changes of a command. Call it after adding them.
+  void record_command(const FencingToken& token, CommandScope scope);
+  /// Raises ClusterState::get_highest_card_id() to `highest_card_id`, if it is lower.
+  void reserve_card_ids(CardId highest_card_id);
 
   std::string serialize_entry(const EntryAnnotation& annotation = {}) const;
 
@@ -68,6 +72,8 @@ class EntryBuilder {
   bool activates_policy_ = false;
   std::vector<DevicePath> added_device_paths_;
   bool discards_staged_policy_ = false;
+  std::vector<CommandRecord> commands_;
+  CardId highest_reserved_card_id_ = 0;
 };
 
 }  // namespace flowring

@@ -110,6 +110,28 @@ EntryAnnotation decode_annotation(const proto::EntryAnnotation& message) {
           {message.rebalance_partition_count(), message.moved_partition_count()}};
 }
 
+proto::CommandRecord encode_command_record(const CommandRecord& record) {
+  proto::CommandRecord message;
+  message.set_token_issuer(record.token.issuer);
+  message.set_token_sequence(record.token.sequence);
+  message.set_token_ring_version(record.token.ring_version);
+  message.set_scope(static_cast<std::uint32_t>(record.scope));
+  message.set_commit_version(record.commit_version);
+  message.set_state(static_cast<std::uint32_t>(record.state));
+  return message;
+}
+
+CommandRecord decode_command_record(const proto::CommandRecord& message) {
+  check_log_field(
+      message.scope() <= static_cast<std::uint32_t>(CommandScope::kCardIds) &&
+          message.state() <= static_cast<std::uint32_t>(CommandRecord::State::kDiscarded),
+      "command record");
+  return {{message.token_issuer(), message.token_sequence(), message.token_ring_version()},
+          static_cast<CommandScope>(message.scope()),
+          message.commit_version(),
+          static_cast<CommandRecord::State>(message.state())};
+}
+
 proto::DevicePath encode_device_path(const DevicePath& path) {
   const auto get_name = [](const Device& device) {
     return std::string(device.name.begin(), std::ranges::find(device.name, 0));

@@ -30,6 +30,9 @@ Member decode_member(const proto::Member& message);
 proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation);
 EntryAnnotation decode_annotation(const proto::EntryAnnotation& message);
 
+proto::CommandRecord encode_command_record(const CommandRecord& record);
+CommandRecord decode_command_record(const proto::CommandRecord& message);
+
 proto::DevicePath encode_device_path(const DevicePath& path);
 DevicePath decode_device_path(const proto::DevicePath& message);
 

@@ -180,9 +180,13 @@ std::string ClusterState::serialize_snapshot() const {
           snapshot.add_rolled_back_partitions(id);
         }
       });
-  // The annotation is optional, so as the last field it would hide a truncation.
+  // These fields are optional, so as the last ones they would hide a truncation.
   proto::Snapshot prefix;
   *prefix.mutable_annotation() = encode_annotation(annotation_);
+  prefix.set_highest_card_id(highest_card_id_);
+  for (const CommandRecord& record : command_history_.get_records()) {
+    *prefix.add_commands() = encode_command_record(record);
+  }
   std::string bytes = prefix.SerializeAsString();
   snapshot.AppendToString(&bytes);
   return bytes;
@@ -210,8 +214,12 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.annotation_ = decode_annotation(snapshot.annotation());
   state.start_generation_ = snapshot.start().generation();
   state.lost_partition_count_ = snapshot.lost_partition_count();
+  state.highest_card_id_ = snapshot.highest_card_id();
   for (const proto::Member& message : snapshot.members()) {
-    state.members_.update_member(decode_member(message));
+    state.store_member(decode_member(message));
+  }
+  for (const proto::CommandRecord& message : snapshot.commands()) {
+    state.command_history_.add_record(decode_command_record(message));
   }
   state.tokens_ = decode_ring_change(snapshot.ring(), {});
   state.ring_input_hash_ = snapshot.ring().input_hash();

@@ -110,7 +110,8 @@ class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         members = [{"id": card_id, "host": "edge1"} for card_id in self.server.card_ids]
-        self.send_json(200, members if self.path.startswith("/v1/members") else {"leader": True})
+        leadership = {"leader": True, "fencing_token": "1.1.1"}
+        self.send_json(200, members if self.path.startswith("/v1/members") else leadership)
 
     def do_POST(self):
         card_ids = json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("ids")

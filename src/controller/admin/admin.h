@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/command_history.h"
 #include "cluster/member.h"
 #include "cluster/reports.h"
 #include "cluster/settings.h"
@@ -14,6 +15,9 @@
 
 // The commands that an operator gives a controller, and their results. `policy show` and
 // `settings show` need no command: they read Controller::get_state().
+//
+// A command with a `token` takes effect at most once, however often and wherever it is submitted,
+// and never after a command that began later. One without begins when it is submitted.
 
 namespace flowring {
 
@@ -29,6 +33,7 @@ struct LoadPolicyCommand {
   StoredSets sets = {};
   /// If not 0, the command is refused unless it replaces this policy, staged or active.
   RingVersion base_version = 0;
+  std::optional<FencingToken> token = {};
 };
 
 /// Completes when every reachable card has applied `values`.
@@ -36,6 +41,7 @@ struct SetSettingsCommand {
   SettingValues values;
   /// Leaves each setting unchanged that is already higher, and completes at the commit.
   bool only_raises = false;
+  std::optional<FencingToken> token = {};
 };
 
 /// Takes `card_ids` and the cards of `host` out of service. Completes with AdminResult::rebalance.
@@ -50,18 +56,21 @@ struct RemoveCardsCommand {
   std::vector<CardId> card_ids;
   std::string host;  ///< Empty for none.
   Mode mode = Mode::kRemove;
+  std::optional<FencingToken> token = {};
 };
 
 /// Ends the drain of `card_ids` and of the cards of `host`. Completes with AdminResult::rebalance.
 struct ResumeCardsCommand {
   std::vector<CardId> card_ids;
   std::string host;
+  std::optional<FencingToken> token = {};
 };
 
 /// Completes with AdminResult::rebalance.
 struct SetWeightCommand {
   CardId card_id = 0;
   double weight = 1;
+  std::optional<FencingToken> token = {};
 };
 
 /// Completes when every card of `card_ids` is active, no move is left, and every reachable card
@@ -169,8 +178,9 @@ struct RebalanceSummary {
 struct AdminResult {
   enum class Outcome : std::uint8_t {
     kSuccess,
-    kRefused,    ///< `error_message` gives the reason.
-    kNotLeader,  ///< Repeat the command at `leader_card_id`, or at each other controller.
+    kRefused,     ///< `error_message` gives the reason.
+    kNotLeader,   ///< Repeat the command at `leader_card_id`, or at each other controller.
+    kStaleToken,  ///< The command had no effect. Repeat it with a new token.
   };
 
   AdminCommandId id = 0;

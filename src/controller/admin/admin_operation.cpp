@@ -67,31 +67,41 @@ std::set<NodeId> select_nodes(const std::vector<CardId>& card_ids, const std::st
   return nodes;
 }
 
-/// Applies `update` to each of `nodes` that is a member. Returns true if that changes none.
+/// Returns the newest incarnations of `card_ids` and of the members of `host`, without any check.
+std::vector<const Member*> list_named_members(const std::vector<CardId>& card_ids,
+                                              const std::string& host, const ClusterState& state) {
+  std::vector<const Member*> members;
+  for (const Member& member : state.get_members()) {
+    if (state.find_card(member.card_id) == &member &&
+        ((!host.empty() && member.address.host == host) ||
+         std::ranges::count(card_ids, member.card_id) != 0)) {
+      members.push_back(&member);
+    }
+  }
+  return members;
+}
+
+/// Applies `update` to each of `nodes` that is a member.
 template <typename Updater>
-bool update_members(const std::set<NodeId>& nodes, EntryBuilder& builder, Updater update) {
-  bool is_unchanged = true;
+void update_members(const std::set<NodeId>& nodes, EntryBuilder& builder, Updater update) {
   for (const NodeId node : nodes) {
     if (const Member* member = builder.get_members().find_member(node)) {
       Member updated_member = *member;
       update(updated_member);
       if (updated_member != *member) {
         builder.update_member(std::move(updated_member));
-        is_unchanged = false;
       }
     }
   }
-  return is_unchanged;
 }
 
 template <typename Command>
 class OperationBase : public AdminOperation {
  public:
   OperationBase(Command command, const ControllerContext& context)
-      : command_(std::move(command)),
-        context_(context),
-        state_(context.state),
-        first_version_(context.state.get_version() + 1) {}
+      : command_(std::move(command)), context_(context), state_(context.state) {}
+
+  void handle_commit(RingVersion commit_version) override { commit_version_ = commit_version; }
 
  protected:
   /// Completes when the cluster is balanced, with what has moved since `first_version`. Unless
@@ -112,7 +122,7 @@ class OperationBase : public AdminOperation {
   Command command_;
   const ControllerContext& context_;
   const ClusterState& state_;
-  RingVersion first_version_;
+  RingVersion commit_version_ = 0;
 
  private:
   std::optional<RingVersion> move_end_version_;
@@ -122,21 +132,18 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kPolicy; }
+
   // The controller activates a staged policy by itself, so that a new leader does too.
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
     context_.chunk_keeper.keep_pending_sets(sets_);
     const VersionedPolicy& policy = state_.get_latest_policy();
-    if (*policy.text != command_.text || policy.sets != *sets_) {
-      if (policy_version_ > policy.version) {
-        throw std::invalid_argument("the policy was discarded, and the old one stays active: " +
-                                    describe_outage(context_));
-      }
-      stage_policy(builder, now);
-      return false;
-    }
-    policy_version_ = policy.version;
+    return (*policy.text == command_.text && policy.sets == *sets_) || stage_policy(builder, now);
+  }
+
+  void handle_commit(RingVersion /*commit_version*/) override {
+    policy_version_ = state_.get_active_policy().version;
     activation_version_ = state_.get_version();
-    return state_.get_staged_policy().version == 0;
   }
 
   Completion poll_completion(TimePoint now) override {
@@ -150,15 +157,18 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
   }
 
  private:
-  void stage_policy(EntryBuilder& builder, TimePoint now) const {
+  bool stage_policy(EntryBuilder& builder, TimePoint now) const {
     if (command_.base_version != 0 && command_.base_version != state_.get_latest_policy().version) {
       throw std::invalid_argument("another command has changed the policy");
     }
     if (context_.chunk_keeper.are_stored(*sets_)) {
       builder.stage_policy(command_.text, *sets_);
-    } else if (const auto failure = context_.chunk_keeper.find_lasting_failure(now)) {
+      return true;
+    }
+    if (const auto failure = context_.chunk_keeper.find_lasting_failure(now)) {
       throw std::invalid_argument("cannot store the policy's large sets: " + *failure);
     }
+    return false;
   }
 
   const std::shared_ptr<const StoredSets> sets_ = std::make_shared<StoredSets>(command_.sets);
@@ -171,6 +181,8 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kSettings; }
+
   bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
     const Settings settings = apply_setting_values(
         state_.get_settings(), command_.only_raises
@@ -178,30 +190,24 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
                                    : command_.values);
     if (settings != state_.get_settings()) {
       builder.set_settings(settings);
-      return false;
     }
-    committed_version_ = state_.get_version();
     return true;
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return complete_if(command_.only_raises || has_heartbeats_from(committed_version_, context_));
+    return complete_if(command_.only_raises || has_heartbeats_from(commit_version_, context_));
   }
-
- private:
-  RingVersion committed_version_ = 0;
 };
 
 class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
+
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
-    if (!start_time_) {
+    if (!start_time_ || !is_forced()) {
       nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), context_, now);
-      for (const NodeId node : nodes_) {
-        card_ids_[node] = state_.find_member(node)->card_id;
-      }
       if (!is_forced()) {
         check_controllers();
         check_removal(nodes_, command_.mode, state_, context_.peers);
@@ -211,7 +217,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
     if (is_forced() && !has_verified_silence(now)) {
       return false;
     }
-    return update_members(nodes_, builder, [&](Member& member) {
+    update_members(nodes_, builder, [&](Member& member) {
       member.is_leaving = member.is_leaving || removes_members();
       if (member.state != MemberState::kDead && is_forced()) {
         member.state = MemberState::kDead;
@@ -220,6 +226,22 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
         member.state = MemberState::kDraining;
       }
     });
+    return true;
+  }
+
+  void handle_commit(RingVersion commit_version) override {
+    commit_version_ = commit_version;
+    nodes_.clear();
+    for (const Member* member : list_named_members(command_.card_ids, command_.host, state_)) {
+      const bool is_affected =
+          is_forced() ? member->state == MemberState::kDead && member->is_leaving
+                      : !removes_members() || (member->role != MemberRole::kController &&
+                                               member->joined_version < commit_version);
+      if (is_affected) {
+        nodes_.insert(member->node_id);
+        card_ids_[member->node_id] = member->card_id;
+      }
+    }
   }
 
   Completion poll_completion(TimePoint now) override {
@@ -240,7 +262,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
         return std::nullopt;
       }
     }
-    return poll_balance(first_version_, nodes_);
+    return poll_balance(commit_version_, nodes_);
   }
 
   std::set<NodeId> list_stopped_nodes(TimePoint now) const override {
@@ -292,18 +314,29 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
+
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
-    nodes_ = select_nodes(command_.card_ids, command_.host, false, context_, now);
-    return update_members(nodes_, builder, [](Member& member) {
+    const std::set<NodeId> nodes =
+        select_nodes(command_.card_ids, command_.host, false, context_, now);
+    update_members(nodes, builder, [](Member& member) {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;
         member.is_leaving = false;
       }
     });
+    return true;
+  }
+
+  void handle_commit(RingVersion commit_version) override {
+    commit_version_ = commit_version;
+    for (const Member* member : list_named_members(command_.card_ids, command_.host, state_)) {
+      nodes_.insert(member->node_id);
+    }
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return poll_balance(first_version_, nodes_);
+    return poll_balance(commit_version_, nodes_);
   }
 
  private:
@@ -314,6 +347,8 @@ class SetWeightOperation : public OperationBase<SetWeightCommand> {
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
+
   bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
     const Member& card = get_card(command_.card_id, state_);
     if (card.role != MemberRole::kServiceCard) {
@@ -323,13 +358,20 @@ class SetWeightOperation : public OperationBase<SetWeightCommand> {
     if (card.weight != command_.weight) {
       check_weight_change(card.node_id, command_.weight, state_, context_.peers);
     }
-    nodes_ = {card.node_id};
-    return update_members(nodes_, builder,
-                          [&](Member& member) { member.weight = command_.weight; });
+    update_members({card.node_id}, builder,
+                   [&](Member& member) { member.weight = command_.weight; });
+    return true;
+  }
+
+  void handle_commit(RingVersion commit_version) override {
+    commit_version_ = commit_version;
+    if (const Member* card = state_.find_card(command_.card_id)) {
+      nodes_ = {card->node_id};
+    }
   }
 
   Completion poll_completion(TimePoint /*now*/) override {
-    return poll_balance(first_version_, nodes_);
+    return poll_balance(commit_version_, nodes_);
   }
 
  private:
@@ -340,6 +382,7 @@ class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand
  public:
   using OperationBase::OperationBase;
 
+  std::optional<CommandScope> get_scope() const override { return std::nullopt; }
   bool add_changes(EntryBuilder& /*builder*/, TimePoint /*now*/) override { return true; }
 
   Completion poll_completion(TimePoint /*now*/) override {

@@ -12,11 +12,19 @@ class AdminOperation {
  public:
   virtual ~AdminOperation() = default;
 
-  /// Adds to `builder` what the log still lacks. Returns true, and adds nothing, once the log has
-  /// it all. Throws std::invalid_argument, before adding anything, to refuse the command.
+  /// Returns nothing if the command only waits.
+  virtual std::optional<CommandScope> get_scope() const = 0;
+
+  /// Adds all the command's changes to `builder` and returns true, or adds none and returns false
+  /// if it must wait. It is called again if that entry is not committed, and never once one is.
+  /// Throws std::invalid_argument, before adding anything, to refuse the command.
   virtual bool add_changes(EntryBuilder& builder, TimePoint now) = 0;
 
-  /// Called after add_changes() returned true. Returns a value once the command is complete.
+  /// Called once, when the changes of entry `commit_version` are in effect. That entry may be of an
+  /// earlier attempt, in which case add_changes() was not called.
+  virtual void handle_commit(RingVersion commit_version) = 0;
+
+  /// Called after handle_commit(). Returns a value once the command is complete.
   virtual std::optional<RebalanceSummary> poll_completion(TimePoint now) = 0;
 
   /// Returns the members that the operator asserts to be dead.

@@ -31,9 +31,16 @@ class AdminQueue {
   struct PendingCommand {
     AdminCommandId id = 0;
     std::unique_ptr<AdminOperation> operation;
-    bool is_policy_load;
+    FencingToken token;
+    /// False if the queue issued `token`, which then only identifies the command.
+    bool is_fenced = false;
     bool is_committed = false;
   };
+
+  /// Ends the commands whose tokens are stale or expired.
+  void reject_outdated_commands();
+  /// Adds the changes of `command` unless the log has them. Returns whether they are in effect.
+  bool commit_command(const PendingCommand& command, EntryBuilder& builder, TimePoint now) const;
 
   /// Calls `process` for each command. A command ends if that returns a result or refuses it.
   template <typename Processor>
@@ -42,6 +49,7 @@ class AdminQueue {
   const ControllerContext& context_;
   Controller::Listener& listener_;
   std::list<PendingCommand> commands_;
+  std::uint64_t last_token_sequence_ = 0;
 };
 
 /// Returns the kNotLeader result of command `id`.
