@@ -100,6 +100,13 @@ json get_members(AdminBackend& backend, const HttpRequest& request) {
   });
 }
 
+json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
+  const auto [members, removed_ids] = read_state(backend, [](const ClusterState& state) {
+    return std::pair(state.get_members(), state.get_removed_card_ids());
+  });
+  return {{"members", members}, {"removed_ids", removed_ids}};
+}
+
 json get_settings(AdminBackend& backend, const HttpRequest& /*request*/) {
   const Settings settings =
       read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
@@ -225,6 +232,7 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/fencing-token"] = make_handler(get_fencing_token);
   routes["GET /v1/status"] = make_handler(get_status);
   routes["GET /v1/members"] = make_handler(get_members);
+  routes["GET /v1/membership"] = make_handler(get_membership);
   routes["GET /v1/bootstrap"] = make_handler(get_bootstrap_files);
   routes["GET /v1/policy"] = make_handler(get_policy);
   routes["POST /v1/policy"] = make_handler(load_policy);

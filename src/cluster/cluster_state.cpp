@@ -81,6 +81,9 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   change.has_settings_change = !entry.settings().empty();
   for (Member& member : updated_members) {
     check_member_update(member, members_);
+    if (find_member(member.node_id) == nullptr) {
+      removed_card_ids_.erase(member.card_id);
+    }
     store_member(std::move(member));
   }
   highest_card_id_ = std::max(highest_card_id_, entry.highest_reserved_card_id());
@@ -90,6 +93,12 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
       apply_step(step, version_, members_, assignment);
     });
     change.partitions.push_back(step.range);
+  }
+  for (const NodeId node : entry.removed_members()) {
+    const Member* member = find_member(node);
+    if (member != nullptr && member->is_leaving && find_card(member->card_id) == member) {
+      removed_card_ids_.insert(member->card_id);
+    }
   }
   members_.remove_members(
       {entry.removed_members().data(), static_cast<std::size_t>(entry.removed_members_size())});

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -96,6 +97,8 @@ class ClusterState {
   const Member* find_card(CardId card_id) const { return members_.find_card(card_id); }
   bool is_confirmed_dead(NodeId node_id) const { return members_.is_confirmed_dead(node_id); }
   bool is_reachable(NodeId node_id) const { return members_.is_reachable(node_id); }
+  /// The ids whose last incarnation an operator removed, also before the latest cluster start.
+  const std::set<CardId>& get_removed_card_ids() const { return removed_card_ids_; }
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
@@ -146,6 +149,7 @@ class ClusterState {
   MemberTable members_;
   CardId highest_card_id_ = 0;
   CommandHistory command_history_;
+  std::set<CardId> removed_card_ids_;
   std::vector<Token> tokens_;
   std::uint64_t ring_input_hash_ = 0;
   Settings settings_;

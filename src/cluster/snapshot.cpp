@@ -165,6 +165,7 @@ std::string ClusterState::serialize_snapshot() const {
   for (const Member& member : get_all_members()) {
     *snapshot.add_members() = encode_member(member);
   }
+  snapshot.mutable_removed_card_ids()->Assign(removed_card_ids_.begin(), removed_card_ids_.end());
   *snapshot.mutable_ring() = encode_ring_change({}, tokens_, ring_input_hash_);
   *snapshot.mutable_settings() = encode_settings(settings_);
   *snapshot.mutable_active_policy() = encode_policy(active_policy_);
@@ -221,6 +222,8 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   for (const proto::CommandRecord& message : snapshot.commands()) {
     state.command_history_.add_record(decode_command_record(message));
   }
+  state.removed_card_ids_.insert(snapshot.removed_card_ids().begin(),
+                                 snapshot.removed_card_ids().end());
   state.tokens_ = decode_ring_change(snapshot.ring(), {});
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());
