@@ -1,6 +1,8 @@
 #include "conntrack/loaded_record.h"
 
+#include "conntrack/connection_phase.h"
 #include "conntrack/tcp_sequence.h"
+#include "conntrack/tracker.h"
 
 namespace flowring {
 
@@ -31,7 +33,29 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
   value.shared_flags |= RecordValue::kExactAgeFlag |
                         (is_reversed ? RecordValue::kOriginReversedFlag : 0) |
                         (is_reply_seen ? RecordValue::kReplySeenFlag : 0);
+  value.local_flags = RecordValue::kListedFlag;
   return value;
+}
+
+bool supersedes_record(const RecordValue& loaded, const RecordValue& existing) {
+  using enum ConnectionPhase;
+  const ConnectionPhase phase = get_phase(loaded);
+  const bool is_opposite = loaded.is_origin_reversed() != existing.is_origin_reversed();
+  if (existing.is_listed()) {
+    if (get_phase(existing) == kOpen) {
+      return phase == kOpen && is_opposite;
+    }
+    return is_opposite || phase != get_phase(existing) ||
+           (phase == kOpening && loaded.state > existing.state);
+  }
+  if (!is_unconfirmed(existing.state) || is_unconfirmed(loaded.state)) {
+    return false;
+  }
+  // Any other record may have been created in mid-stream, by a packet of either direction.
+  const bool has_seen_handshake =
+      is_tcp_state(existing.state) ||
+      (is_sctp_state(existing.state) && (existing.local_flags & sctp_flags::kOriginIsOpening) != 0);
+  return has_seen_handshake ? phase == kOpen && !is_opposite : phase != kClosed;
 }
 
 }  // namespace flowring

@@ -30,9 +30,12 @@ inline std::uint32_t encode_loaded_record(const RecordSummary& record) {
                    std::min(record.timeout_s, LoadedRecord::kMaxTimeoutS)});
 }
 
-/// Returns the `state` and `shared_flags` of a loaded record, or nullopt if `protocol` has no such
-/// state.
+/// Returns the state and flags of a loaded record, or nullopt if `protocol` has no such state.
 std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
                                              bool is_reversed);
+
+/// Returns true if `loaded` must replace `existing`. A later listing takes precedence over an
+/// earlier one, and packets over both, because the listed firewall may have stopped before them.
+bool supersedes_record(const RecordValue& loaded, const RecordValue& existing);
 
 }  // namespace flowring

@@ -37,6 +37,21 @@ bool opens_opposite_sctp_association(const RecordValue& value, const PacketEvent
 /// Returns true if `event.sequence` is the verification tag of the packet's direction.
 bool has_valid_sctp_tag(RecordValue value, PacketEvent event);
 
+/// TCP's final ACK is no kind of its own.
+constexpr bool is_handshake_packet(PacketKind kind) {
+  return kind == PacketKind::kTcpSyn || kind == PacketKind::kTcpSynAck ||
+         kind == PacketKind::kSctpInit || kind == PacketKind::kSctpTagLookup ||
+         kind == PacketKind::kSctpInitAck || kind == PacketKind::kSctpCookieEcho ||
+         kind == PacketKind::kSctpCookieAck;
+}
+
+constexpr bool is_closing_packet(PacketKind kind) {
+  return (kind >= PacketKind::kTcpFin && kind <= PacketKind::kTcpRstAck) ||
+         kind == PacketKind::kTcpRstAtSegmentEnd || kind == PacketKind::kSctpReflected ||
+         (kind >= PacketKind::kSctpShutdownAck &&
+          kind <= PacketKind::kSctpReflectedShutdownComplete);
+}
+
 /// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
 /// it remains only to give a re-sent RST the same verdict (protocol rule 4).
 inline bool is_aborted(const RecordValue& value) {

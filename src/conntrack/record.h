@@ -48,9 +48,12 @@ constexpr RecordState make_record_state(SctpState state, bool is_assured = false
 
 /// The mutable part of a record.
 struct RecordValue {
-  /// Bits of `local_flags`. Bits 0 to 4 belong to the protocol's state machine.
+  /// Bits of `local_flags`. Bits 0, 1, 3 and 4 belong to the protocol's state machine.
   /// kVolatileFlags: those that a packet may change without a write.
   static constexpr std::uint8_t kVolatileFlags = 0x03;
+  /// kListedFlag: a load created the record, and no packet has opened or closed its connection
+  /// since. Each change is a write.
+  static constexpr std::uint8_t kListedFlag = 0x04;
   /// kFixedAckFlag: each change of `max_ack` is a write.
   static constexpr std::uint8_t kFixedAckFlag = 0x10;
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.
@@ -87,6 +90,12 @@ struct RecordValue {
   bool is_live() const { return is_live_state(state); }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
   bool is_reply_seen() const { return (shared_flags & kReplySeenFlag) != 0; }
+  /// Returns the direction in which the policy admitted the record's latest connection.
+  bool is_opener_reversed() const {
+    return is_origin_reversed() !=
+           (is_sctp_state(state) && (local_flags & sctp_flags::kOpenedByReplySide) != 0);
+  }
+  bool is_listed() const { return (local_flags & kListedFlag) != 0; }
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
   bool has_exact_age() const {
     return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;

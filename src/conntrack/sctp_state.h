@@ -29,6 +29,9 @@ inline constexpr std::uint8_t kLoaded = 0x40;
 /// A bit of `local_flags`, which is replicated like the others: an INIT in the original direction
 /// has started a handshake that is neither complete nor aborted.
 inline constexpr std::uint8_t kOriginIsOpening = 0x10;
+/// A bit of `local_flags`: the reply side opened the latest association. As in Linux, the states
+/// keep the record's first direction, but the policy must see this one.
+inline constexpr std::uint8_t kOpenedByReplySide = 0x08;
 
 }  // namespace sctp_flags
 }  // namespace flowring

@@ -1,5 +1,6 @@
 #include "conntrack/tracker.h"
 
+#include "conntrack/connection_phase.h"
 #include "conntrack/fragment_record.h"
 #include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
@@ -43,7 +44,7 @@ PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
 template <typename Address>
 PolicyQuery<Address> make_opening_query(const FlowKey<Address>& key, const RecordValue& value,
                                         const DevicePath& path) {
-  return make_query(key, value.is_origin_reversed(), path, TrackingState::kNew);
+  return make_query(key, value.is_opener_reversed(), path, TrackingState::kNew);
 }
 
 /// Returns true if the established rule decides the established packets of both directions,
@@ -261,9 +262,39 @@ class PacketDecider {
     }
   }
 
+  /// Returns true if the packet may open another connection, which would continue in this record.
+  bool starts_successor() const {
+    RecordValue value = decision_.value;
+    if (event_.kind == PacketKind::kSctpInit) {
+      return get_phase(value) >= ConnectionPhase::kClosing;
+    }
+    return event_.kind == PacketKind::kTcpSyn && get_phase(value) != ConnectionPhase::kOpening &&
+           apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
+  }
+
+  /// Gives the record the packet's direction and devices. Returns false if the policy denies them.
+  bool admit_successor() {
+    RecordValue& value = decision_.value;
+    const bool is_opposite = event_.is_reversed != value.is_opener_reversed();  // Only for SCTP.
+    if (path_id_ == decision_.device_path_id && !is_opposite) {
+      return true;
+    }
+    if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
+      return false;
+    }
+    value.local_flags ^= is_opposite ? sctp_flags::kOpenedByReplySide : 0;
+    value.policy_generation = rules_.policy_generation;
+    decision_.device_path_id = path_id_;
+    decision_.change = RecordChange::kWrite;
+    return true;
+  }
+
   /// Decides a packet from its record. Returns false if the record's connection is over.
   bool continue_connection() {
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
+    if (starts_successor() && !admit_successor()) [[unlikely]] {
+      return true;
+    }
     TransitionResult result = TransitionResult::kValid;
     if (key_.protocol == ip_protocol::kTcp) {
       result = apply_tcp_packet(decision_.value, event_);
@@ -295,6 +326,9 @@ class PacketDecider {
   void decide_valid_packet(bool is_reply) {
     RecordValue& value = decision_.value;
     value.local_flags &= ~RecordValue::kSteadyFlag;
+    if (value.is_listed() && (is_handshake_packet(event_.kind) || is_closing_packet(event_.kind))) {
+      value.local_flags &= ~RecordValue::kListedFlag;
+    }
     if (!value.is_reply_seen()) {
       if (!is_reply) {
         apply_policy(TrackingState::kNew, Reason::kNew);
@@ -346,8 +380,7 @@ class PacketDecider {
     }
   }
 
-  /// The listing may be older or newer than an existing record, so it only confirms or prolongs
-  /// one.
+  /// Creates a record, or replaces or prolongs the existing one.
   void store_loaded_record(const RecordValue* existing) {
     const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
     const std::optional<RecordValue> loaded =
@@ -363,10 +396,16 @@ class PacketDecider {
 
     RecordValue& value = decision_.value;
     const bool may_update = record.is_exclusive == 0;
-    const bool is_new = !load_record(existing) || (may_update && is_unconfirmed(value.state) &&
-                                                   !is_unconfirmed(loaded->state));
+    const bool has_record = load_record(existing);
+    const bool is_new = !has_record || (may_update && supersedes_record(*loaded, value));
     if (is_new) {
+      // A packet of the original direction has the real devices, and a listing has none.
+      const bool keeps_devices =
+          has_record && !value.is_listed() && value.is_origin_reversed() == event_.is_reversed;
+      const DevicePathId path_id = keeps_devices ? decision_.device_path_id : path_id_;
       create_record(existing, loaded->state, loaded->shared_flags);
+      decision_.device_path_id = path_id;
+      value.local_flags |= loaded->local_flags;
       value.last_seen_ms = last_seen_ms;
     } else if (may_update && value.state == loaded->state &&
                static_cast<std::int32_t>(last_seen_ms - value.last_seen_ms) > 0) {
@@ -444,8 +483,21 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
          (((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 &&
           after.state != RecordState::kEstablished) ||
+         before.is_listed() != after.is_listed() ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);
+}
+
+bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordValue& after) {
+  if (!has_state_change(before, after)) {
+    return is_handshake_packet(kind) && get_phase(before) == ConnectionPhase::kClosed;
+  }
+  // Heartbeats with new tags open a path of an association that has restarted on another.
+  const bool replaces_tags =
+      is_sctp_state(after.state) &&
+      ((before.shared_flags ^ after.shared_flags) & sctp_flags::kHeartbeatMismatchPair) != 0;
+  return is_handshake_packet(kind) || replaces_tags || is_unconfirmed(before.state) ||
+         is_unconfirmed(after.state) || get_phase(before) == ConnectionPhase::kOpening;
 }
 
 template <typename Address>

@@ -33,7 +33,8 @@ class MapTracker {
     return {.policy = policy_.get(),
             .timeouts = &timeouts,
             .policy_generation = policy_generation_,
-            .is_pickup_enabled = is_pickup_enabled};
+            .is_pickup_enabled = is_pickup_enabled,
+            .device_paths = &device_paths};
   }
 
   template <typename Address>
@@ -45,13 +46,15 @@ class MapTracker {
     const auto iterator = records.find(key_bytes);
     const RecordValue* existing = iterator == records.end() ? nullptr : &iterator->second;
 
-    const Decision decision = decide_packet(request, existing, get_rules(), now_ms);
+    const Decision decision = decide_packet(request, existing, get_rules(), now_ms,
+                                            {device_path_id, record_path_ids_[key_bytes]});
     if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {
       FLOWRING_CHECK((decision.change == RecordChange::kCreate) == (existing == nullptr));
       replicated_change_count += decision.change == RecordChange::kLocal ? 0 : 1;
       records[key_bytes] = decision.value;
       if (decision.change != RecordChange::kLocal) {
         written_values_[key_bytes] = decision.value;
+        record_path_ids_[key_bytes] = decision.device_path_id;
       }
     }
     if (decision.change == RecordChange::kDelete) {
@@ -76,11 +79,14 @@ class MapTracker {
   std::map<std::string, RecordValue> records;
   Timeouts timeouts;
   bool is_pickup_enabled = false;
+  std::vector<DevicePath> device_paths{kUnnamedDevicePath};
+  DevicePathId device_path_id = 0;           ///< Of the next packets.
   std::uint32_t now_ms = UINT32_MAX - 5000;  ///< Wraps around during most tests.
   int replicated_change_count = 0;
 
  private:
   std::map<std::string, RecordValue> written_values_;
+  std::map<std::string, DevicePathId> record_path_ids_;
   std::shared_ptr<const Policy> policy_;
   std::uint8_t policy_generation_ = 0;
 };

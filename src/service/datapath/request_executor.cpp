@@ -25,19 +25,21 @@ bool has_same_bytes(const Value& left, const Value& right) {
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
 [[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
-                                                 const Decision& decision, bool has_expired) {
+                                                 const Decision& decision, bool has_expired,
+                                                 DevicePathId path_id) {
   if (has_expired && !slot.value.has_exact_age()) {
     slot.value.shared_flags |= RecordValue::kExactAgeFlag;  // No later repair may revive it.
   }
   const bool is_write = decision.change == RecordChange::kWrite;
   const bool changes_state = is_write && has_state_change(slot.value, decision.value);
   // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
-  const bool needs_write =
-      decision.change == RecordChange::kCreate || (is_write && has_expired) ||
-      (changes_state &&
-       (is_unconfirmed(slot.value.state) || is_unconfirmed(decision.value.state))) ||
-      request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
-      request.get_kind() == PacketKind::kLoadRecord;
+  const bool needs_write = decision.change == RecordChange::kCreate ||
+                           (is_write && (has_expired || decision.device_path_id != path_id)) ||
+                           ((is_write || decision.change == RecordChange::kLocal) &&
+                            is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
+                           request.get_kind() == PacketKind::kFragmentVerdict ||
+                           is_deletion(request.get_kind()) ||
+                           request.get_kind() == PacketKind::kLoadRecord;
   // The last replica may have failed before it saved the record of an earlier attempt.
   const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
                               (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
@@ -269,7 +271,8 @@ template <typename Address>
     return decision.verdict;
   }
   if (!has_replica) [[unlikely]] {
-    return answer_without_replica(request, slot, decision, has_expired(staged, now));
+    return answer_without_replica(request, slot, decision, has_expired(staged, now),
+                                  partition.get_table(kIsIpv6<Address>).get_device_path_id(slot));
   }
   return commit_decision(staged, now);
 }
