@@ -69,10 +69,15 @@ std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
 std::uint32_t count_same_host_partitions(const ClusterState& state) {
   std::uint32_t count = 0;
   for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
-    const std::string& host = state.find_member(assignment.owner.holder)->address.host;
-    if (std::all_of(assignment.replicas.begin(), assignment.replicas.end(), [&](const Copy& copy) {
-          return state.find_member(copy.holder)->address.host == host;
-        })) {
+    boost::container::static_vector<std::string_view, 3> hosts;
+    const auto add_host = [&](const Copy& copy) {
+      if (is_usable_copy(state.get_member_table(), copy)) {
+        hosts.push_back(state.find_member(copy.holder)->address.host);
+      }
+    };
+    add_host(assignment.owner);
+    std::for_each(assignment.replicas.begin(), assignment.replicas.end(), add_host);
+    if (std::adjacent_find(hosts.begin(), hosts.end(), std::not_equal_to()) == hosts.end()) {
       count += range.end - range.begin;
     }
   }

@@ -47,7 +47,7 @@ std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
 std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
                                            const MemberTable& members);
 
-/// Counts the partitions whose live copies are all on one host.
+/// Counts the partitions that lack usable live copies on two hosts.
 std::uint32_t count_same_host_partitions(const ClusterState& state);
 
 }  // namespace flowring

@@ -122,12 +122,16 @@ class MovePlanner {
     return {StepKind::kAddReplica, {}, needs_owner ? target.owner : target.replica};
   }
 
+  /// Leaves both copies on one host only if they are the target. The ring has separated the target
+  /// replica from the target owner, and not from any other.
   NodeId select_surplus_replica(const Assignment& assignment, const TargetRun& target) const {
     const std::string& owner_host = state_.find_member(assignment.owner.holder)->address.host;
     const auto get_rank = [&](const Copy& copy) {
       const Member& member = *state_.find_member(copy.holder);
-      return std::tuple(copy.holder == target.replica, copy.is_complete,
-                        member.address.host != owner_host, member.is_available());
+      const bool is_separated = member.address.host != owner_host;
+      const bool is_target = copy.holder == target.replica;
+      return std::tuple(is_target && (is_separated || assignment.owner.holder == target.owner),
+                        copy.is_complete, is_separated, is_target, member.is_available());
     };
     const Copy& first = assignment.replicas.front();
     const Copy& second = assignment.replicas.back();
