@@ -75,8 +75,7 @@ void run_down_command(const GlobalOptions& options, bool skips_wait) {
   const ClusterDirectory directory(options.directory);
   std::size_t stopped_count = 0;
   if (directory.has_host_state()) {
-    const FileDescriptor lock = directory.acquire_lock();
-    if (!skips_wait) drain_host(directory);
+    const FileDescriptor lock = skips_wait ? directory.acquire_lock() : drain_host(directory);
     std::vector<ProcessHandle> processes;
     for (const std::string& name : directory.list_process_names()) {
       processes.push_back(read_pid_file(directory.get_pid_path(name)));

@@ -127,6 +127,7 @@ def test_two_hosts_over_https_report_a_loss(namespace_prefix, create_cluster, tm
         for card_id in 1, 2:
             os.kill(first_host.get_pids()[f"service-card-{card_id}"], signal.SIGKILL)
         wait_for_text(browser, "#problems li.critical", "no complete copy on a reachable card")
+        os.kill(second_host.get_pids()["service-card-8"], signal.SIGKILL)
         second_host.run("card", "remove", "--force", 8)
         wait_for_text(browser, "#events tr", "partitions lost connections; two copies were back")
         lost_count = first_host.get_status()["lost_partition_count"]

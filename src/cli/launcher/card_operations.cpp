@@ -3,10 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "admin/http_error.h"
+#include "admin/status_json.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
 #include "cli/launcher/launch.h"
 #include "controller/admin/admin.h"
@@ -19,6 +22,7 @@ using nlohmann::json;
 /// Throws if the running processes would refuse those of this executable. A replaced controller
 /// would leave the cluster without failover.
 HostState load_compatible_host_state(const ClusterDirectory& directory) {
+  directory.check_owner();
   HostState state = directory.load_host_state();
   if (state.wire_version != kWireProtocolVersion) {
     throw std::runtime_error(
@@ -58,7 +62,8 @@ std::vector<std::string> list_local_names(const ClusterDirectory& directory,
 }
 
 void remove_local_daemons(const ClusterDirectory& directory, const std::set<CardId>& ids) {
-  const FileDescriptor lock = directory.acquire_lock();
+  // A concurrent `card restart` may have returned the cards to service.
+  const FileDescriptor lock = prepare_card_stop(directory, ids, [] {});
   directory.remove_processes(list_local_names(directory, ids));
 }
 
@@ -97,13 +102,57 @@ json request_removal(AdminClient& client, const CardSelection& selection,
   }
 }
 
+/// Returns those of `ids` that run on this host and are reachable in `members`.
+std::set<CardId> list_serving_local_ids(const ClusterDirectory& directory, const json& members,
+                                        const std::set<CardId>& ids) {
+  const FileDescriptor lock = directory.acquire_lock();
+  std::set<CardId> serving_ids;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (ids.contains(daemon.id) && directory.is_process_running(get_process_name(daemon)) &&
+        find_member(members, daemon.id).value("reachable", false)) {
+      serving_ids.insert(daemon.id);
+    }
+  }
+  return serving_ids;
+}
+
+/// Drains the local cards of `ids` that still serve, under the checks of any removal. Returns null
+/// if there is none.
+json prepare_forced_removal(const ClusterDirectory& directory, AdminClient& client,
+                            const CardSelection& selection, const std::set<CardId>& ids) {
+  const json members = client.call_any_controller("/v1/members");
+  std::set<CardId> serving_ids = list_serving_local_ids(directory, members, ids);
+  for (const CardId id : serving_ids) {
+    if (std::ranges::count(selection.ids, id) == 0) {
+      throw std::runtime_error(
+          fmt::format("card {} of host '{}' is still running: stop it before a forced removal", id,
+                      selection.host));
+    }
+  }
+  const std::size_t controller_count = std::ranges::count_if(members, [](const json& member) {
+    return member.at("role") == "controller" && member.at("reachable").get<bool>();
+  });
+  const std::size_t stopped_count = std::erase_if(
+      serving_ids, [&](CardId id) { return find_member(members, id).at("role") == "controller"; });
+  if (stopped_count > 1 || (stopped_count == 1 && controller_count == 1)) {
+    throw std::runtime_error(
+        fmt::format("--force would stop {} of {} running controllers: it stops at most 1, and at "
+                    "least 1 must remain",
+                    stopped_count, controller_count));
+  }
+  return serving_ids.empty() ? json() : client.post("/v1/cards/drain", {{"ids", serving_ids}});
+}
+
 /// Stops the local daemons of `ids` first. They have no pid files during the request, so the
 /// supervisor restarts them only if it fails.
 json request_forced_removal(const ClusterDirectory& directory, AdminClient& client,
                             const CardSelection& selection, const std::set<CardId>& ids) {
   std::map<std::filesystem::path, ProcessHandle> processes;
+  json drain_result;
   {
-    const FileDescriptor lock = directory.acquire_lock();
+    const FileDescriptor lock = prepare_card_stop(directory, ids, [&] {
+      drain_result = prepare_forced_removal(directory, client, selection, ids);
+    });
     for (const std::string& name : list_local_names(directory, ids)) {
       const std::filesystem::path path = directory.get_pid_path(name);
       processes[path] = read_pid_file(path);
@@ -112,7 +161,8 @@ json request_forced_removal(const ClusterDirectory& directory, AdminClient& clie
     }
   }
   try {
-    return request_removal(client, selection, ids, true);
+    const json result = request_removal(client, selection, ids, true);
+    return drain_result.is_null() ? result : drain_result;
   } catch (const std::exception&) {
     const FileDescriptor lock = directory.acquire_lock();
     for (const std::string& name : list_local_names(directory, ids)) {
@@ -121,38 +171,6 @@ json request_forced_removal(const ClusterDirectory& directory, AdminClient& clie
     }
     throw;
   }
-}
-
-/// Stopping a card without a drain is a crash, and the cluster survives one at a time.
-void check_forced_removal(const json& members, const std::set<CardId>& ids) {
-  std::map<std::string, int> selected_counts;
-  std::map<std::string, int> remaining_counts;
-  for (const json& member : members) {
-    if (!member.at("reachable").get<bool>()) continue;
-    ++(ids.contains(member.at("id").get<CardId>()) ? selected_counts
-                                                   : remaining_counts)[member.at("role")];
-  }
-  for (const auto& [role, count] : selected_counts) {
-    const int min_count = role == to_string(MemberRole::kServiceCard) ? kMinServiceCardCount : 1;
-    if (count > 1 || remaining_counts[role] < min_count) {
-      throw std::runtime_error(
-          fmt::format("--force would stop {} running {}s and leave {}: it stops at most 1, and at "
-                      "least {} must remain",
-                      count, role, remaining_counts[role], min_count));
-    }
-  }
-}
-
-std::set<CardId> list_running_local_ids(const ClusterDirectory& directory,
-                                        const std::set<CardId>& ids) {
-  const FileDescriptor lock = directory.acquire_lock();
-  std::set<CardId> running_ids;
-  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-    if (ids.contains(daemon.id) && directory.is_process_running(get_process_name(daemon))) {
-      running_ids.insert(daemon.id);
-    }
-  }
-  return running_ids;
 }
 
 DaemonConfig find_local_daemon(const ClusterDirectory& directory, CardId id) {
@@ -187,11 +205,87 @@ void restart_auxiliary_process(const ClusterDirectory& directory, const HostStat
 }
 
 std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
-                                              const json& members) {
+                                              const json& membership) {
   std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
   std::erase_if(daemons,
-                [&](const DaemonConfig& daemon) { return is_card_removed(members, daemon); });
+                [&](const DaemonConfig& daemon) { return is_card_removed(membership, daemon); });
   return daemons;
+}
+
+/// A card that exits during its removal gets no new incarnation that would confirm its death, and
+/// the recovery of its partitions waits for that.
+void confirm_exits_of_leaving_cards(const ClusterDirectory& directory, AdminClient& client,
+                                    const Launch& launch) {
+  launch.wait_until("the interrupted removals have ended", [&] {
+    const json members = client.call_any_controller("/v1/members");
+    std::vector<CardId> ids;
+    for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+      const json member = find_member(members, daemon.id);
+      if (member.value("leaving", false) && member.get<NodeAddress>() == daemon.address &&
+          !directory.is_process_running(get_process_name(daemon))) {
+        ids.push_back(daemon.id);
+      }
+    }
+    if (ids.empty()) return true;
+    try {
+      client.call_any_controller("/v1/cards/force-remove", json{{"ids", ids}}.dump());
+    } catch (const HttpError& error) {
+      // A removal that has just ended by itself causes a refusal.
+      if (error.get_status() != kHttpTimeout && error.get_status() != kHttpConflict) throw;
+    }
+    return false;
+  });
+}
+
+bool is_restart_unfinished(const ClusterDirectory& directory, const DaemonConfig& daemon) {
+  return std::filesystem::exists(directory.get_restart_marker_path(get_process_name(daemon)));
+}
+
+/// Returns the number of copied records.
+std::uint64_t drain_for_restart(const ClusterDirectory& directory, AdminClient& client,
+                                const DaemonConfig& daemon) {
+  if (daemon.role == MemberRole::kController) {
+    announce_controller_restart(client, daemon.id);
+    return 0;
+  }
+  const std::string name = get_process_name(daemon);
+  if (!directory.is_process_running(name)) return 0;
+  const json member = find_member(client.get("/v1/members"), daemon.id);
+  if (!member.value("reachable", false)) return 0;
+  const std::filesystem::path marker_path = directory.get_restart_marker_path(name);
+  const bool starts_drain = !member.at("draining").get<bool>();
+  // Unchecked, because a restart must work on a full disk.
+  if (starts_drain) std::ofstream(marker_path).close();
+  try {
+    return client.post("/v1/cards/prepare-restart", {{"ids", {daemon.id}}})
+        .at("copied_record_count");
+  } catch (const HttpError& error) {
+    if (starts_drain && error.get_status() == kHttpConflict) std::filesystem::remove(marker_path);
+    throw;
+  }
+}
+
+json replace_card(const ClusterDirectory& directory, CardId id, bool stays_drained) {
+  const TimePoint start_time = Clock::now();
+  AdminClient client = directory.connect();
+  const HostState state = load_compatible_host_state(directory);
+  const DaemonConfig daemon = find_local_daemon(directory, id);
+  std::uint64_t drained_record_count = 0;
+  FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
+    drained_record_count += drain_for_restart(directory, client, daemon);
+  });
+  Launch launch(directory, state);
+  launch.commit();  // The card keeps its configuration file even if it fails to start.
+  launch.restart_process(get_process_name(daemon));
+  lock = {};
+  if (stays_drained) launch.wait_until_joined(client);
+  json result = stays_drained ? client.post("/v1/cards/prepare-restart", {{"ids", {id}}})
+                              : launch.wait_until_serving(client);
+  result["ids"] = {id};
+  result["copied_record_count"] =
+      drained_record_count + result.at("copied_record_count").get<std::uint64_t>();
+  result["duration_s"] = to_seconds(Clock::now() - start_time);
+  return result;
 }
 
 }  // namespace
@@ -227,6 +321,7 @@ json change_cards(const ClusterDirectory& directory, const std::string& operatio
 
 json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
                   bool is_forced) {
+  directory.check_owner();
   AdminClient client = directory.connect();
   // A forced removal must work without a leader, but only the leader's list is current.
   const json old_members =
@@ -237,7 +332,6 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
     }
   }
   const std::set<CardId> ids = list_selected_ids(old_members, selection, is_forced);
-  if (is_forced) check_forced_removal(old_members, list_running_local_ids(directory, ids));
   json result = is_forced ? request_forced_removal(directory, client, selection, ids)
                           : request_removal(client, selection, ids, false);
   result["ids"] = ids;
@@ -250,30 +344,7 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
 }
 
 json restart_card(const ClusterDirectory& directory, CardId id) {
-  const TimePoint start_time = Clock::now();
-  AdminClient client = directory.connect();
-  const HostState state = load_compatible_host_state(directory);
-  const DaemonConfig daemon = find_local_daemon(directory, id);
-  std::uint64_t drained_record_count = 0;
-  if (daemon.role == MemberRole::kController) {
-    announce_controller_restart(client, id);
-  } else if (directory.is_process_running(get_process_name(daemon)) &&
-             find_member(client.get("/v1/members"), id).value("reachable", false)) {
-    drained_record_count =
-        client.post("/v1/cards/prepare-restart", {{"ids", {id}}}).at("copied_record_count");
-  }
-  Launch launch(directory, state);
-  launch.commit();  // The card keeps its configuration file even if it fails to start.
-  {
-    const FileDescriptor lock = directory.acquire_lock();
-    launch.restart_process(get_process_name(daemon));
-  }
-  json result = launch.wait_until_serving(client);
-  result["ids"] = {id};
-  result["copied_record_count"] =
-      drained_record_count + result.at("copied_record_count").get<std::uint64_t>();
-  result["duration_s"] = to_seconds(Clock::now() - start_time);
-  return result;
+  return replace_card(directory, id, /*stays_drained=*/false);
 }
 
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
@@ -294,21 +365,22 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
     if (daemon.role == MemberRole::kController) restart_if_crashed(get_process_name(daemon));
   }
-  json members;
+  json membership;
   launch.wait_until("a controller lists the members", [&] {
-    members = client.call_any_controller("/v1/members");
-    return !members.empty();
+    membership = client.call_any_controller("/v1/membership");
+    return !membership.at("members").empty();
   });
   bool has_joining_daemon = false;
-  for (const DaemonConfig& daemon : load_member_configs(directory, members)) {
+  for (const DaemonConfig& daemon : load_member_configs(directory, membership)) {
     const std::string name = get_process_name(daemon);
     restart_if_crashed(name);
-    if (find_member(members, daemon.id).at("pid") !=
+    if (find_member(membership.at("members"), daemon.id).value("pid", 0) !=
         read_pid_file(directory.get_pid_path(name)).pid) {
       launch.adopt_daemon(daemon);
       has_joining_daemon = true;
     }
   }
+  confirm_exits_of_leaving_cards(directory, client, launch);
   if (restarted_count == 0 && !has_joining_daemon) return 0;
   wait_until_etcd_is_healthy(directory, state, launch);
   launch.wait_until_serving(client);
@@ -324,13 +396,20 @@ std::size_t restart_host(const ClusterDirectory& directory) {
   for (const std::string& name : list_auxiliary_process_names(state)) {
     steps.emplace_back(name, [&, name] { restart_auxiliary_process(directory, state, name); });
   }
-  std::vector<DaemonConfig> daemons = load_member_configs(directory, client.get("/v1/members"));
-  std::stable_partition(daemons.begin(), daemons.end(), [](const DaemonConfig& daemon) {
-    return daemon.role == MemberRole::kController;
+  const json membership = client.get("/v1/membership");
+  std::vector<DaemonConfig> daemons = load_member_configs(directory, membership);
+  // The cluster may be unable to spare a card while an interrupted restart keeps another drained.
+  std::ranges::stable_sort(daemons, {}, [&](const DaemonConfig& daemon) {
+    return std::pair(daemon.role != MemberRole::kController,
+                     !is_restart_unfinished(directory, daemon));
   });
   for (const DaemonConfig& daemon : daemons) {
-    steps.emplace_back(get_process_name(daemon),
-                       [&, id = daemon.id] { restart_card(directory, id); });
+    const bool stays_drained =
+        daemon.role != MemberRole::kController && !is_restart_unfinished(directory, daemon) &&
+        find_member(membership.at("members"), daemon.id).value("draining", false);
+    steps.emplace_back(get_process_name(daemon), [&, id = daemon.id, stays_drained] {
+      replace_card(directory, id, stays_drained);
+    });
   }
   for (std::size_t index = 0; index < steps.size(); ++index) {
     fmt::print(stderr, "restarting {} ({} of {})\n", steps[index].first, index + 1, steps.size());

@@ -23,8 +23,8 @@ nlohmann::json add_cards(const ClusterDirectory& directory, CardCounts counts, d
 nlohmann::json change_cards(const ClusterDirectory& directory, const std::string& operation,
                             const CardSelection& selection);
 
-/// Removes cards of any host. If `is_forced`, they are not drained: local ones are stopped, and
-/// remote ones must have stopped.
+/// Removes cards of any host. If `is_forced`, local ones are stopped, after a drain if they are
+/// reachable, and remote ones must have stopped.
 nlohmann::json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
                             bool is_forced);
 
@@ -34,7 +34,8 @@ nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);
 /// Starts all processes of this host that are not running, together, and returns their number.
 std::size_t restart_crashed_processes(const ClusterDirectory& directory);
 
-/// Replaces every process of this host, one at a time, and returns their number.
+/// Replaces every process of this host, one at a time, and returns their number. A card that the
+/// operator has drained is drained again.
 std::size_t restart_host(const ClusterDirectory& directory);
 
 }  // namespace flowring

@@ -51,6 +51,10 @@ fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
   return path_ / kProcessDirectoryName / (process_name + ".pid");
 }
 
+fs::path ClusterDirectory::get_restart_marker_path(const std::string& process_name) const {
+  return path_ / kProcessDirectoryName / (process_name + ".restarting");
+}
+
 void ClusterDirectory::create_directories() const {
   fs::create_directories(path_);
   struct stat status {};
@@ -67,7 +71,19 @@ void ClusterDirectory::create_directories() const {
   }
 }
 
+void ClusterDirectory::check_owner() const {
+  if (!has_host_state()) return;
+  struct stat status {};
+  check_system_call(::stat(path_.c_str(), &status), path_.native());
+  if (status.st_uid != ::geteuid()) {
+    throw std::runtime_error(
+        fmt::format("directory={} belongs to uid={}: run this command as that user, not as uid={}",
+                    path_.string(), status.st_uid, ::geteuid()));
+  }
+}
+
 FileDescriptor ClusterDirectory::acquire_lock() const {
+  check_owner();
   ::umask(S_IRWXG | S_IRWXO);
   const std::string operation = "cannot lock directory=" + path_.string();
   FileDescriptor lock(check_system_call(::open(path_.c_str(), O_RDONLY | O_CLOEXEC), operation));
@@ -125,6 +141,7 @@ std::optional<DaemonConfig> ClusterDirectory::find_daemon_config(
 std::vector<DaemonConfig> ClusterDirectory::load_daemon_configs() const {
   std::vector<DaemonConfig> configs;
   for (const std::string& name : list_process_names()) {
+    if (!fs::exists(get_config_path(name))) continue;
     if (std::optional<DaemonConfig> config = find_daemon_config(name))
       configs.push_back(std::move(*config));
   }
@@ -154,6 +171,7 @@ void ClusterDirectory::remove_processes(const std::vector<std::string>& process_
     processes.push_back(read_pid_file(get_pid_path(name)));
   stop_processes(processes);
   for (const std::string& name : process_names) {
+    fs::remove(get_restart_marker_path(name));
     fs::remove(get_pid_path(name));
     fs::remove(get_config_path(name));
   }

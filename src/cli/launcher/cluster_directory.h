@@ -28,11 +28,16 @@ class ClusterDirectory {
   std::filesystem::path get_config_path(const std::string& process_name) const;
   std::filesystem::path get_log_path(const std::string& process_name) const;
   std::filesystem::path get_pid_path(const std::string& process_name) const;
+  /// Exists while a card is drained for a restart, and not by the operator.
+  std::filesystem::path get_restart_marker_path(const std::string& process_name) const;
 
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;
+  /// Throws if another user ran `up` or `join` here. That user could neither read the files nor
+  /// stop the processes of this one.
+  void check_owner() const;
   /// Waits until no other command starts or stops processes here. Closing the result unlocks.
-  /// Files that this process and its children create afterwards are private.
+  /// Files that this process and its children create afterwards are private. Checks the owner.
   [[nodiscard]] FileDescriptor acquire_lock() const;
 
   bool has_host_state() const;

@@ -2,76 +2,268 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+#include <cstdio>
+#include <thread>
 #include <utility>
 
 #include "admin/http_error.h"
+#include "admin/status_json.h"
+#include "cli/launcher/node_prober.h"
+#include "controller/membership/removal_check.h"
+
+// Progress goes through std::fprintf(), because fmt::print() throws once the terminal is gone.
 
 namespace flowring {
 namespace {
 
 using nlohmann::json;
 using namespace std::chrono_literals;
+using Cards = std::vector<DaemonConfig>;
 
-/// `down` must also stop a cluster whose controllers are paused.
 constexpr auto kContactTimeout = 1s;
-/// The drain is abandoned if the log gets no entry for this long.
-constexpr auto kProgressTimeout = 5s;
-constexpr auto kDrainTimeout = 600s;
+constexpr auto kRequestTimeout = 3s;
+constexpr auto kRetryInterval = 500ms;
+/// After this time without a log entry, a drain that the records do not need is abandoned.
+constexpr auto kOptionalDrainTimeout = 3s;
 
-/// Returns this host's reachable service cards, or none if no other host has one.
-std::vector<CardId> list_drainable_ids(const ClusterDirectory& directory) {
-  json members;
-  std::string host;
-  try {
-    members = directory.connect().call_any_controller("/v1/members", {}, kContactTimeout);
-    host = directory.load_host_state().address.host;
-  } catch (const std::runtime_error&) {
-    return {};  // The cluster or its controllers have stopped.
+/// Ends a wait when the log has had no entry for 15 s, or after 10 minutes.
+class ProgressTimer {
+ public:
+  void record_version(RingVersion version) {
+    if (version <= version_) return;
+    version_ = version;
+    progress_time_ = Clock::now();
   }
-  std::vector<CardId> ids;
-  bool has_remote_card = false;
-  for (const json& member : members) {
-    if (member.at("role").get<std::string>() != to_string(MemberRole::kServiceCard) ||
-        !member.at("reachable").get<bool>()) {
-      continue;
-    }
-    if (member.at("host") == host) {
-      ids.push_back(member.at("id"));
-    } else {
-      has_remote_card = true;
-    }
-  }
-  return has_remote_card ? ids : std::vector<CardId>();
+  Duration get_idle_duration() const { return Clock::now() - progress_time_; }
+  bool has_expired() const { return get_idle_duration() >= 15s || Clock::now() >= deadline_; }
+
+ private:
+  RingVersion version_ = 0;
+  TimePoint progress_time_ = Clock::now();
+  const TimePoint deadline_ = progress_time_ + 600s;
+};
+
+Cards select_running_service_cards(const ClusterDirectory& directory, Cards daemons) {
+  std::erase_if(daemons, [&](const DaemonConfig& daemon) {
+    return daemon.role != MemberRole::kServiceCard ||
+           !directory.is_process_running(get_process_name(daemon));
+  });
+  return daemons;
 }
 
-void drain_cards(AdminClient client, const std::vector<CardId>& ids) {
-  const TimePoint deadline = Clock::now() + kDrainTimeout;
-  for (json previous_version;;) {
-    try {
-      client.call_any_controller("/v1/cards/prepare-restart", json{{"ids", ids}}.dump(),
-                                 kProgressTimeout);
-      return;
-    } catch (const HttpError& error) {
-      // The leader may have stopped with another host.
-      if (error.get_status() != kHttpTimeout && error.get_status() != kHttpUnavailable) throw;
-      const json version = client.get("/v1/status").at("ring_version");
-      if (std::exchange(previous_version, version) == version || Clock::now() >= deadline) throw;
+bool contains_card(const Cards& cards, CardId id, const NodeAddress& address) {
+  return std::ranges::any_of(
+      cards, [&](const DaemonConfig& card) { return card.id == id && card.address == address; });
+}
+
+/// What the log says, at one moment, about the copies on running service cards of this host.
+class CopyInspection {
+ public:
+  CopyInspection(const ClusterDirectory& directory, const HostState& host, const Cards& cards)
+      : prober_(load_cluster_key(directory.get_key_path()), host) {
+    std::vector<NodeAddress> addresses;
+    std::ranges::transform(cards, std::back_inserter(addresses), &DaemonConfig::address);
+    std::map<NodeId, RingVersion> versions = prober_.probe_nodes(addresses);
+    is_known_ = versions.size() == cards.size();  // A card without a log has no record.
+    if (!is_known_) versions.merge(prober_.probe_nodes(host.controllers));
+    const auto newest =
+        std::ranges::max_element(versions, {}, [](const auto& item) { return item.second; });
+    if (newest != versions.end() && newest->second != 0) {
+      state_ = prober_.fetch_state(newest->first);
+      is_known_ = state_.get_version() != 0;
+    }
+    for (const Member& member : state_.get_members()) {
+      if (member.role != MemberRole::kServiceCard || member.state == MemberState::kDead) continue;
+      if (contains_card(cards, member.card_id, member.address)) {
+        nodes_.insert(member.node_id);
+      } else {
+        other_cards_.push_back(member);
+      }
+    }
+  }
+
+  RingVersion get_version() const { return state_.get_version(); }
+  bool may_hold_copies() const { return describe_loss({}).has_value(); }
+  /// The service cards that are neither inspected nor dead.
+  const std::vector<Member>& get_other_cards() const { return other_cards_; }
+
+  /// Probes the other cards that satisfy `predicate`.
+  std::set<NodeId> list_answering_nodes(const std::function<bool(const Member&)>& predicate) {
+    std::vector<NodeAddress> addresses;
+    std::set<NodeId> nodes;
+    for (const Member& card : other_cards_) {
+      if (!predicate(card)) continue;
+      addresses.push_back(card.address);
+      nodes.insert(card.node_id);
+    }
+    const std::map<NodeId, RingVersion> versions = prober_.probe_nodes(addresses);
+    std::erase_if(nodes, [&](NodeId node) { return !versions.contains(node); });
+    return nodes;
+  }
+
+  /// Returns nothing if `surviving_nodes` have a complete copy of each of the cards' partitions.
+  std::optional<std::string> describe_loss(const std::set<NodeId>& surviving_nodes) const {
+    if (!is_known_) return "the service cards do not answer, and may hold the last copy of records";
+    const std::uint32_t count =
+        count_last_copies(state_.get_assignments(), nodes_, surviving_nodes);
+    if (count == 0) return std::nullopt;
+    return fmt::format("stopping now could lose the last complete copy of {} partitions", count);
+  }
+
+ private:
+  NodeProber prober_;
+  bool is_known_ = false;
+  ClusterState state_;
+  std::set<NodeId> nodes_;
+  std::vector<Member> other_cards_;
+};
+
+/// Returns, by host, the other service cards with which the cluster would go on. Silence shows that
+/// a card has stopped only if its drain had announced that.
+std::map<std::string, std::set<NodeId>> list_remaining_nodes(CopyInspection& inspection) {
+  const auto is_draining = [](const Member& card) { return card.state == MemberState::kDraining; };
+  const std::set<NodeId> running_nodes = inspection.list_answering_nodes(is_draining);
+  std::map<std::string, std::set<NodeId>> nodes_by_host;
+  for (const Member& card : inspection.get_other_cards()) {
+    if (!is_draining(card)) {
+      nodes_by_host[card.address.host].insert(card.node_id);
+    } else if (running_nodes.contains(card.node_id)) {
+      nodes_by_host.try_emplace(card.address.host);  // It goes on, but keeps no copy.
+    }
+  }
+  return nodes_by_host;
+}
+
+/// Returns once the leader has drained all `cards`, or if they are the only service cards. Throws
+/// HttpError.
+void request_drain(AdminClient& client, const Cards& cards, bool& has_printed_progress) {
+  std::set<CardId> ids;
+  bool has_other_card = false;
+  for (const json& member : client.call_any_controller("/v1/members", {}, kContactTimeout)) {
+    if (contains_card(cards, member.at("id"), member)) {
+      ids.insert(member.at("id").get<CardId>());
+    } else if (member.at("role").get<std::string>() == to_string(MemberRole::kServiceCard)) {
+      has_other_card = true;
+    }
+  }
+  if (has_other_card && !ids.empty()) {
+    if (!std::exchange(has_printed_progress, true)) {
+      std::fprintf(stderr, "moving the records of %zu service cards to other cards\n", ids.size());
+    }
+    client.call_any_controller("/v1/cards/prepare-restart", json{{"ids", ids}}.dump(),
+                               kRequestTimeout);
+  }
+  if (ids.size() < cards.size()) {
+    throw HttpError(kHttpUnavailable, "the controller does not list every card of this host");
+  }
+}
+
+/// Calls `prepare` for the running service cards that `is_selected`, and returns the lock once none
+/// has started meanwhile. The supervisor needs the lock until then, to restart a controller.
+FileDescriptor prepare_and_lock(const ClusterDirectory& directory,
+                                const std::function<bool(CardId)>& is_selected,
+                                const std::function<void(const Cards&)>& prepare) {
+  for (std::optional<std::set<pid_t>> prepared_pids;;) {
+    FileDescriptor lock = directory.acquire_lock();
+    Cards cards = select_running_service_cards(directory, directory.load_daemon_configs());
+    std::erase_if(cards, [&](const DaemonConfig& card) { return !is_selected(card.id); });
+    std::set<pid_t> pids;
+    for (const DaemonConfig& card : cards) {
+      pids.insert(read_pid_file(directory.get_pid_path(get_process_name(card))).pid);
+    }
+    if (prepared_pids && std::ranges::includes(*prepared_pids, pids)) return lock;
+    lock = {};
+    prepare(cards);
+    prepared_pids = pids;
+  }
+}
+
+void wait_for_other_copies(const ClusterDirectory& directory, Cards cards) {
+  for (ProgressTimer timer; !(cards = select_running_service_cards(directory, cards)).empty();
+       std::this_thread::sleep_for(kRetryInterval)) {
+    CopyInspection inspection(directory, directory.load_host_state(), cards);
+    if (!inspection.may_hold_copies()) return;
+    const std::optional<std::string> loss =
+        inspection.describe_loss(inspection.list_answering_nodes(&Member::is_reachable));
+    if (!loss) return;
+    timer.record_version(inspection.get_version());
+    if (timer.has_expired()) {
+      throw std::runtime_error(
+          *loss + ": repair what `status` reports, or kill the process to give up those records");
     }
   }
 }
 
 }  // namespace
 
-void drain_host(const ClusterDirectory& directory) {
-  const std::vector<CardId> ids = list_drainable_ids(directory);
-  if (ids.empty()) return;
-  fmt::print(stderr, "moving the records of {} service cards to other hosts\n", ids.size());
-  try {
-    drain_cards(directory.connect(), ids);
-  } catch (const HttpError& error) {
-    fmt::print(stderr, "warning: the service cards stop without a complete drain: {}\n",
-               error.what());
+void drain_local_cards(const ClusterDirectory& directory, const HostState& state,
+                       const Cards& daemons) {
+  Cards cards = select_running_service_cards(directory, daemons);
+  if (cards.empty()) return;
+  AdminClient client(state.controllers, load_cluster_key(directory.get_key_path()),
+                     directory.get_tls_files().authority);
+  bool has_printed_progress = false;
+  for (ProgressTimer timer; !(cards = select_running_service_cards(directory, daemons)).empty();
+       std::this_thread::sleep_for(kRetryInterval)) {
+    std::string failure;
+    try {
+      request_drain(client, cards, has_printed_progress);
+      return;
+    } catch (const HttpError& error) {
+      failure = error.what();
+    }
+    CopyInspection inspection(directory, state, cards);
+    if (!inspection.may_hold_copies()) return;
+    const auto nodes_by_host = list_remaining_nodes(inspection);
+    if (nodes_by_host.empty() && inspection.get_version() != 0) return;  // The cluster ends here.
+    // Nothing serializes this stop with those of other hosts, so any one of them must suffice.
+    std::optional<std::string> loss = inspection.describe_loss({});
+    for (const auto& [host, nodes] : nodes_by_host) {
+      loss = inspection.describe_loss(nodes);
+      if (loss) break;
+    }
+    timer.record_version(inspection.get_version());
+    if (!loss && (timer.get_idle_duration() >= kOptionalDrainTimeout || timer.has_expired())) {
+      std::fprintf(stderr, "warning: stopping without a drain, which leaves one copy: %s\n",
+                   failure.c_str());
+      return;
+    }
+    if (loss && timer.has_expired()) {
+      throw std::runtime_error(fmt::format(
+          "cannot move the records ({}), and {}. The processes keep running", failure, *loss));
+    }
   }
+}
+
+FileDescriptor drain_host(const ClusterDirectory& directory) {
+  return prepare_and_lock(
+      directory, [](CardId /*id*/) { return true; },
+      [&](const Cards& cards) {
+        if (cards.empty()) return;
+        for (const std::string& name : directory.list_process_names()) {
+          send_signal({read_pid_file(directory.get_pid_path(name))}, SIGCONT);
+        }
+        const HostState state = directory.load_host_state();
+        try {
+          drain_local_cards(directory, state, cards);
+        } catch (const std::runtime_error& error) {
+          throw std::runtime_error(
+              fmt::format("{}: repeat `down`, undo a begun move with `card resume --host {}`, or "
+                          "stop at once with `down --no-wait`",
+                          error.what(), state.address.host));
+        }
+      });
+}
+
+FileDescriptor prepare_card_stop(const ClusterDirectory& directory, const std::set<CardId>& ids,
+                                 const std::function<void()>& drain) {
+  return prepare_and_lock(
+      directory, [&](CardId id) { return ids.contains(id); },
+      [&](const Cards& cards) {
+        drain();
+        wait_for_other_copies(directory, cards);
+      });
 }
 
 }  // namespace flowring

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "admin/http_error.h"
@@ -13,6 +14,7 @@
 #include "base/session_priority.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_drain.h"
 #include "client/client_config.h"
 #include "daemon/process_resources.h"
 
@@ -28,6 +30,10 @@ volatile std::sig_atomic_t is_interrupted = 0;
 
 void set_interrupt_handler(void (*handler)(int)) {
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, handler);
+  // SIGHUP stays ignored under nohup(1) and in the supervisor.
+  struct sigaction action {};
+  ::sigaction(SIGHUP, nullptr, &action);
+  if (action.sa_handler != SIG_IGN) std::signal(SIGHUP, handler);
 }
 
 std::string read_last_line(const std::filesystem::path& path) {
@@ -35,6 +41,39 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(input, line);) last_line = line;
   return last_line;
+}
+
+ClientConfig make_client_config(const ClusterDirectory& directory, const HostState& state,
+                                const json& members) {
+  ClientConfig config;
+  config.host = state.address.host;
+  config.ip_address = state.address.ip_address;
+  config.uses_shared_memory = state.transport == "auto";
+  config.mtu = state.mtu;
+  config.relay_port = state.relay_port;
+  config.relay_count = state.relay_count;
+  config.client_cpus = state.cpu_layout.client_cpus;
+  std::vector<NodeAddress>& seeds = config.interface_cards;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.role == MemberRole::kInterfaceCard) seeds.push_back(daemon.address);
+  }
+  for (const json& member : members) {
+    const auto address = member.get<NodeAddress>();
+    if (member.at("role").get<std::string>() == to_string(MemberRole::kInterfaceCard) &&
+        std::find(seeds.begin(), seeds.end(), address) == seeds.end()) {
+      seeds.push_back(address);
+    }
+  }
+  seeds.resize(std::min(seeds.size(), kMaxSeedCount));
+  return config;
+}
+
+bool is_saved(const ClusterDirectory& directory, const ClientConfig& config) {
+  try {
+    return load_client_config(directory.get_path()) == config;
+  } catch (const std::runtime_error&) {
+    return false;  // It names no interface card yet.
+  }
 }
 
 }  // namespace
@@ -63,18 +102,40 @@ Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::u
 
 Launch::~Launch() {
   try {
-    std::vector<std::string> names;
-    for (const auto& [name, process] : processes_) {
-      // Meanwhile, `down` and another `up` may have given the name to a different process.
-      if (!is_committed_ && read_pid_file(directory_.get_pid_path(name)).pid == process.pid) {
-        names.push_back(name);
-      }
-    }
-    if (!is_committed_) directory_.remove_processes(names);
+    if (!is_committed_) roll_back();
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flowring: cannot stop the started processes: %s\n", error.what());
   }
   set_interrupt_handler(SIG_DFL);
+}
+
+std::vector<std::string> Launch::list_own_names() const {
+  std::vector<std::string> names;
+  for (const auto& [name, process] : processes_) {
+    if (read_pid_file(directory_.get_pid_path(name)).pid == process.pid) names.push_back(name);
+  }
+  return names;
+}
+
+void Launch::roll_back() {
+  for (const auto& [name, process] : processes_) send_signal({process}, SIGCONT);
+  const std::vector<std::string> names = list_own_names();
+  std::erase_if(started_daemons_, [&](const DaemonConfig& daemon) {
+    return std::ranges::count(names, get_process_name(daemon)) == 0;
+  });
+  try {
+    drain_local_cards(directory_, state_, started_daemons_);
+  } catch (const std::exception&) {
+    // The host stays in the cluster, so its commands and its supervisor must work.
+    if (!std::filesystem::exists(directory_.get_path() / kClientConfigFileName)) {
+      update_client_config(directory_, state_, json::array());
+    }
+    for (const char* name : {kSupervisorProcessName, kGuardProcessName}) {
+      if (state_.is_supervised && !directory_.is_process_running(name)) restart_process(name);
+    }
+    throw;
+  }
+  directory_.remove_processes(list_own_names());
 }
 
 DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
@@ -154,6 +215,8 @@ void Launch::restart_daemon(const DaemonConfig& config) {
                    {get_daemon_command(config.role), "--config", directory_.get_config_path(name)},
                    config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
+  std::filesystem::remove(directory_.get_restart_marker_path(name));
+  started_daemons_.push_back(config);
   if (config.role == MemberRole::kController) raise_session_priority(processes_.at(name).pid);
 }
 
@@ -265,13 +328,12 @@ void Launch::wait_until_joined(AdminClient& client) {
     }
     return missing_pids.empty();
   });
-  // The cards may hold records from now on, so no failure may stop them all at once.
   commit();
-  set_interrupt_handler(SIG_DFL);
 }
 
 json Launch::wait_until_serving(AdminClient& client) {
   wait_until_joined(client);
+  set_interrupt_handler(SIG_DFL);  // Nothing is left to start or to undo.
   json ids = json::array();
   for (const auto& [id, pid] : daemon_pids_) ids.push_back(id);
   json summary;
@@ -292,35 +354,41 @@ json find_member(const json& members, CardId id) {
   return member != members.rend() ? *member : json::object();
 }
 
-bool is_card_removed(const json& members, const DaemonConfig& card) {
-  const json member = find_member(members, card.id);
-  return member.empty() || member.value("leaving", false) || member.at("host") != card.address.host;
+bool is_card_removed(const json& membership, const DaemonConfig& card) {
+  const json member = find_member(membership.at("members"), card.id);
+  if (member.empty()) return membership.at("removed_ids").get<std::set<CardId>>().contains(card.id);
+  // A later start of the cluster may have given the id to another card. The operator may have
+  // edited the rest of the address.
+  return member.at("leaving").get<bool>() || member.at("host") != card.address.host ||
+         member.at("role").get<std::string>() != to_string(card.role);
 }
 
 void update_client_config(const ClusterDirectory& directory, const HostState& state,
                           const json& members) {
-  ClientConfig config;
-  config.host = state.address.host;
-  config.ip_address = state.address.ip_address;
-  config.uses_shared_memory = state.transport == "auto";
-  config.mtu = state.mtu;
-  config.relay_port = state.relay_port;
-  config.relay_count = state.relay_count;
-  config.client_cpus = state.cpu_layout.client_cpus;
-  std::vector<NodeAddress>& seeds = config.interface_cards;
-  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-    if (daemon.role == MemberRole::kInterfaceCard) seeds.push_back(daemon.address);
-  }
-  for (const json& member : members) {
-    const auto address = member.get<NodeAddress>();
-    if (member.at("role").get<std::string>() == to_string(MemberRole::kInterfaceCard) &&
-        std::find(seeds.begin(), seeds.end(), address) == seeds.end()) {
-      seeds.push_back(address);
-    }
-  }
-  seeds.resize(std::min(seeds.size(), kMaxSeedCount));
-  save_client_config(directory.get_path(), config);
+  save_client_config(directory.get_path(), make_client_config(directory, state, members));
   directory.sync_directories();
+}
+
+void refresh_client_config(const ClusterDirectory& directory) {
+  try {
+    for (const std::string& name : directory.list_process_names()) {
+      if (name.starts_with(get_daemon_command(MemberRole::kInterfaceCard)) &&
+          directory.is_process_running(name)) {
+        return;
+      }
+    }
+    const HostState state = directory.load_host_state();
+    const json members = directory.connect().call_any_controller("/v1/members", {}, 1s);
+    const ClientConfig config = make_client_config(directory, state, members);
+    if (members.empty() || config.interface_cards.empty() || is_saved(directory, config)) return;
+    const FileDescriptor lock = directory.acquire_lock();
+    if (std::filesystem::exists(directory.get_path() /
+                                kClientConfigFileName)) {  // Not after `down`.
+      update_client_config(directory, state, members);
+    }
+  } catch (const std::exception&) {
+    // A client needs no controller, and reports it if the saved addresses do not work.
+  }
 }
 
 }  // namespace flowring

@@ -21,8 +21,8 @@ inline constexpr const char* kGuardProcessName = "supervisor-guard";
 std::vector<std::string> list_auxiliary_process_names(const HostState& state);
 
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
-/// destructor removes them again. While it exists, SIGINT and SIGTERM make the waits throw.
-/// Methods throw std::runtime_error.
+/// destructor drains and removes them again, or keeps them all if that would lose records. While it
+/// exists, SIGINT, SIGTERM and SIGHUP make the waits throw. Methods throw std::runtime_error.
 class Launch {
  public:
   /// `directory` and `state` must outlive the launch.
@@ -60,6 +60,9 @@ class Launch {
   bool is_committed() const { return is_committed_; }
 
  private:
+  /// Omits the names that `down` and another `up` have given to different processes meanwhile.
+  std::vector<std::string> list_own_names() const;
+  void roll_back();
   void restart_daemon(const DaemonConfig& config);
   void restart_etcd_member(std::size_t member_index);
   void restart_relay(std::uint32_t relay_index);
@@ -75,6 +78,7 @@ class Launch {
   PortAllocator ports_;
   std::map<std::string, ProcessHandle> processes_;
   std::map<CardId, pid_t> daemon_pids_;
+  std::vector<DaemonConfig> started_daemons_;
   /// Only during start_cards().
   std::unique_ptr<ForkServer> fork_server_;
   bool is_committed_ = false;
@@ -83,12 +87,17 @@ class Launch {
 /// Returns the newest incarnation of card `id` in `members` (/v1/members), or an empty object.
 nlohmann::json find_member(const nlohmann::json& members, CardId id);
 
-/// A card that another host's command removed has exited, but still has its files.
-bool is_card_removed(const nlohmann::json& members, const DaemonConfig& card);
+/// A card that another host's command removed has exited, but still has its files. `membership` is
+/// /v1/membership.
+bool is_card_removed(const nlohmann::json& membership, const DaemonConfig& card);
 
 /// Writes client.toml with this host's interface cards, then those of `members` (/v1/members).
 /// Then syncs the directory, since this follows every change of its processes.
 void update_client_config(const ClusterDirectory& directory, const HostState& state,
                           const nlohmann::json& members);
+
+/// Updates client.toml, if possible, on a host without a running interface card. Such a host
+/// depends on cards that other hosts' commands add and remove. Takes the lock, and never throws.
+void refresh_client_config(const ClusterDirectory& directory);
 
 }  // namespace flowring

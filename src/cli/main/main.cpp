@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/launcher/fork_server.h"
+#include "cli/launcher/launch.h"
 #include "cli/option_checks.h"
 #include "transport/file_descriptor.h"
 
@@ -58,6 +59,11 @@ int run_command_line(const std::vector<std::string>& arguments) {
   app.require_subcommand(1);
   for (const RegisterFunction register_command : kCommands) register_command(app, options);
   add_option_checks(app);
+  app.parse_complete_callback([&] {
+    for (const char* name : {"conntrack", "trace", "bridge", "replay", "generate"}) {
+      if (app.got_subcommand(name)) refresh_client_config(ClusterDirectory(options.directory));
+    }
+  });
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend() - 1));  // CLI11 takes them reversed.
   } catch (const CLI::RuntimeError& error) {

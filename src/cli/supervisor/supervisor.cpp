@@ -105,27 +105,28 @@ class Supervisor {
       }
     }
     if (card_names.empty()) return;
-    const nlohmann::json members = query_members();
+    const nlohmann::json membership = query_membership();
     for (const std::string& name : card_names) {
-      if (members.is_null()) {
+      if (membership.is_null()) {
         processes_.at(name).restart_time = Clock::now() + kMinCardRestartDelay;
       } else {
-        restart_process(name, members);
+        restart_process(name, membership);
       }
     }
   }
 
   /// Returns null while no controller knows the members. No card could join then.
-  nlohmann::json query_members() {
+  nlohmann::json query_membership() {
     try {
-      nlohmann::json members = client_.call_any_controller("/v1/members", {}, kMemberQueryTimeout);
-      return members.empty() ? nlohmann::json() : members;
+      nlohmann::json membership =
+          client_.call_any_controller("/v1/membership", {}, kMemberQueryTimeout);
+      return membership.at("members").empty() ? nlohmann::json() : membership;
     } catch (const HttpError&) {
       return {};
     }
   }
 
-  void restart_process(const std::string& name, const nlohmann::json& members) {
+  void restart_process(const std::string& name, const nlohmann::json& membership) {
     Process& process = processes_.at(name);
     try {
       const FileDescriptor lock = directory_.acquire_lock();
@@ -133,7 +134,7 @@ class Supervisor {
         process.backoff.reset_delay();  // A command has replaced it.
         return;
       }
-      if (!is_removed(name, members)) {
+      if (!is_removed(name, membership)) {
         Launch launch(directory_, state_);
         launch.commit();
         launch.restart_process(name);
@@ -146,9 +147,10 @@ class Supervisor {
     schedule_restart(name, process);
   }
 
-  bool is_removed(const std::string& name, const nlohmann::json& members) const {
+  bool is_removed(const std::string& name, const nlohmann::json& membership) const {
     return !std::filesystem::exists(directory_.get_pid_path(name)) ||
-           (is_card(name) && is_card_removed(members, directory_.find_daemon_config(name).value()));
+           (is_card(name) &&
+            is_card_removed(membership, directory_.find_daemon_config(name).value()));
   }
 
   void wait_for_exits() {
@@ -184,6 +186,13 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
   start_logging({});
   // The process that starts this one holds the lock until it has written the pid file.
   std::ignore = directory.acquire_lock();
+  // On its own thread, because it may wait for a controller that needs a restart.
+  const std::jthread refresher([&](const std::stop_token& stop_token) {
+    while (own_name == kSupervisorProcessName && !stop_token.stop_requested()) {
+      refresh_client_config(directory);
+      std::this_thread::sleep_for(kScanInterval);
+    }
+  });
   Supervisor(directory, own_name).run_until_replaced();
 }
 

@@ -90,4 +90,23 @@ void check_weight_change(NodeId node, double weight, const ClusterState& state,
   check_capacity(cards, false, peers);
 }
 
+std::uint32_t count_last_copies(const AssignmentTable& assignments,
+                                const std::set<NodeId>& stopping_nodes,
+                                const std::set<NodeId>& surviving_nodes) {
+  const auto is_stopping = [&](const Copy& copy) { return stopping_nodes.contains(copy.holder); };
+  const auto is_surviving = [&](const Copy& copy) {
+    return copy.is_complete && surviving_nodes.contains(copy.holder);
+  };
+  std::uint32_t count = 0;
+  for (const auto& [range, assignment] : assignments.get_runs()) {
+    if ((is_stopping(assignment.owner) || std::ranges::any_of(assignment.replicas, is_stopping) ||
+         std::ranges::any_of(assignment.retired_copies, is_stopping, &RetiredCopy::copy)) &&
+        !is_surviving(assignment.owner) &&
+        std::ranges::none_of(assignment.replicas, is_surviving)) {
+      count += range.end - range.begin;
+    }
+  }
+  return count;
+}
+
 }  // namespace flowring

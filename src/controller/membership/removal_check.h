@@ -17,4 +17,10 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
 void check_weight_change(NodeId node, double weight, const ClusterState& state,
                          const PeerRecordTable& peers);
 
+/// Counts the partitions that have a live or retired copy on `stopping_nodes`, but no complete live
+/// copy on `surviving_nodes`.
+std::uint32_t count_last_copies(const AssignmentTable& assignments,
+                                const std::set<NodeId>& stopping_nodes,
+                                const std::set<NodeId>& surviving_nodes);
+
 }  // namespace flowring
