@@ -30,11 +30,11 @@ void ClientSessions::publish_view(const ClusterView& view, RingVersion ring_vers
 
 void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimePoint now) {
   close_session(client);
+  if (indexes_by_client_.size() == kMaxSessionCount && !evict_idle_session(now)) {
+    ++refused_session_count_;
+    return;
+  }
   if (free_indexes_.empty()) {
-    if (sessions_.size() == kMaxSessionCount) {
-      ++refused_session_count_;
-      return;
-    }
     free_indexes_.push_back(static_cast<std::uint32_t>(sessions_.size()));
     sessions_.emplace_back();
   }
@@ -64,6 +64,20 @@ void ClientSessions::close_session(NodeId client, std::uint32_t max_session_id) 
 void ClientSessions::disconnect_client(NodeId client) {
   close_session(client);
   sink_.remove_peer(client);
+}
+
+/// A UDP client that exits without closing cannot be told from an idle one, which reconnects.
+bool ClientSessions::evict_idle_session(TimePoint now) {
+  const auto get_idle_start_time = [](const Session& session) {
+    return session.client == kNoNode || session.pending_count != 0 ? TimePoint::max()
+                                                                   : session.last_input_time;
+  };
+  const Session& session = *std::ranges::min_element(sessions_, {}, get_idle_start_time);
+  if (get_idle_start_time(session) > now - kMinEvictionIdleTime) {
+    return false;
+  }
+  disconnect_client(session.client);
+  return true;
 }
 
 std::optional<std::uint32_t> ClientSessions::admit_batch(NodeId client, const ClientHeader& header,

@@ -20,13 +20,16 @@ class ClientSessions final : public VerdictSink {
   static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
 
   static constexpr std::size_t kMaxSessionCount = 8192;
+  /// Keeps more than kMaxSessionCount live clients from evicting each other continuously.
+  static constexpr Duration kMinEvictionIdleTime = std::chrono::seconds(2);
 
   explicit ClientSessions(MessageSink& sink) : sink_(sink) {}
 
   /// Sends `view` to every client, unless it is unchanged.
   void publish_view(const ClusterView& view, RingVersion ring_version);
 
-  /// Replaces the session of `client`. Beyond kMaxSessionCount, the client gets no answer.
+  /// Replaces the session of `client`. At kMaxSessionCount, a new client evicts the longest idle
+  /// one. If none is idle, it gets no answer.
   void open_session(NodeId client, std::uint32_t session_id, TimePoint now);
   /// Has no effect on a session after `max_session_id`.
   void close_session(NodeId client, std::uint32_t max_session_id = UINT32_MAX);
@@ -79,6 +82,7 @@ class ClientSessions final : public VerdictSink {
 
   void mark_busy(std::uint32_t session_index);
   void disconnect_client(NodeId client);
+  bool evict_idle_session(TimePoint now);
   bool send_session_output(Session& session, TimePoint now);
   bool send_message(Session& session, MessageHeader message_header, std::size_t count,
                     ByteSpan payload, TimePoint now);
