@@ -55,7 +55,7 @@ ClusterKey load_cluster_key(const std::filesystem::path& path) {
   check_system_call(::fstat(file.get(), &status), operation);
   std::string text(256, '\0');
   text.resize(check_system_call(::read(file.get(), text.data(), text.size()), operation));
-  if ((status.st_mode & S_IRWXO) != 0) {
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     throw std::runtime_error(fmt::format(
         "cluster key file {0} has mode {1:04o}, so other users can access it; run: chmod 600 {0}",
         path.string(), status.st_mode & ACCESSPERMS));

@@ -43,8 +43,10 @@ TEST_F(ClusterKeyTest, errors_name_the_cause) {
     std::ofstream(path) << text;
     expect_load_error("64 hexadecimal digits");
   }
-  std::filesystem::permissions(path, perms::others_read, std::filesystem::perm_options::add);
-  expect_load_error("chmod 600");
+  for (const perms permission : {perms::others_read, perms::group_read, perms::group_write}) {
+    std::filesystem::permissions(path, perms::owner_read | permission);
+    expect_load_error("chmod 600");
+  }
   std::filesystem::remove(path);
   expect_load_error("No such file");
 }
