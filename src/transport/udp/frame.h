@@ -86,6 +86,7 @@ class ReplayWindow {
 
   /// Returns false if `frame_number` was seen, or is at least kSize below the highest one seen.
   bool accept_frame(std::uint64_t frame_number);
+  std::uint64_t get_highest_frame_number() const { return highest_frame_number_; }
 
  private:
   std::uint64_t highest_frame_number_ = 0;

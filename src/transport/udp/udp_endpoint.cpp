@@ -181,7 +181,7 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   UdpLink* link = find_udp_link(header.sender);
   if (link != nullptr && link->verifier && header.sender_epoch == link->header.receiver_epoch) {
     if (verify_datagram(*link->verifier, header, datagram)) {
-      handle_stream_frame(*link, frame, datagram.arrival_time);
+      handle_stream_frame(*link, frame, datagram);
     }
     return;
   }
@@ -194,7 +194,7 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   } else if (UdpLink* accepted_link = accept_epoch(header, datagram)) {
     accepted_link->header.receiver_epoch = header.sender_epoch;
     accepted_link->verifier = std::move(verifier);
-    handle_stream_frame(*accepted_link, frame, datagram.arrival_time);
+    handle_stream_frame(*accepted_link, frame, datagram);
   } else {
     ++context_.counters.udp_dropped_closed_link;
     send_unlinked_frame(FrameType::kReset, header.sender, header.sender_epoch, *datagram.source);
@@ -240,7 +240,7 @@ UdpEndpoint::UdpLink* UdpEndpoint::accept_epoch(const FrameHeader& header,
 }
 
 void UdpEndpoint::handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
-                                      TimePoint arrival_time) {
+                                      const ReceivedDatagram& datagram) {
   const FrameHeader& header = frame.header;
   if (header.receiver_epoch != kNoEpoch && header.receiver_epoch != link.header.sender_epoch) {
     // 1. Both nodes open a link. 2. This node removes its link and opens another. 3. The peer's
@@ -253,7 +253,10 @@ void UdpEndpoint::handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
     ++context_.counters.udp_dropped_replayed;
     return;
   }
-  if (!link.streams.handle_frame(header.frame_number, frame.body, arrival_time)) {
+  if (header.frame_number == link.replay_window.get_highest_frame_number()) {
+    link.address = *datagram.source;  // A NAT can change it at any time.
+  }
+  if (!link.streams.handle_frame(header.frame_number, frame.body, datagram.arrival_time)) {
     ++context_.counters.udp_dropped_malformed;
     handle_link_end(link, PeerEvent::Kind::kReset);
     return;

@@ -76,7 +76,8 @@ class UdpEndpoint {
   bool verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
                        const ReceivedDatagram& datagram);
   UdpLink* accept_epoch(const FrameHeader& header, const ReceivedDatagram& datagram);
-  void handle_stream_frame(UdpLink& link, const ParsedFrame& frame, TimePoint arrival_time);
+  void handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
+                           const ReceivedDatagram& datagram);
   void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
 
   LinkContext& context_;

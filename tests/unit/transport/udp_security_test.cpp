@@ -63,15 +63,15 @@ class UdpSecurityTest : public testing::Test {
   }
 
   void send_datagram(const TestNode& node, std::string_view datagram) {
-    std::copy_n(to_byte_span(datagram).data(), datagram.size(), proxy.reserve_datagram());
-    proxy.commit_datagram(*SocketAddress::parse_address(node.transport.get_address()),
-                          datagram.size());
-    proxy.flush_datagrams();
+    std::copy_n(to_byte_span(datagram).data(), datagram.size(), proxy->reserve_datagram());
+    proxy->commit_datagram(*SocketAddress::parse_address(node.transport.get_address()),
+                           datagram.size());
+    proxy->flush_datagrams();
   }
 
   bool run_all_until(const std::function<bool()>& condition) {
     return run_until({&sender, &receiver}, [&] {
-      for (const ReceivedDatagram& datagram : proxy.receive_datagrams()) {
+      for (const ReceivedDatagram& datagram : proxy->receive_datagrams()) {
         const bool is_from_sender = parse_frame(datagram.bytes).header.sender == sender.id;
         if (is_from_sender) {
           recorded_datagrams.push_back(to_text(datagram.bytes));
@@ -99,7 +99,7 @@ class UdpSecurityTest : public testing::Test {
   }
 
   LinkContext proxy_context{make_test_config(false)};
-  UdpSocket proxy{proxy_context};
+  std::unique_ptr<UdpSocket> proxy = std::make_unique<UdpSocket>(proxy_context);
   TestNode sender{make_test_config(false)};
   TestNode receiver{make_test_config(false)};
   std::vector<std::string> recorded_datagrams;
@@ -135,6 +135,35 @@ TEST_F(UdpSecurityTest, replay_is_rejected_on_an_open_a_removed_and_a_reopened_l
   deliver_message("third");
   EXPECT_THAT(receiver.data_messages, ElementsAre("first", "second", "third"));
   EXPECT_EQ(sender.events.size(), 1U);
+}
+
+TEST_F(UdpSecurityTest, replies_follow_a_new_source_port_but_not_that_of_a_replay) {
+  LinkContext other_context{make_test_config(false)};
+  auto other_proxy = std::make_unique<UdpSocket>(other_context);
+  const auto expect_reply_at_proxy = [&](const std::string& text) {
+    ASSERT_TRUE(receiver.send_text(sender.id, text));
+    EXPECT_TRUE(run_until({&receiver}, [&] {
+      return std::ranges::any_of(proxy->receive_datagrams(), [&](const ReceivedDatagram& datagram) {
+        return to_text(datagram.bytes).find(text) != std::string::npos;
+      });
+    })) << text;
+  };
+  proxy.swap(other_proxy);
+  EXPECT_EQ(get_drop_reason(receiver, recorded_datagrams.back()), "udp_dropped_replayed");
+  proxy.swap(other_proxy);
+  expect_reply_at_proxy("for the old port");
+
+  ASSERT_TRUE(sender.send_text(receiver.id, "second"));
+  proxy.swap(other_proxy);
+  EXPECT_TRUE(run_until({&sender, &receiver}, [&] {
+    for (const ReceivedDatagram& datagram : other_proxy->receive_datagrams()) {
+      send_datagram(receiver, to_text(datagram.bytes));
+    }
+    return receiver.data_messages.size() == 2;
+  }));
+  expect_reply_at_proxy("for the new port");
+  EXPECT_TRUE(receiver.events.empty());
+  proxy.swap(other_proxy);
 }
 
 TEST_F(UdpSecurityTest, datagram_is_valid_only_for_its_receiver) {
