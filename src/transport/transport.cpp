@@ -81,18 +81,25 @@ Link* Transport::State::find_or_open_link(NodeId peer) {
     return nullptr;
   }
   const NodeAddress& address = entry->second;
+  Link* link = nullptr;
   try {
     const bool is_local =
         context.config.uses_shared_memory && address.host == context.config.address.host;
-    Link* link = is_local ? shared_memory.open_link(peer) : nullptr;
-    link = link == nullptr && relay ? relay->open_link(peer, address) : link;
-    return link != nullptr || address.port == 0 ? link : udp.open_link(peer, address);
+    link = is_local ? shared_memory.open_link(peer) : nullptr;
   } catch (const std::system_error& error) {
+    // The descriptors of all links that a paused process has not accepted count against their
+    // user's RLIMIT_NOFILE, even after the senders' exits. So no retry would succeed.
+    const bool uses_udp = error.code().value() == ETOOMANYREFS;
     ++context.counters.shared_memory_open_errors;
     context.log_warning(LinkContext::Warning::kOpen,
-                        fmt::format("cannot open a shared memory link: {}", error.what()));
-    return nullptr;
+                        fmt::format("cannot open a shared memory link: {}{}", error.what(),
+                                    uses_udp ? "; using UDP; look for a paused card" : ""));
+    if (!uses_udp) {
+      return nullptr;
+    }
   }
+  link = link == nullptr && relay ? relay->open_link(peer, address) : link;
+  return link != nullptr || address.port == 0 ? link : udp.open_link(peer, address);
 }
 
 void Transport::State::poll_sockets() {

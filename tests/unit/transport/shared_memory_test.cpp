@@ -311,6 +311,38 @@ TEST(SharedMemoryTest, last_messages_precede_the_exit) {
   EXPECT_EQ(receiver.data_message_count_at_event, 1U);
 }
 
+/// Returns whether each of many short-lived nodes, which also connect to a paused one, gets a
+/// reply.
+bool serve_clients_beside_paused_node() {
+  constexpr uid_t kUnprivilegedUserId = 54322;  // The limit does not apply to root.
+  constexpr rlimit kLimit{128, 128};
+  if (::setrlimit(RLIMIT_NOFILE, &kLimit) != 0 ||
+      (::geteuid() == 0 && ::setuid(kUnprivilegedUserId) != 0 && errno != EINVAL)) {
+    return false;
+  }
+  const TestNode paused(make_test_config(true));
+  TestNode server(make_test_config(true));
+  for (std::size_t count = 1; count <= kLimit.rlim_cur; ++count) {
+    TestNode client(make_test_config(true));
+    client.add_peer(paused);
+    client.add_peer(server);
+    client.send_text(paused.id, "request");
+    const auto has_reply = [&] {
+      client.send_text(server.id, "request");  // The limit can also reset a link in its handshake.
+      server.send_text(client.id, "reply");
+      return !client.data_messages.empty();
+    };
+    if (!client.send_text(server.id, "request") || !run_until({&client, &server}, has_reply)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TEST(SharedMemoryDeathTest, descriptors_in_flight_to_a_paused_node_lock_out_no_client) {
+  EXPECT_EXIT(::_exit(serve_clients_beside_paused_node() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
 TEST(SharedMemoryTest, hello_needs_the_cluster_key_and_the_same_version) {
   TestNode node(make_test_config(true));
   LinkHello next_version_hello = make_hello(kTestKey, 1, node.id);
