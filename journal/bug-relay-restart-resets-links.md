@@ -28,3 +28,8 @@ reset after a relay's failure now require every message and no reset.
 headers. A message is copied into the retransmission buffer in place of a scratch buffer, and again if that buffer is compacted. The
 buffer holds up to 512 KiB of messages per link, in up to twice that memory. The effect on the peak rate was not measured. The wire
 protocol has one more envelope type.
+
+**A second cause.** One of six runs with this fix had a suspicion, on an overloaded machine. Reading then showed a real delay. A node
+avoids a relay for 100 ms after its peers last reported it as failed. If the host's other relay stopped in that time, as in a
+rolling restart, both were excluded and the node used the preferred one, even if that was the stopped one. It now falls back to the
+latest report. `relay_that_has_just_returned_takes_over_at_once` measured 54 ms before. Whether that caused the suspicion is unknown.

@@ -26,7 +26,9 @@ static_assert(sizeof(RelayMessageHeader) + sizeof(EnvelopeHeader) + kMaxMessageS
 struct RouteNotice {
   RelayMessageHeader header;
   /// The relay of the same index on that host is silent, while another one there answers.
-  std::uint16_t is_counterpart_down = 0;
+  std::uint8_t is_counterpart_down = 0;
+  /// That relay has lately answered much later than another one there.
+  std::uint8_t is_counterpart_slow = 0;
   /// The relay has discarded envelopes for that host since the last notice.
   std::uint16_t has_lost_envelopes = 0;
 };

@@ -203,7 +203,7 @@ void RelayedEndpoint::handle_relay_change(std::uint32_t relay_index) {
   has_route_change_ = true;
   for (const auto& [key, route] : routes_) {
     route->needs_resynchronization = true;
-    route->selector.set_counterpart_down(relay_index, false);
+    route->selector.set_counterpart_state(relay_index, /*is_down=*/false, /*is_slow=*/false);
   }
 }
 
@@ -274,7 +274,8 @@ void RelayedEndpoint::handle_relay_message(std::size_t relay_index, const Inboun
 
 void RelayedEndpoint::handle_notice(std::size_t relay_index, const RouteNotice& notice) {
   Route& route = find_or_add_route(notice.header.host_address);
-  route.selector.set_counterpart_down(relay_index, notice.is_counterpart_down != 0);
+  route.selector.set_counterpart_state(relay_index, notice.is_counterpart_down != 0,
+                                       notice.is_counterpart_slow != 0);
   if (relay_index == route.relay_index) {
     route.needs_resynchronization |= notice.has_lost_envelopes != 0;
     route.noticed_delay = {std::chrono::microseconds(notice.header.queueing_delay_us),

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kFlushSize = std::size_t{52} * 1024;
 constexpr Duration kMaxAdaptiveFlushInterval = 10ms;
 constexpr Duration kSearchInterval = 20ms;
+/// A slow counterpart must answer every query in time for this long.
+constexpr Duration kRecoveryDuration = 1s;
 constexpr Duration kMinNoticeDelay = 20ms;
 /// After this time without an answer, the envelopes for a host are dropped.
 constexpr Duration kUnreachableTimeout = 30s;
@@ -136,14 +138,18 @@ void RemoteHost::search_for_relay() {
   const Duration round_trip = udp_.get_round_trip_time(node_id_).value_or(Duration{});
   const Duration timeout = kSearchInterval + 2 * (round_trip + flush_interval_);
   const bool has_output = silence != Duration{} || has_envelopes() || is_counterpart_down_;
-  next_search_time_ = has_output ? now + kSearchInterval : TimePoint::max();
-  if (!has_output || (node_id_ != kNoNode && silence < timeout)) {
+  const bool is_unreachable = has_output && (node_id_ == kNoNode || silence >= timeout);
+  // A slow counterpart inflates `round_trip`, and so would never reach `timeout`.
+  const bool is_late = silence >= kSearchInterval + flush_interval_ || is_counterpart_slow_;
+  next_search_time_ = has_output || is_late ? now + kSearchInterval : TimePoint::max();
+  if (!is_unreachable && !is_late) {
     record_answer();
     return;
   }
+  update_slow_state();
   query_relays();
   unreachable_time_ = std::min(unreachable_time_, now);
-  if (now - timeout >= sibling_answer_time_) {
+  if (is_unreachable && now - timeout >= sibling_answer_time_) {
     has_state_change_ |= !std::exchange(is_counterpart_down_, true);
   }
   if (now - unreachable_time_ >= kUnreachableTimeout) {
@@ -151,6 +157,14 @@ void RemoteHost::search_for_relay() {
     discard_envelopes();
     record_answer();
   }
+}
+
+void RemoteHost::update_slow_state() {
+  if (context_.now - kSearchInterval / 2 >= sibling_answer_time_) {
+    slow_end_time_ = context_.now + kRecoveryDuration;
+  }
+  const bool is_slow = context_.now < slow_end_time_;
+  has_state_change_ |= std::exchange(is_counterpart_slow_, is_slow) != is_slow;
 }
 
 void RemoteHost::query_relays() {
@@ -204,11 +218,13 @@ std::optional<RouteNotice> RemoteHost::take_notice(bool is_repetition_due) {
   // A cut link is not congested.
   const bool is_congested =
       delay >= kMinNoticeDelay && link != nullptr && link->get_silence(context_.now) < delay;
-  if (!std::exchange(has_state_change_, false) && !is_congested && !is_counterpart_down_) {
+  if (!std::exchange(has_state_change_, false) && !is_congested && !is_counterpart_down_ &&
+      !is_counterpart_slow_) {
     return std::nullopt;
   }
   return RouteNotice{{socket_address_, is_congested ? static_cast<std::uint32_t>(delay / 1us) : 0},
-                     static_cast<std::uint16_t>(is_counterpart_down_),
+                     static_cast<std::uint8_t>(is_counterpart_down_),
+                     static_cast<std::uint8_t>(is_counterpart_slow_),
                      static_cast<std::uint16_t>(std::exchange(has_lost_envelopes_, false))};
 }
 

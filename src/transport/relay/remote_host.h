@@ -49,6 +49,7 @@ class RemoteHost {
 
   bool has_envelopes() const { return added_size_ != 0 || is_blocked_; }
   void search_for_relay();
+  void update_slow_state();
   void query_relays();
   void record_answer();
   void discard_envelopes();
@@ -75,11 +76,14 @@ class RemoteHost {
   SocketAddress local_address_;
   SocketAddress socket_address_;
   NodeAddress address_;
-  /// Since when the relay has been unknown or has acknowledged nothing.
+  /// When the first query was sent that the counterpart has not answered.
   TimePoint unreachable_time_ = TimePoint::max();
   /// When another relay of the host first answered in that time.
   TimePoint sibling_answer_time_ = TimePoint::max();
+  /// The counterpart is slow until then. Each late answer postpones it.
+  TimePoint slow_end_time_ = TimePoint::min();
   bool is_counterpart_down_ = false;
+  bool is_counterpart_slow_ = false;
   bool has_lost_envelopes_ = false;
   bool has_state_change_ = false;
 };

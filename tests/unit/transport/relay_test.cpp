@@ -99,6 +99,30 @@ class RelayFailureTest : public RelayTest, public testing::WithParamInterface<st
     return used_relays / 2;
   }
 
+  /// Runs `duration_ms` steps of 1 ms of `simulated_time`, in each of which both nodes send a
+  /// message. Returns the longest time that one was on its way, in milliseconds.
+  std::size_t measure_max_delay_ms(int duration_ms) {
+    std::size_t max_delay_ms = 0;
+    for (; duration_ms > 0; --duration_ms) {
+      simulated_time += std::chrono::milliseconds(1);
+      for (const auto& [end, peer] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+        end->received_count += end->node.transport.receive_input(simulated_time).messages.size();
+        max_delay_ms = std::max(max_delay_ms, peer->sent_count - end->received_count);
+        end->sent_count += end->node.send_text(peer->node.id, "text") ? 1 : 0;
+        end->node.transport.transmit_output(simulated_time);
+      }
+      for (std::optional<HostRelay>& relay : relays) {
+        if (relay && &relay != paused_relay) {
+          relay->run_once(simulated_time);
+        }
+      }
+      std::this_thread::sleep_for(
+          std::chrono::microseconds(100));  // Loopback can defer a datagram.
+    }
+    return max_delay_ms;
+  }
+
+  TimePoint simulated_time;
   CountingNode first{make_config(0)};
   CountingNode second{make_config(1)};
 };
@@ -155,6 +179,34 @@ TEST_P(RelayFailureTest, takeover_from_an_exited_relay_waits_for_no_timer_of_the
     }
     return missing_count == 0 || HasFailure();
   }));
+}
+
+TEST_P(RelayFailureTest, relay_that_has_just_returned_takes_over_at_once) {
+  const std::uint32_t preferred_index = find_preferred_relay();
+  receive_remaining_messages();
+  simulated_time = Clock::now();
+  get_relay(GetParam(), 1 - preferred_index).reset();
+  measure_max_delay_ms(20);
+  start_relay(GetParam(), 1 - preferred_index);
+  measure_max_delay_ms(10);
+  get_relay(GetParam(), preferred_index).reset();
+  EXPECT_LT(measure_max_delay_ms(200), 35U);
+}
+
+TEST_P(RelayFailureTest, starved_relay_loses_its_links_until_it_recovers) {
+  const std::uint32_t preferred_index = find_preferred_relay();
+  const std::optional<HostRelay>& relay = get_relay(GetParam(), preferred_index);
+  receive_remaining_messages();
+  simulated_time = Clock::now();
+  for (int stall_index = 0; stall_index < 30; ++stall_index) {
+    paused_relay = &relay;
+    ASSERT_LT(measure_max_delay_ms(60 + stall_index), stall_index < 3 ? 100U : 35U) << stall_index;
+    paused_relay = nullptr;
+    measure_max_delay_ms(1);
+  }
+  const std::uint64_t envelope_count = relay->get_counters().relay_frames_sent;
+  EXPECT_LT(measure_max_delay_ms(1500), 35U);
+  EXPECT_GT(relay->get_counters().relay_frames_sent, envelope_count + 100);
 }
 
 TEST_P(RelayFailureTest, stall_of_a_whole_host_resets_no_link) {
