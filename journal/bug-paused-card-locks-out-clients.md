@@ -17,4 +17,4 @@ another poll of its opener, and would lose the messages of a node that sends and
 **Test.** `descriptors_in_flight_to_a_paused_node_lock_out_no_client`.
 
 **Cost.** Such a link is slower, and stays on UDP until it is reopened. The descriptors remain in flight until the card resumes or
-exits. Until then, a new embedded client with the same limit cannot attach to its host's relays.
+exits. Until then, a new embedded client with the same limit uses direct links in place of its host's relays.

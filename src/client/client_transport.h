@@ -14,7 +14,8 @@ inline TransportConfig make_client_transport_config(const std::filesystem::path&
           .uses_shared_memory = config.uses_shared_memory,
           .mtu = config.mtu,
           .uses_receive_timestamps = true,
-          .holds_liveness_lock = false};
+          .holds_liveness_lock = false,
+          .waits_for_relays = false};
 }
 
 }  // namespace flowring

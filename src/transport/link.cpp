@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <cstdio>
 
 namespace flowring {
 
@@ -50,7 +51,8 @@ void LinkContext::log_warning(Warning kind, const std::string& text) {
   if (config.log_warning) {
     config.log_warning(text);
   } else {
-    fmt::print(stderr, "flowring: warning: {}\n", text);
+    // fmt::print() would throw if the write failed.
+    std::fputs(fmt::format("flowring: warning: {}\n", text).c_str(), stderr);
   }
 }
 

@@ -42,6 +42,9 @@ struct TransportConfig {
   /// If true, a thread holds a LivenessLock, so local peers see a crash before the kernel has freed
   /// the process's memory. If false, the node starts no thread, and it can continue after fork().
   bool holds_liveness_lock = true;
+  /// If false, a new link is direct while the node is attached to no relay. A client of another
+  /// user can never attach, whereas a daemon may only have started before its relays.
+  bool waits_for_relays = true;
   /// Receives rate-limited warnings, such as a peer's wrong version. The default is stderr.
   std::function<void(const std::string&)> log_warning{};
 };

@@ -95,6 +95,9 @@ Link* RelayedEndpoint::open_link(NodeId peer, const NodeAddress& address) {
   if (routes_.empty()) {
     flush_relays();  // The first message can precede the first cycle's end.
   }
+  if (closed_relays_ == (1U << relays_.size()) - 1 && !context_.config.waits_for_relays) {
+    return nullptr;
+  }
   return host_address ? &add_link(peer, find_or_add_route(*host_address)) : nullptr;
 }
 

@@ -24,7 +24,8 @@ class RelayedEndpoint {
 
   /// A link stays valid until remove_peer() or a kReset or kExited event for its peer.
   Link* find_link(NodeId peer) const;
-  /// Returns nullptr unless `address` is that of a member on another host.
+  /// Returns nullptr unless `address` is that of a member on another host. See also
+  /// TransportConfig::waits_for_relays.
   Link* open_link(NodeId peer, const NodeAddress& address);
   void remove_peer(NodeId peer);
   /// Returns the sum of the send offsets of the link to `peer`, which must exist.

@@ -281,6 +281,27 @@ TEST_F(RelayTest, exit_is_reported_although_a_relay_lost_the_last_message) {
   EXPECT_EQ(receiver.events[0].kind, PeerEvent::Kind::kExited);
 }
 
+TEST_F(RelayTest, client_that_cannot_attach_to_a_relay_uses_a_direct_link) {
+  for (const bool has_relay : {true, false}) {
+    if (!has_relay) {
+      get_relay(0).reset();
+    }
+    TransportConfig config = make_config(0);
+    config.waits_for_relays = false;
+    TestNode client(config);
+    TestNode card(make_config(1));
+    client.add_peer(card);
+    card.add_peer(client);
+    ASSERT_TRUE(client.send_text(card.id, "request"));
+    ASSERT_EQ(client.get_gauge("udp_links"), has_relay ? 0U : 1U);
+    ASSERT_TRUE(
+        run_with_relays_until({&client, &card}, [&] { return !card.data_messages.empty(); }));
+    ASSERT_TRUE(card.send_text(client.id, "reply"));
+    EXPECT_TRUE(
+        run_with_relays_until({&client, &card}, [&] { return !client.data_messages.empty(); }));
+  }
+}
+
 TEST_F(RelayTest, messages_for_different_nodes_share_a_datagram) {
   TestNode sender(make_config(0));
   TestNode first(make_config(1));

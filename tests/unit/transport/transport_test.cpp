@@ -262,6 +262,15 @@ TEST(TransportTest, uses_udp_unless_both_nodes_can_share_memory) {
   }
 }
 
+TEST(TransportDeathTest, warning_survives_a_full_disk) {
+  const auto log_to_full_disk = [] {
+    ::dup2(::open("/dev/full", O_WRONLY), STDERR_FILENO);
+    LinkContext{make_test_config(false)}.log_warning(LinkContext::Warning::kSend, "text");
+    ::_exit(0);
+  };
+  EXPECT_EXIT(log_to_full_disk(), testing::ExitedWithCode(0), "");
+}
+
 TEST(TransportTest, invalid_config_names_the_parameter) {
   const TestNode node(make_test_config(true));
   TransportConfig config = make_test_config(true);
