@@ -154,7 +154,8 @@ ExpressionEvaluator::Values ExpressionEvaluator::evaluate_lists(Expressions list
   for (const std::size_t index : list.stored_set_indexes) {
     const StoredSet& set = stored_sets_[index];
     if (allows_large_sets && set.type != StoredSet::Type::kPort &&
-        (set.chunks.size() > kMaxCompiledChunkCount || value_count_ > kMaxValueCount / 4)) {
+        (!inlines_sets_ || set.chunks.size() > kMaxCompiledChunkCount ||
+         value_count_ > kMaxValueCount / 4)) {
       if (!set_indexes_[index]) {
         set_indexes_[index] = std::make_shared<const SetIndex>(set);
       }
@@ -187,6 +188,7 @@ std::vector<ElementGroup> ExpressionEvaluator::group_elements(
     Expressions lists, const std::vector<const DataType*>& types, bool is_map) {
   std::vector<const Expression*> elements;
   for (const Expression* list : lists) {
+    check_limit(list->source, "value_count", elements.size() + list->value_count, kMaxLiteralCount);
     flatten_expression(*list, Kind::kSet, elements);
   }
   // The key is the verdict's text and the values of each field but the first.
@@ -205,6 +207,7 @@ std::vector<ElementGroup> ExpressionEvaluator::group_elements(
     }
     std::vector<Intervals> fields;
     for (std::size_t index = 0; index < parts.size(); ++index) {
+      check_set_element(*parts[index], *types[index], errors_);
       fields.push_back(
           evaluate_lists({&parts[index], 1}, *types[index], false).intervals.get_intervals());
     }

@@ -27,9 +27,15 @@ class ExpressionEvaluator {
     std::vector<std::shared_ptr<const SetIndex>> large_sets;
   };
 
-  /// The arguments must outlive the evaluator.
-  ExpressionEvaluator(const StoredSets& stored_sets, ErrorList& errors)
-      : stored_sets_(stored_sets), errors_(errors), set_indexes_(stored_sets.size()) {}
+  /// The arguments must outlive the evaluator. With `inlines_sets`, small stored sets of addresses
+  /// become part of the classifier.
+  ExpressionEvaluator(const StoredSets& stored_sets, ErrorList& errors, bool inlines_sets)
+      : stored_sets_(stored_sets),
+        errors_(errors),
+        inlines_sets_(inlines_sets),
+        set_indexes_(stored_sets.size()) {}
+
+  ErrorList& get_errors() { return errors_; }
 
   /// Evaluates the named sets of `table`, which later matches may refer to.
   void load_sets(const TableDeclaration& table);
@@ -57,6 +63,7 @@ class ExpressionEvaluator {
 
   const StoredSets& stored_sets_;
   ErrorList& errors_;
+  bool inlines_sets_;
   /// By stored set, and null until a rule needs it.
   std::vector<std::shared_ptr<const SetIndex>> set_indexes_;
   std::map<std::string_view, NamedSet> sets_;

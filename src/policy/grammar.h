@@ -269,7 +269,7 @@ struct SetType
               Apply<&Builder::assign_set_types, Require<SelectorName>, FurtherSelectors>>> {};
 struct SetStatement : sor<seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
                           seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
-                          Apply<&Builder::add_elements, Keyword<"elements">,
+                          Apply<&Builder::declare_elements, Keyword<"elements">,
                                 Require<Punctuation<'='>>, Require<Operand>>,
                           seq<Keyword<"size">, Require<Number>>,
                           seq<Keyword<"policy">, sor<Keyword<"performance">, Keyword<"memory">>>,
@@ -296,8 +296,8 @@ struct IgnoredObjectType
 struct StatementKeyword : sor<Keyword<"set">, Keyword<"name">, Keyword<"rate">, Keyword<"over">,
                               Keyword<"until">, Keyword<"mss">> {};
 /// Has an effect only through a rule, which then gets its own error or warning.
-struct IgnoredObject
-    : seq<IgnoredObjectType, not_at<StatementKeyword>, Skip, Word, StatementRemainder> {};
+struct IgnoredObject : seq<IgnoredObjectType, not_at<StatementKeyword>, Skip, Word,
+                           Capture<&Builder::skip_object, StatementRemainder>> {};
 /// `Parent` names the table in a command.
 template <typename Parent>
 struct TableObject : sor<seq<Keyword<"chain">, Parent, Chain>, seq<SetKeyword, Parent, NamedSet>,

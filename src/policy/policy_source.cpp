@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "policy/lexical_grammar.h"
+#include "policy/ruleset.h"
 #include "policy/set_codec.h"
 #include "policy/text_editor.h"
 #include "policy/value_parser.h"
@@ -20,6 +21,10 @@ using Kind = Expression::Kind;
 constexpr std::size_t kLargeSetValueCount = 4096;
 /// The same for a text that exceeds kMaxPolicyBytes.
 constexpr std::size_t kMediumSetValueCount = 256;
+/// The same for a policy that would otherwise exceed a limit.
+constexpr std::size_t kSmallSetValueCount = 16;
+/// In all stored sets, after the expansion of variables. An IPv4 value takes up to 8 bytes.
+constexpr std::size_t kMaxExtractedValueCount = kMaxStoredSetBytes / 8;
 
 std::optional<StoredSet::Type> find_element_type(const SetDeclaration& set) {
   const bool is_plain_set = set.types.size() == 1 && !set.is_verdict_map && set.errors.empty();
@@ -130,6 +135,10 @@ class SetExtractor {
 
  private:
   std::size_t add_set(const std::vector<const Expression*>& lists, StoredSet::Type type) {
+    for (const Expression* list : lists) {
+      value_count_ += list->value_count;
+      check_limit(list->source, "value_count", value_count_, kMaxExtractedValueCount);
+    }
     sets_.push_back(
         update_stored_set({type}, evaluate_elements(lists, type, original_sets_, errors_), true));
     check_set_bytes(sets_);
@@ -141,6 +150,7 @@ class SetExtractor {
   StoredSets sets_;
   ErrorList& errors_;
   std::string appended_text_;
+  std::size_t value_count_ = 0;
 };
 
 std::string format_value(FieldValue value, StoredSet::Type type) {
@@ -154,6 +164,12 @@ std::string format_value(FieldValue value, StoredSet::Type type) {
                    text.data(), text.size());
 }
 
+bool is_prefix(const Interval& interval, StoredSet::Type type) {
+  const FieldValue host_mask = interval.last - interval.first;
+  return type != StoredSet::Type::kPort && (host_mask & (host_mask + 1)) == 0 &&
+         (interval.first & host_mask) == 0;
+}
+
 std::string format_interval(const Interval& interval, StoredSet::Type type) {
   std::string text = format_value(interval.first, type);
   const FieldValue host_mask = interval.last - interval.first;
@@ -162,8 +178,7 @@ std::string format_interval(const Interval& interval, StoredSet::Type type) {
   }
   const unsigned host_bit_count = std::popcount(static_cast<std::uint64_t>(host_mask)) +
                                   std::popcount(static_cast<std::uint64_t>(host_mask >> 64U));
-  if (type != StoredSet::Type::kPort && host_mask == make_low_mask(host_bit_count) &&
-      (interval.first & host_mask) == 0) {
+  if (is_prefix(interval, type)) {
     return fmt::format("{}/{}", text, get_data_type(type).bit_count - host_bit_count);
   }
   return text + "-" + format_value(interval.last, type);
@@ -195,13 +210,16 @@ std::pair<std::string, const SetDeclaration*> get_named_set(const Script& script
   return *sets.begin();
 }
 
-/// Throws a PolicyError with `messages` and the errors of `source`, if there are any.
-std::shared_ptr<const Policy> compile_source(const PolicySource& source,
+/// Throws a PolicyError with `messages` and the errors of `source`, if there are any. It is a
+/// LimitError if `source` exceeds a limit.
+std::shared_ptr<const Policy> compile_source(const PolicySource& source, bool is_new_text,
                                              std::vector<PolicyMessage> messages = {}) {
+  bool exceeds_limit = false;
   const auto record_errors = [&](auto operation) {
     try {
       operation();
     } catch (const PolicyError& error) {
+      exceeds_limit = exceeds_limit || dynamic_cast<const LimitError*>(&error) != nullptr;
       for (const PolicyMessage& message : error.get_messages()) {
         std::erase(messages, message);
         messages.push_back(message);
@@ -210,15 +228,65 @@ std::shared_ptr<const Policy> compile_source(const PolicySource& source,
   };
   // A syntax error can be the reason why a large set is still in the text.
   std::shared_ptr<const Policy> policy;
-  record_errors([&] { policy = compile_policy(source.text, source.sets); });
+  record_errors([&] {
+    policy = std::make_shared<const Policy>(parse_ruleset(source.text, source.sets, is_new_text));
+  });
   record_errors([&] {
     check_limit({"policy without its large sets"}, "byte_count", source.text.size(),
                 kMaxPolicyBytes);
   });
+  if (exceeds_limit) {
+    throw LimitError(std::move(messages));
+  }
   if (!messages.empty()) {
     throw PolicyError(std::move(messages));
   }
   return policy;
+}
+
+/// As check_policy(), with the sets of at least `min_value_count` values stored.
+CheckedPolicy check_text(std::string_view text, std::size_t min_value_count) {
+  std::optional<PolicySource> source;
+  std::vector<PolicyMessage> messages;
+  try {
+    ErrorList::run_or_throw(text, [&](ErrorList& errors) {
+      errors.enable_load_errors();
+      SetExtractor extractor(text, {}, errors);
+      extractor.extract_large_sets(parse_script(text, errors), min_value_count);
+      source = std::move(extractor).build_source();
+      return true;
+    });
+  } catch (const PolicyError& error) {
+    if (!source) {
+      throw PolicyError(error.get_messages());  // No other `min_value_count` would help.
+    }
+    messages = error.get_messages();
+  }
+  auto compiled_policy = compile_source(source.value(), true, std::move(messages));
+  return {std::move(source.value()), std::move(compiled_policy)};
+}
+
+/// Throws if the result of format_policy() would have more values than a file may.
+void check_formatted_value_count(const PolicySource& source) {
+  ErrorList errors;
+  std::size_t value_count = std::ranges::count_if(
+      parse_script(source.text, errors).expressions,
+      [](const Expression& expression) { return expression.operands.empty(); });
+  std::size_t interval_count = 0;
+  for (const StoredSet& set : source.sets) {
+    interval_count += count_intervals(set);
+  }
+  if (value_count + 2 * interval_count <= kMaxLiteralCount) {
+    return;
+  }
+  for (const StoredSet& set : source.sets) {
+    Intervals intervals;
+    append_stored_intervals(set, intervals);
+    for (const Interval& interval : intervals) {
+      value_count += interval.first == interval.last || is_prefix(interval, set.type) ? 1 : 2;
+    }
+  }
+  check_limit({"policy"}, "value_count", value_count, kMaxLiteralCount);
 }
 
 }  // namespace
@@ -228,25 +296,13 @@ using policy::ErrorList;
 
 CheckedPolicy check_policy(std::string_view text) {
   policy::check_limit({"policy"}, "byte_count", text.size(), kMaxPolicyFileBytes);
-  std::optional<PolicySource> source;
-  std::vector<PolicyMessage> messages;
   try {
-    ErrorList::run_or_throw(text, [&](ErrorList& errors) {
-      policy::SetExtractor extractor(text, {}, errors);
-      extractor.extract_large_sets(parse_script(text, errors), text.size() > kMaxPolicyBytes
-                                                                   ? policy::kMediumSetValueCount
-                                                                   : policy::kLargeSetValueCount);
-      source = std::move(extractor).build_source();
-      return true;
-    });
-  } catch (const PolicyError& error) {
-    if (!source) {
-      throw;
-    }
-    messages = error.get_messages();
+    return policy::check_text(text, text.size() > kMaxPolicyBytes ? policy::kMediumSetValueCount
+                                                                  : policy::kLargeSetValueCount);
+  } catch (const policy::LimitError&) {
+    // format_policy() merges elements, so a set that was stored may now be below the threshold.
+    return policy::check_text(text, policy::kSmallSetValueCount);
   }
-  auto compiled_policy = policy::compile_source(source.value(), std::move(messages));
-  return {std::move(source.value()), std::move(compiled_policy)};
 }
 
 std::string format_policy(const PolicySource& source) {
@@ -296,7 +352,8 @@ PolicySource change_set_elements(const PolicySource& source, std::string_view se
   });
   set = update_stored_set(set, values, operation == ElementOperation::kAdd);
   policy::check_set_bytes(result.sets);
-  policy::compile_source(result);
+  policy::check_formatted_value_count(result);
+  policy::compile_source(result, false);
   return result;
 }
 

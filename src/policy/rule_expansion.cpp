@@ -2,6 +2,9 @@
 
 #include <netinet/in.h>
 
+#include <bitset>
+
+#include "policy/policy.h"
 #include "policy/set_index.h"
 
 namespace flowring::policy {
@@ -11,16 +14,25 @@ bool is_icmp_selector(const Selector& selector) {
   return selector.protocol == IPPROTO_ICMP || selector.protocol == IPPROTO_ICMPV6;
 }
 
-/// Whether nft derives a network or transport protocol context from `selector` in `match`.
-bool sets_protocol_context(const Selector& selector, const Match& match) {
-  if (selector.family != 0 || selector.protocol != 0) {
-    return true;
-  }
+bool names_protocol(const Selector& selector, const Match& match) {
   return (selector.field == kProtocol || selector.field == kFamily) &&
          match.selectors.size() == 1 &&
          (match.comparison == Operator::kImplicit || match.comparison == Operator::kEqual) &&
          (match.expression->kind == Expression::Kind::kLiteral ||
           match.expression->kind == Expression::Kind::kSet);
+}
+
+/// Whether nft derives a network or transport protocol context from `selector` in `match`.
+bool sets_protocol_context(const Selector& selector, const Match& match) {
+  return selector.family != 0 || selector.protocol != 0 || names_protocol(selector, match);
+}
+
+IntervalSet make_state_set(std::initializer_list<TrackingState> states) {
+  Intervals intervals;
+  for (const TrackingState state : states) {
+    intervals.push_back({static_cast<FieldValue>(state), static_cast<FieldValue>(state)});
+  }
+  return IntervalSet(intervals);
 }
 
 void add_dependency(const Token& source, IntervalSet& field, const IntervalSet& required_values) {
@@ -80,6 +92,10 @@ class RuleExpander {
       }
     }
     add_reject_dependency(condition);
+    if (!declaration_.flow_offload.text.empty()) {
+      // Linux leaves the rule at `flow add` unless it offloads the packet's connection.
+      condition.fields[kState].intersect_with(make_state_set({TrackingState::kEstablished}));
+    }
     for (const Match& match : declaration_.matches) {
       if (has_groups(match)) {
         add_groups(match);
@@ -96,22 +112,39 @@ class RuleExpander {
     return match.selectors.size() > 1 || match.comparison == Operator::kVerdictMap;
   }
 
+  /// nft omits this test after a match that names the protocol, even among others.
+  void require_protocol(const Token& source, Field field, std::uint8_t value,
+                        Condition& condition) const {
+    const IntervalSet earlier_values = condition.fields[field];
+    add_dependency(source, condition.fields[field], {value, value});
+    if (named_fields_.test(field) && condition.fields[field] != earlier_values) {
+      evaluator_.get_errors().add_load_error(make_message(
+          source,
+          "nftables applies this to every protocol of the earlier set: write a rule for each"));
+    }
+  }
+
   /// In nft, `icmp type` implies IPv4 only if nothing before it names a protocol.
   void add_dependencies(const Match& match, Condition& condition) {
     for (const Selector* selector : match.selectors) {
       if (selector->family != 0 && !(is_icmp_selector(*selector) && has_protocol_context_)) {
-        add_dependency(match.source, condition.fields[kFamily],
-                       {selector->family, selector->family});
+        require_protocol(match.source, kFamily, selector->family, condition);
       }
       if (selector->protocol != 0) {
-        add_dependency(match.source, condition.fields[kProtocol],
-                       {selector->protocol, selector->protocol});
+        require_protocol(match.source, kProtocol, selector->protocol, condition);
+      }
+      if (selector->field == kZone) {
+        using enum TrackingState;
+        condition.fields[kState].intersect_with(make_state_set({kNew, kEstablished, kRelated}));
       }
       // A negated concatenation does not restrict the field, but needs the header too.
       if (selector->field == kSourcePort || selector->field == kDestinationPort) {
         condition.fields[selector->field].intersect_with({0, kAbsentPort - 1});
       }
       has_protocol_context_ = has_protocol_context_ || sets_protocol_context(*selector, match);
+      if (names_protocol(*selector, match)) {
+        named_fields_.set(selector->field);
+      }
       if (selector->header == "th" && raw_port_match_ == nullptr) {
         raw_port_match_ = &match;
       }
@@ -121,10 +154,10 @@ class RuleExpander {
   void add_reject_dependency(Condition& condition) const {
     const Token& protocol = declaration_.reject_protocol;
     if (protocol.text == "tcp") {
-      add_dependency(protocol, condition.fields[kProtocol], {IPPROTO_TCP, IPPROTO_TCP});
+      require_protocol(protocol, kProtocol, IPPROTO_TCP, condition);
     } else if (protocol.text == "icmp" || protocol.text == "icmpv6") {
       const std::uint8_t family = protocol.text == "icmp" ? kIpv4Family : kIpv6Family;
-      add_dependency(protocol, condition.fields[kFamily], {family, family});
+      require_protocol(protocol, kFamily, family, condition);
     }
   }
 
@@ -210,6 +243,7 @@ class RuleExpander {
   const RuleDeclaration& declaration_;
   ExpressionEvaluator& evaluator_;
   bool has_protocol_context_;
+  std::bitset<kFieldCount> named_fields_;  ///< See names_protocol().
   /// The first match of `th sport` or `th dport`.
   const Match* raw_port_match_ = nullptr;
   ExpandedRule rule_;

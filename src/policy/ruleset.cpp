@@ -29,8 +29,8 @@ bool has_effect(const ChainDeclaration& chain) {
 /// Checks the chains that forwarded packets reach, and skips the others.
 class RulesetBuilder {
  public:
-  RulesetBuilder(const StoredSets& stored_sets, ErrorList& errors)
-      : errors_(errors), evaluator_(stored_sets, errors) {}
+  RulesetBuilder(const StoredSets& stored_sets, ErrorList& errors, bool inlines_sets)
+      : errors_(errors), evaluator_(stored_sets, errors, inlines_sets) {}
 
   Ruleset build_ruleset(const Script& script) && {
     for (const auto& [key, table] : script.tables) {
@@ -72,6 +72,10 @@ class RulesetBuilder {
       }
     }
     for (const auto& [name, chain] : table.chains) {
+      if (chain.hook.text.empty() && !chain.is_accepted_by_default && !chains_.contains(&chain)) {
+        errors_.add_load_error(
+            make_message(chain.name, "the chain has a policy, but no 'type filter hook ...'"));
+      }
       if (has_effect(chain) && !chains_.contains(&chain)) {
         warnings_.push_back(make_policy_message(
             chain.name.line, fmt::format("chain {}", name),
@@ -188,9 +192,20 @@ bool Ruleset::is_first_match_list() const {
          });
 }
 
-Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets) {
+Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets, bool is_new_text) {
   Ruleset ruleset = ErrorList::run_or_throw(text, [&](ErrorList& errors) {
-    return RulesetBuilder(stored_sets, errors).build_ruleset(parse_script(text, errors));
+    if (is_new_text) {
+      errors.enable_load_errors();
+    }
+    const Script script = parse_script(text, errors);
+    const ErrorList syntax_errors = errors;
+    try {
+      return RulesetBuilder(stored_sets, errors, true).build_ruleset(script);
+    } catch (const LimitError&) {
+      // A jump or a map copies an inlined set into each of its rules.
+      errors = syntax_errors;
+      return RulesetBuilder(stored_sets, errors, false).build_ruleset(script);
+    }
   });
   ruleset.line_map = LineMap(text);
   std::vector<PolicyMessage>& warnings = ruleset.warnings;

@@ -31,7 +31,9 @@ struct Ruleset {
   std::vector<PolicyMessage> warnings;
 };
 
-/// Throws a PolicyError with all errors of `text`.
-Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets = {});
+/// Throws a PolicyError with all errors of `text`. For `is_new_text`, see
+/// ErrorList::enable_load_errors().
+Ruleset parse_ruleset(std::string_view text, const StoredSets& stored_sets = {},
+                      bool is_new_text = false);
 
 }  // namespace flowring::policy

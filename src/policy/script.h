@@ -65,6 +65,7 @@ struct RuleDeclaration {
   /// The word after `reject with`, which restricts the rule to that protocol's packets.
   Token reject_protocol;
   Token rate_limit;
+  Token flow_offload;
   std::vector<Token> counter_names;
   std::vector<PolicyMessage> warnings;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "policy/policy_limits.h"
+#include "policy/skipped_statement.h"
 
 namespace flowring::policy {
 namespace {
@@ -68,13 +69,21 @@ void ScriptBuilder::add_error(const PolicyMessage& error, const Token& /*stateme
 
 void ScriptBuilder::add_rule_error(const PolicyMessage& error, const Token& statement) {
   check_limit(statement, "rule_count", ++rule_count_, kMaxRuleCount);
-  chain_->rule_errors.push_back(error);
+  if (!report_structure_error(statement, false)) {
+    chain_->rule_errors.push_back(error);
+  }
   table_->dynamic_set_names.merge(std::exchange(dynamic_set_names_, {}));
 }
 
 void ScriptBuilder::add_set_error(const PolicyMessage& error, const Token& statement) {
   check_limit(statement, "error_count", ++set_error_count_, kMaxErrorCount);
+  report_structure_error(statement, false);
   set_->errors.push_back(error);
+}
+
+bool ScriptBuilder::report_structure_error(const Token& statement, bool allows_hook) {
+  const std::optional<PolicyMessage> error = find_structure_error(statement, allows_hook);
+  return error && errors_.add_load_error(*error);
 }
 
 void ScriptBuilder::report_stray_brace(const Token& token) {
@@ -213,6 +222,7 @@ void ScriptBuilder::delete_table(const Token& name) { script_.tables.erase({fami
 void ScriptBuilder::declare_set(const Token& name) {
   set_ = &table_->sets[name.text];
   set_->name = name;
+  has_declared_elements_ = false;
 }
 
 void ScriptBuilder::select_set(const Token& name) {
@@ -238,6 +248,15 @@ void ScriptBuilder::assign_set_types(const Token& token) {
 void ScriptBuilder::add_elements(const Token& statement) {
   set_->element_lists.push_back(pop_expression());
   set_->element_statements.push_back(statement);
+}
+
+void ScriptBuilder::declare_elements(const Token& statement) {
+  if (std::exchange(has_declared_elements_, true)) {
+    errors_.add_load_error(
+        make_message({"elements", statement.line},
+                     "nftables keeps only the last list of a block: merge the lists"));
+  }
+  add_elements(statement);
 }
 
 void ScriptBuilder::declare_chain(const Token& name) {
@@ -327,6 +346,7 @@ void ScriptBuilder::add_log_warning(const Token& token) {
 }
 
 void ScriptBuilder::add_offload_warning(const Token& token) {
+  rule_.flow_offload = token;
   rule_.warnings.push_back(make_message(token, "has no effect: no packet bypasses the policy"));
 }
 
@@ -341,8 +361,14 @@ void ScriptBuilder::set_verdict(const Token& token) {
 }
 
 void ScriptBuilder::add_rule(const Token& /*token*/) {
-  if (!rule_.rate_limit.text.empty() && (rule_.verdict != nullptr || has_verdict_map())) {
-    throw_error(rule_.rate_limit, "unsupported in a rule with a verdict");
+  if (rule_.verdict != nullptr || has_verdict_map()) {
+    constexpr std::string_view kReason = "unsupported in a rule with a verdict";
+    if (!rule_.rate_limit.text.empty()) {
+      throw_error(rule_.rate_limit, kReason);
+    }
+    if (!rule_.flow_offload.text.empty()) {
+      errors_.add_load_error(make_message(rule_.flow_offload, kReason));
+    }
   }
   for (const Token& name : rule_.counter_names) {
     if (!decides_all_packets(rule_, name)) {

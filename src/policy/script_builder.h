@@ -19,6 +19,7 @@ class ScriptBuilder {
   void add_error(const PolicyMessage& error, const Token& statement);
   void add_rule_error(const PolicyMessage& error, const Token& statement);
   void add_set_error(const PolicyMessage& error, const Token& statement);
+  void skip_object(const Token& remainder) { report_structure_error(remainder, true); }
   void report_stray_brace(const Token& token);
 
   // Expressions, built on a stack.
@@ -60,6 +61,7 @@ class ScriptBuilder {
   void add_type(const Token& name) { types_.push_back(&parse_data_type(name)); }
   void assign_set_types(const Token& token);
   void set_verdict_type(const Token& /*token*/) { set_->is_verdict_map = true; }
+  void declare_elements(const Token& statement);
   void add_elements(const Token& statement);
 
   // Chains and rules.
@@ -85,6 +87,8 @@ class ScriptBuilder {
   void add_rule(const Token& token);
 
  private:
+  /// Returns true if it has recorded an error.
+  bool report_structure_error(const Token& statement, bool allows_hook);
   const Expression* pop_expression();
   void reduce_expression(Expression::Kind kind, const Token& source, std::size_t operand_count);
   void reduce_binary_expression(Expression::Kind kind, const Token& suffix);
@@ -115,6 +119,7 @@ class ScriptBuilder {
   Match match_;
   std::vector<const DataType*> types_;
   std::set<std::string_view> dynamic_set_names_;
+  bool has_declared_elements_ = false;  ///< In the current block of `set_`.
   bool is_insertion_ = false;
   bool is_truncated_ = false;
 };

@@ -151,10 +151,20 @@ std::size_t parse_stored_set_index(const Expression& expression, const StoredSet
   return static_cast<std::size_t>(*index);
 }
 
+void check_set_element(const Expression& element, const DataType& type, ErrorList& errors) {
+  if (element.kind == Kind::kFlagList && &type == &kStateType) {
+    errors.add_load_error(make_message(
+        element.source, "as one element, equals no state in nftables: put the states in braces"));
+  }
+}
+
 void ValueList::append_values(const Expression& expression, ErrorList& errors) {
   if (expression.kind == Kind::kSet ||
       (expression.kind == Kind::kFlagList && &type == &kStateType)) {
     for (const Expression* operand : expression.operands) {
+      if (expression.kind == Kind::kSet) {
+        check_set_element(*operand, type, errors);
+      }
       append_values(*operand, errors);
     }
     return;

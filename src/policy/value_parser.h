@@ -27,4 +27,7 @@ std::size_t parse_stored_set_index(const Expression& expression, const StoredSet
 /// Returns the values for which a match with `<`, `<=`, `>` or `>=` holds. Throws PolicyError.
 IntervalSet evaluate_ordering(const Match& match);
 
+/// Reports a list of states, which only a variable can bring into a set or a key.
+void check_set_element(const Expression& element, const DataType& type, ErrorList& errors);
+
 }  // namespace flowring::policy

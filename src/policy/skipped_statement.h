@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+
+#include "policy/token.h"
+
+namespace flowring::policy {
+
+/// Checks a statement that the grammar skips for the mistakes that would make it hide other
+/// statements: an open bracket or string, or a reserved word that starts another declaration.
+/// Only a flowtable `allows_hook`.
+std::optional<PolicyMessage> find_structure_error(const Token& statement, bool allows_hook);
+
+}  // namespace flowring::policy
