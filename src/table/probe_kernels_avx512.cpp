@@ -189,7 +189,7 @@ class GroupProber {
         _mm512_srlv_epi64(to_vector(is_valid), to_vector(counts_and_tags >> 48U));
     for (unsigned rest = find_no_bit(lanes, to_words(are_valid), 1); rest != 0; rest &= rest - 1) {
       const int lane = std::countr_zero(rest);
-      probes.requests[first + lane].is_unauthorized =
+      probes.requests[first + lane].is_unauthorized |=
           !arguments_.tag_deadlines.is_authorized(views[lane]->tags);
     }
   }

@@ -162,6 +162,30 @@ void compare_with_model(const ProbeKernels& kernels) {
   }
 }
 
+TEST(LookupBatchTest, valid_lease_of_any_peer_lifts_no_restriction) {
+  for (const ProbeKernels* kernels : {&kPortableProbeKernels, &select_probe_kernels()}) {
+    for (const std::uint16_t tag : {1, 99}) {
+      Scenario scenario(1);
+      std::ranges::fill(scenario.deadlines, TimePoint::max());
+      for (TableView& view : scenario.views) {
+        std::ranges::fill(view.tags, tag);
+      }
+      const std::vector<const ShortRequest*> requests{scenario.requests.data()};
+      std::vector<std::byte> bytes(kMaxRequestSize + 16);
+      write_request_columns(requests, scenario.expansion, bytes.data());
+      ByteReader reader(bytes);
+      const RequestColumns columns = read_request_columns(reader, 1).value();
+      LookupBatch batch(*kernels);
+      batch.add_requests(columns, scenario.views, 0);
+      batch.restrict_authorization(columns.ids, [](const FlowId& /*id*/) { return false; });
+      batch.run_lookups({scenario.views, {scenario.deadlines, {}}, kFilter},
+                        [](const Lookup& /*lookup*/) { return false; });
+      ASSERT_EQ(batch.get_lookups().size(), 1);
+      EXPECT_FALSE(batch.get_lookups()[0].is_authorized) << "tag=" << tag;
+    }
+  }
+}
+
 TEST(LookupBatchTest, portable_kernels_equal_single_lookups) {
   compare_with_model(kPortableProbeKernels);
 }
