@@ -24,6 +24,7 @@ struct IpHeader {
   std::uint32_t fragment_id = 0;
   std::uint16_t fragment_offset = 0;  ///< In bytes.
   bool has_more_fragments = false;
+  bool has_zero_length_field = false;  ///< `total_length` is then that of the frame.
   /// An IPv6 routing header holds the final destination, which the transport checksum covers.
   bool has_remaining_route = false;
   std::uint8_t protocol = 0;
@@ -43,6 +44,7 @@ inline IpHeader<Ipv4Address> read_ip_header(PacketView packet) {
   // Segmentation offload leaves a total length of 0 in captures of outgoing packets.
   const std::uint16_t total_length = packet.read_uint16(2);
   header.total_length = total_length == 0 ? packet.get_length() : total_length;
+  header.has_zero_length_field = total_length == 0;
   header.hop_limit = packet.read_uint8(8);
   header.protocol = packet.read_uint8(9);
   header.fragment_id = std::uint32_t{header.protocol} << 16U | packet.read_uint16(4);
@@ -80,6 +82,7 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
   const std::uint16_t payload_length = packet.read_uint16(4);
   header.total_length =
       payload_length == 0 ? packet.get_length() : header.header_length + payload_length;
+  header.has_zero_length_field = payload_length == 0;
   header.hop_limit = packet.read_uint8(7);
   header.source_address = packet.read_raw<Ipv6Address>(8);
   header.destination_address = packet.read_raw<Ipv6Address>(24);

@@ -119,13 +119,24 @@ PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quot
 }
 
 template <typename Address>
+bool has_valid_lengths(const IpHeader<Address>& header, PacketView packet, ChecksumMode mode) {
+  // A capture can show a header before segmentation offload has filled in its length and checksum.
+  const bool may_be_capture =
+      mode == ChecksumMode::kIgnore || mode == ChecksumMode::kVerifyUnlessOffloaded;
+  // IPv6 extension headers beyond the payload make the packet invalid, but not its IP header.
+  const std::size_t min_length = kIsIpv6<Address> ? header.kFixedLength : header.header_length;
+  return packet.get_captured_length() >= header.kFixedLength &&
+         header.header_length >= header.kFixedLength && header.total_length >= min_length &&
+         header.total_length <= packet.get_length() &&
+         (!header.has_zero_length_field || may_be_capture || header.total_length > UINT16_MAX);
+}
+
+template <typename Address>
 [[gnu::noinline]] ParsedPacket parse_general_packet(const CapturedFrame& frame,
                                                     std::size_t link_header_length) {
   PacketView packet = get_frame_view(frame).get_suffix(link_header_length);
   auto header = read_ip_header<Address>(packet);
-  if (packet.get_captured_length() < header.kFixedLength ||
-      header.header_length < header.kFixedLength || header.total_length < header.kFixedLength ||
-      header.total_length > packet.get_length()) {
+  if (!has_valid_lengths(header, packet, frame.checksum_mode)) {
     return kMalformedVerdict;
   }
   if (!kIsIpv6<Address> && frame.checksum_mode != ChecksumMode::kIgnore &&

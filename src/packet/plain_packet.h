@@ -46,7 +46,8 @@ template <typename Address>
   }
   auto header = read_ip_header<Address>(packet);
   if (header.total_length < kIpLength + kUdpLength || header.total_length > packet.get_length() ||
-      header.fragment_offset != 0 || header.has_more_fragments || header.hop_limit <= 1 ||
+      header.has_zero_length_field || header.fragment_offset != 0 || header.has_more_fragments ||
+      header.hop_limit <= 1 ||
       (!kIsIpv6<Address> && checksum_mode != ChecksumMode::kIgnore &&
        sum_words(packet.get_prefix(kIpLength)) % kChecksumModulus != 0)) [[unlikely]] {
     return false;

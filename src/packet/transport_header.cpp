@@ -75,7 +75,7 @@ TransportHeader parse_icmp_header(const TransportSegment& segment) {
   }
   const std::uint8_t type = bytes.read_uint8(0);
   const std::uint8_t code = bytes.read_uint8(1);
-  if (bytes.get_captured_length() < kIcmpHeaderLength) {
+  if (bytes.get_captured_length() < kIcmpHeaderLength || !is_icmp(segment)) {
     return {{0, make_icmp_port(type, code)}, PacketKind::kInvalid};
   }
   const auto [kind, request_type] =
@@ -95,7 +95,7 @@ std::optional<PortPair> read_icmp_ports(const TransportSegment& segment) {
   const TransportHeader header = parse_icmp_header(segment);
   const bool is_query =
       header.kind == PacketKind::kIcmpRequest || header.kind == PacketKind::kIcmpReply;
-  return is_icmp(segment) && is_query ? std::optional(header.ports) : std::nullopt;
+  return is_query ? std::optional(header.ports) : std::nullopt;
 }
 
 /// Only PPTP's version 1 of GRE has a port: the receiver's call identifier.
@@ -134,7 +134,7 @@ std::optional<PortPair> read_flow_ports(const TransportSegment& segment) {
 }
 
 TransportHeader parse_transport_header(const TransportSegment& segment) {
-  if (is_icmp(segment)) {
+  if (segment.protocol == ip_protocol::kIcmp || segment.protocol == ip_protocol::kIcmpv6) {
     return parse_icmp_header(segment);
   }
   const std::optional<PortPair> ports = read_flow_ports(segment);

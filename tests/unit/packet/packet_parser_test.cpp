@@ -41,6 +41,13 @@ class PacketParserTest : public testing::Test {
 using AddressTypes = testing::Types<Ipv4Address, Ipv6Address>;
 TYPED_TEST_SUITE(PacketParserTest, AddressTypes);
 
+TYPED_TEST(PacketParserTest, icmp_of_the_other_family_has_its_type_and_code) {
+  const std::uint8_t protocol = this->kIsIpv4 ? 58 : 1;
+  const auto descriptor = this->parse_steps({protocol}, {8, 3, 0, 0, 0, 7, 0, 0}).get_descriptor();
+  EXPECT_EQ(descriptor.kind, PacketKind::kInvalid);
+  EXPECT_EQ(descriptor.destination_port, make_icmp_port(8, 3));
+}
+
 TYPED_TEST(PacketParserTest, every_link_type_gives_the_same_descriptor) {
   const Bytes packet = make_ip_packet<TypeParam>({6}, make_tcp_segment(40000, 443, 0x18));
   const Bytes ether_type = encode_integers(2, {this->kIsIpv4 ? 0x0800U : 0x86DDU});
@@ -92,7 +99,7 @@ TYPED_TEST(PacketParserTest, bad_transport_headers_are_invalid) {
   EXPECT_EQ(this->parse_kind(17, make_udp_header(1, 2, 7)), PacketKind::kInvalid);
   EXPECT_EQ(this->parse_kind(17, make_udp_header(1, 2, 9)), PacketKind::kInvalid);
   EXPECT_EQ(this->parse_kind(132, Bytes(12)), PacketKind::kInvalid);
-  EXPECT_EQ(this->parse_kind(this->kIsIpv4 ? 58 : 1, Bytes(8, 8)), PacketKind::kTruncated);
+  EXPECT_EQ(this->parse_kind(this->kIsIpv4 ? 58 : 1, Bytes(8, 8)), PacketKind::kInvalid);
   EXPECT_EQ(this->parse_kind(6, Bytes(3)), PacketKind::kTruncated);
 }
 
