@@ -27,6 +27,10 @@ class Classifier {
   /// A null `query.device_path` stands for any path: the search ends at the first rule that would
   /// match on some paths only.
   PolicyMatch find_match(const PolicyQuery<Address>& query) const { return search_(*this, query); }
+  bool distinguishes_paths(const DevicePath& left, const DevicePath& right) const {
+    return input_devices_.distinguishes_devices(left.input, right.input) ||
+           output_devices_.distinguishes_devices(left.output, right.output);
+  }
   void list_memory(MemoryRanges& ranges) const;
 
  private:

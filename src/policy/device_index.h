@@ -16,6 +16,11 @@ struct DeviceIndex {
            groups.find_word_if_tested(device.group);
   }
 
+  bool distinguishes_devices(const Device& left, const Device& right) const {
+    return names.distinguishes_keys(get_address_value(left.name), get_address_value(right.name)) ||
+           groups.distinguishes_keys(left.group, right.group);
+  }
+
   bool is_tested() const { return names.is_tested() || groups.is_tested(); }
 
   void list_memory(MemoryRanges& ranges) const {

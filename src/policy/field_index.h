@@ -79,6 +79,14 @@ class FieldIndex {
   /// kRulesPerWord constraints.
   std::uint64_t find_word(Key key) const { return words_[tree_.find_interval(key)]; }
 
+  /// True if a rule matches only one of the keys.
+  bool distinguishes_keys(Key left, Key right) const {
+    const auto has_other_entry = [&](const auto& entries) {
+      return entries[tree_.find_interval(left)] != entries[tree_.find_interval(right)];
+    };
+    return is_tested_ && (words_.empty() ? has_other_entry(row_offsets_) : has_other_entry(words_));
+  }
+
   /// False if every rule matches every key.
   bool is_tested() const { return is_tested_; }
   /// As find_word(), for a field that few policies test.

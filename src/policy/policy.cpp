@@ -152,6 +152,12 @@ std::string_view Policy::get_rule_text(std::uint32_t rule_index) const {
   return std::string_view(rule_texts_).substr(source.text_offset, source.text_length);
 }
 
+bool Policy::distinguishes_paths(bool is_ipv6, const DevicePath& left,
+                                 const DevicePath& right) const {
+  const auto& [ipv4, ipv6] = classifiers_->by_family;
+  return is_ipv6 ? ipv6.distinguishes_paths(left, right) : ipv4.distinguishes_paths(left, right);
+}
+
 std::size_t Policy::get_classifier_bytes() const { return classifiers_->byte_count; }
 
 void Policy::prefetch_classifier() const {

@@ -97,6 +97,9 @@ class Policy {
             evaluate(query) == PolicyMatch{true, *established_rule_index_});
   }
 
+  /// False if every rule matches the same packets on both device paths.
+  bool distinguishes_paths(bool is_ipv6, const DevicePath& left, const DevicePath& right) const;
+
   /// Valid constructs whose effect the author may not expect, for display to the operator.
   const std::vector<PolicyMessage>& get_warnings() const { return warnings_; }
   /// The heap memory of the lookup structures, without that of large sets.
