@@ -170,17 +170,18 @@ TEST(LookupBatchTest, valid_lease_of_any_peer_lifts_no_restriction) {
       for (TableView& view : scenario.views) {
         std::ranges::fill(view.tags, tag);
       }
-      const std::vector<const ShortRequest*> requests{scenario.requests.data()};
-      std::vector<std::byte> bytes(kMaxRequestSize + 16);
+      // A small batch always takes the portable kernels.
+      const std::vector<const ShortRequest*> requests(64, scenario.requests.data());
+      std::vector<std::byte> bytes(requests.size() * kMaxRequestSize + 16);
       write_request_columns(requests, scenario.expansion, bytes.data());
       ByteReader reader(bytes);
-      const RequestColumns columns = read_request_columns(reader, 1).value();
+      const RequestColumns columns = read_request_columns(reader, requests.size()).value();
       LookupBatch batch(*kernels);
       batch.add_requests(columns, scenario.views, 0);
       batch.restrict_authorization(columns.ids, [](const FlowId& /*id*/) { return false; });
       batch.run_lookups({scenario.views, {scenario.deadlines, {}}, kFilter},
                         [](const Lookup& /*lookup*/) { return false; });
-      ASSERT_EQ(batch.get_lookups().size(), 1);
+      ASSERT_EQ(batch.get_lookups().size(), requests.size());
       EXPECT_FALSE(batch.get_lookups()[0].is_authorized) << "tag=" << tag;
     }
   }
