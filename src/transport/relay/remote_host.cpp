@@ -112,7 +112,7 @@ void RemoteHost::discard_envelopes() {
 
 TimePoint RemoteHost::flush_envelopes(Duration min_interval) {
   if (context_.now >= next_search_time_) {
-    search_for_relay();
+    search_for_relay(min_interval);
     if (has_state_change_) {
       return context_.now;  // The notice is due.
     }
@@ -131,7 +131,7 @@ TimePoint RemoteHost::flush_envelopes(Duration min_interval) {
 /// A restarted relay ignores frames for its predecessor, so silence starts a discovery. The
 /// counterpart is down only if another relay of its host answers: a stall of the host, or of the
 /// network, must not move any link.
-void RemoteHost::search_for_relay() {
+void RemoteHost::search_for_relay(Duration min_flush_interval) {
   const TimePoint now = context_.now;
   const ReliableLink* link = udp_.find_streams(node_id_);
   const Duration silence = link == nullptr ? Duration{} : link->get_silence(now);
@@ -139,9 +139,11 @@ void RemoteHost::search_for_relay() {
   const Duration timeout = kSearchInterval + 2 * (round_trip + flush_interval_);
   const bool has_output = silence != Duration{} || has_envelopes() || is_counterpart_down_;
   const bool is_unreachable = has_output && (node_id_ == kNoNode || silence >= timeout);
-  // A slow counterpart inflates `round_trip`, and so would never reach `timeout`.
-  const bool is_late = silence >= kSearchInterval + flush_interval_ || is_counterpart_slow_;
-  next_search_time_ = has_output || is_late ? now + kSearchInterval : TimePoint::max();
+  // A slow counterpart inflates `round_trip` and `flush_interval_`, and so never reaches `timeout`.
+  const Duration time_until_late = kSearchInterval + min_flush_interval - silence;
+  const bool is_late = time_until_late <= Duration{} || is_counterpart_slow_;
+  const Duration interval = is_late ? kSearchInterval : std::min(kSearchInterval, time_until_late);
+  next_search_time_ = has_output || is_late ? now + interval : TimePoint::max();
   if (!is_unreachable && !is_late) {
     record_answer();
     return;

@@ -48,7 +48,7 @@ class RemoteHost {
   };
 
   bool has_envelopes() const { return added_size_ != 0 || is_blocked_; }
-  void search_for_relay();
+  void search_for_relay(Duration min_flush_interval);
   void update_slow_state();
   void query_relays();
   void record_answer();
