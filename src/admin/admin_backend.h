@@ -29,8 +29,8 @@ class AdminBackend {
   /// Runs `reader` on the polling thread, so it must be brief.
   virtual void read_controller(const std::function<void(const Controller&)>& reader) = 0;
 
-  /// Reserves `count` consecutive card ids and returns the first, or nothing if another controller
-  /// is responsible.
+  /// Reserves `count` consecutive card ids and returns the first. Returns nothing once the cluster
+  /// has started, since the log then reserves them.
   virtual std::optional<CardId> allocate_card_ids(std::uint32_t count) = 0;
 
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;

@@ -166,9 +166,11 @@ json wait_until_balanced(AdminBackend& backend, const HttpRequest& request) {
 }
 
 json allocate_card_ids(AdminBackend& backend, const HttpRequest& request) {
-  const std::optional<CardId> first_id = backend.allocate_card_ids(
-      parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount));
-  if (!first_id) throw HttpError(kHttpUnavailable, "this controller is not the leader");
+  const std::uint32_t count =
+      parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount);
+  std::optional<CardId> first_id = backend.allocate_card_ids(count);
+  if (!first_id)
+    first_id = run_admin_command(backend, request, AllocateCardIdsCommand{count}).first_card_id;
   return {{"first_id", *first_id}};
 }
 

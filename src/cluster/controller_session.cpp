@@ -175,6 +175,7 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_history_hash(state_.get_history_hash());
   heartbeat.set_is_seeking_leader(is_seeking_leader_);
+  heartbeat.set_highest_reserved_card_id(highest_reserved_card_id_);
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));
     heartbeat.set_observed_version(observed_version_);

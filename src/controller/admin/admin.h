@@ -82,9 +82,15 @@ struct WaitUntilBalancedCommand {
   std::vector<CardId> card_ids;
 };
 
-using AdminCommand =
-    std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand, RemoveCardsCommand,
-                 ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand>;
+/// Reserves `count` consecutive ids that no card has had. Completes with
+/// AdminResult::first_card_id.
+struct AllocateCardIdsCommand {
+  std::uint32_t count = 0;
+};
+
+using AdminCommand = std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand,
+                                  RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand,
+                                  WaitUntilBalancedCommand, AllocateCardIdsCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;
@@ -189,6 +195,7 @@ struct AdminResult {
   std::optional<CardId> leader_card_id;
   ClusterStatus status;
   RebalanceSummary rebalance;
+  CardId first_card_id = 0;
 };
 
 }  // namespace flowring

@@ -13,7 +13,7 @@ namespace flowring {
 namespace {
 
 using Mode = RemoveCardsCommand::Mode;
-using Completion = std::optional<RebalanceSummary>;
+using Completion = std::optional<AdminResult>;
 
 Completion complete_if(bool is_complete) {
   return is_complete ? Completion(std::in_place) : std::nullopt;
@@ -116,7 +116,9 @@ class OperationBase : public AdminOperation {
     if (!version || !has_heartbeats_from(*version, context_)) {
       return std::nullopt;
     }
-    return rebalancer.summarize_rebalance(first_version);
+    AdminResult result;
+    result.rebalance = rebalancer.summarize_rebalance(first_version);
+    return result;
   }
 
   Command command_;
@@ -404,6 +406,40 @@ class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand
   }
 };
 
+class AllocateCardIdsOperation : public OperationBase<AllocateCardIdsCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCardIds; }
+
+  bool add_changes(EntryBuilder& builder, TimePoint now) override {
+    // An earlier append may still take effect, so the range changes only once the log has taken it.
+    if (first_id_ <= state_.get_highest_card_id()) {
+      first_id_ =
+          std::max(state_.get_highest_card_id(), context_.peers.get_highest_reserved_card_id()) + 1;
+      for (const PeerRecord* joiner : context_.peers.list_joiners(now)) {
+        first_id_ = std::max(first_id_, joiner->join_request->card_id + 1);
+      }
+    }
+    if (first_id_ + command_.count > kFirstEmbeddedCardId) {
+      throw std::invalid_argument(
+          fmt::format("count={} ids from first_id={} would exceed the highest card id, {}",
+                      command_.count, first_id_, kFirstEmbeddedCardId - 1));
+    }
+    builder.reserve_card_ids(first_id_ + command_.count - 1);
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    AdminResult result;
+    result.first_card_id = first_id_;
+    return result;
+  }
+
+ private:
+  CardId first_id_ = 0;
+};
+
 struct OperationFactory {
   using Result = std::unique_ptr<AdminOperation>;
 
@@ -424,6 +460,9 @@ struct OperationFactory {
   }
   Result operator()(SetWeightCommand command) const {
     return std::make_unique<SetWeightOperation>(command, context);
+  }
+  Result operator()(AllocateCardIdsCommand command) const {
+    return std::make_unique<AllocateCardIdsOperation>(command, context);
   }
   Result operator()(WaitUntilBalancedCommand command) const {
     return std::make_unique<WaitUntilBalancedOperation>(std::move(command), context);

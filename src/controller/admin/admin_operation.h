@@ -25,7 +25,7 @@ class AdminOperation {
   virtual void handle_commit(RingVersion commit_version) = 0;
 
   /// Called after handle_commit(). Returns a value once the command is complete.
-  virtual std::optional<RebalanceSummary> poll_completion(TimePoint now) = 0;
+  virtual std::optional<AdminResult> poll_completion(TimePoint now) = 0;
 
   /// Returns the members that the operator asserts to be dead.
   virtual std::set<NodeId> list_stopped_nodes(TimePoint /*now*/) const { return {}; }

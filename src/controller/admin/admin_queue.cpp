@@ -131,13 +131,7 @@ void AdminQueue::add_changes(EntryBuilder& builder, TimePoint now) {
 
 void AdminQueue::finish_complete_commands(TimePoint now) {
   process_commands([&](PendingCommand& command) {
-    std::optional<AdminResult> result;
-    if (command.is_committed) {
-      if (const std::optional<RebalanceSummary> summary = command.operation->poll_completion(now)) {
-        result.emplace().rebalance = *summary;
-      }
-    }
-    return result;
+    return command.is_committed ? command.operation->poll_completion(now) : std::nullopt;
   });
 }
 

@@ -6,6 +6,17 @@
 #include <fmt/core.h>
 
 namespace flowring {
+namespace {
+
+/// An id names one card. It may move to another host only once its death is confirmed, because a
+/// silent card may hold the last copy of a partition. A controller holds none.
+bool is_same_card(const Member& predecessor, const Member& joiner) {
+  return joiner.role == predecessor.role &&
+         (joiner.address.host == predecessor.address.host ||
+          predecessor.state == MemberState::kDead || predecessor.role == MemberRole::kController);
+}
+
+}  // namespace
 
 void Membership::handle_member_change(TimePoint now) {
   std::erase_if(transitions_, [&](const auto& item) {
@@ -85,6 +96,9 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
 // follow from the delayed request of an earlier incarnation, or from a card id that is used twice.
 bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner,
                              TimePoint now) const {
+  if (!is_same_card(predecessor, *joiner.join_request)) {
+    return false;
+  }
   if (predecessor.state == MemberState::kDead) {
     return true;
   }
@@ -96,6 +110,11 @@ bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner
 
 std::string Membership::find_join_refusal(const PeerRecord& joiner) const {
   const Member* predecessor = state_.find_card(joiner.join_request->card_id);
+  if (predecessor != nullptr && !is_same_card(*predecessor, *joiner.join_request)) {
+    return fmt::format(
+        "card_id={} is in use by the {} on host {}: choose another id, or remove that card first",
+        predecessor->card_id, to_string(predecessor->role), predecessor->address.host);
+  }
   if (predecessor == nullptr || predecessor->state == MemberState::kDead) {
     return {};
   }

@@ -96,12 +96,17 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   record.is_seeking_leader = heartbeat.is_seeking_leader();
   record.observed_version = heartbeat.observed_version();
   record.has_policy_sets = heartbeat.has_policy_sets();
+  record_reserved_card_id(heartbeat.highest_reserved_card_id());
   record.join_request.reset();
   if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr &&
       !last_listed_versions_.contains(sender)) {
     check_log_field(heartbeat.join_request().node_id() == sender, "node_id");
     record.join_request = decode_member(heartbeat.join_request());
   }
+}
+
+void PeerRecordTable::record_reserved_card_id(CardId card_id) {
+  highest_reserved_card_id_ = std::max(highest_reserved_card_id_, card_id);
 }
 
 void PeerRecordTable::record_exit(NodeId node) {
