@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "controller/failure/quorum.h"
 #include "controller/failure/slow_part.h"
 
 namespace flowring {
@@ -102,13 +103,14 @@ void FailureDetector::add_deaths(EntryBuilder& builder) const {
 }
 
 Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoint now) {
+  const std::set<NodeId> drained_cards = list_drained_cards(state_);
   // When a cut heals, the cards are not all heard at once, and the old probes are still unanswered.
-  const double heard_fraction = compute_heard_fraction(members, now);
+  const double heard_fraction = compute_heard_fraction(members, drained_cards, now);
   if (heard_fraction < kMinHeardFractionForSilence) {
     observation_time_ = now;
   }
   if (heard_fraction < kMinHeardFractionForReports ||
-      (verifier_.has_reports() && host_monitor_.detect_isolation(members, now))) {
+      (verifier_.has_reports() && host_monitor_.detect_isolation(members, drained_cards, now))) {
     isolation_time_ = isolation_time_.value_or(now);
     report_acceptance_time_ =
         now + std::min(now - *isolation_time_, state_.get_settings().heartbeat_timeout / 2);
@@ -132,17 +134,28 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   return suspicions;
 }
 
-double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {
+double FailureDetector::compute_heard_fraction(const MemberTable& members,
+                                               const std::set<NodeId>& drained_cards,
+                                               TimePoint now) const {
   const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
   int card_count = 0;
   int heard_count = 0;
+  HostTally hosts(state_, peers_);
   for (const Member& member : members.get_members()) {
-    if (member.role != MemberRole::kController && member.is_reachable()) {
+    if (!member.is_reachable() || member.node_id == self_ ||
+        drained_cards.contains(member.node_id)) {
+      continue;
+    }
+    hosts.add_member(member, peers_.is_heard(member.node_id, now));
+    if (member.role != MemberRole::kController) {
       const bool is_silent = verifier_.has_unanswered_probe(member.node_id) &&
                              peers_.get_record(member.node_id).last_message_time < recent_time;
       ++card_count;
       heard_count += peers_.is_heard(member.node_id, now) && !is_silent ? 1 : 0;
     }
+  }
+  if (hosts.has_single_host_failure()) {
+    return 1;
   }
   return card_count == 0 ? 0 : static_cast<double>(heard_count) / card_count;
 }

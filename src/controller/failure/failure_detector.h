@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "controller/failure/host_isolation_monitor.h"
@@ -52,7 +53,9 @@ class FailureDetector {
   void update_histories(TimePoint now);
   void add_deaths(EntryBuilder& builder) const;
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
-  double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
+  /// Returns 1 if the silent cards are explained by the failure of a single host.
+  double compute_heard_fraction(const MemberTable& members, const std::set<NodeId>& drained_cards,
+                                TimePoint now) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
 

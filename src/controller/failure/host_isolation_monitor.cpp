@@ -6,7 +6,8 @@
 
 namespace flowring {
 
-bool HostIsolationMonitor::detect_isolation(const MemberTable& members, TimePoint now) {
+bool HostIsolationMonitor::detect_isolation(const MemberTable& members,
+                                            const std::set<NodeId>& drained_cards, TimePoint now) {
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const std::string& own_host = members.find_member(self_)->address.host;
   // The card that each host is probed at: the one least likely to have failed.
@@ -14,7 +15,8 @@ bool HostIsolationMonitor::detect_isolation(const MemberTable& members, TimePoin
   int remote_majority = 0;
   TimePoint reply_time = TimePoint::min();
   for (const Member& member : members.get_members()) {
-    if (member.role == MemberRole::kController || !member.is_reachable()) {
+    if (member.role == MemberRole::kController || !member.is_reachable() ||
+        drained_cards.contains(member.node_id)) {
       continue;
     }
     if (member.address.host == own_host) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/control_channel.h"
 #include "controller/membership/peer_record_table.h"
 
@@ -16,7 +18,9 @@ class HostIsolationMonitor {
 
   /// Returns true if most unsuspected cards are on two or more other hosts, and none of those has
   /// answered a probe within `suspicion_timeout`. Their other messages cross a one-way cut.
-  bool detect_isolation(const MemberTable& members, TimePoint now);
+  /// `drained_cards` do not count.
+  bool detect_isolation(const MemberTable& members, const std::set<NodeId>& drained_cards,
+                        TimePoint now);
 
  private:
   NodeId self_;

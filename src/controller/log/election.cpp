@@ -2,39 +2,61 @@
 
 #include <algorithm>
 
+#include "controller/failure/quorum.h"
+
 namespace flowring {
 namespace {
 
-/// Counts the live cards that agree, among all of them and among the unsuspected ones.
-class CardTally {
+/// Counts the members that agree: among all live cards, among the unsuspected ones, and by host.
+class MemberTally {
  public:
-  void add_card(const Member& card, bool agrees) {
-    ++live_count_;
-    live_agreement_count_ += agrees ? 1 : 0;
-    if (!card.is_suspected) {
-      ++reachable_count_;
-      reachable_agreement_count_ += agrees ? 1 : 0;
+  MemberTally(const MemberConfig& config, const ClusterState& state, const PeerRecordTable& peers)
+      : config_(config),
+        peers_(peers),
+        drained_cards_(list_drained_cards(state)),
+        hosts_(state, peers) {}
+
+  void add_member(const Member& member, bool agrees) {
+    if (member.state == MemberState::kDead || peers_.get_record(member.node_id).has_exited ||
+        member.card_id == config_.card_id) {
+      return;
+    }
+    const bool is_card = member.role != MemberRole::kController;
+    has_agreement_ |= is_card && agrees;
+    is_unanimous_ &= !is_card || agrees;
+    if (drained_cards_.contains(member.node_id)) {
+      return;
+    }
+    if (!member.is_suspected) {
+      hosts_.add_member(member, agrees);
+    }
+    if (is_card) {
+      live_majority_ += agrees ? 1 : -1;
+    }
+    if (is_card && !member.is_suspected) {
+      reachable_majority_ += agrees ? 1 : -1;
     }
   }
 
-  bool has_agreement() const { return live_agreement_count_ != 0; }
+  bool has_agreement() const { return has_agreement_; }
   bool has_quorum() const {
-    return 2 * reachable_agreement_count_ >= reachable_count_ ||
-           2 * live_agreement_count_ > live_count_;
+    return reachable_majority_ >= 0 || live_majority_ > 0
+               ? !hosts_.is_host_isolated(config_.address.host)
+               : hosts_.has_single_host_failure();
   }
-  bool is_unanimous() const { return live_agreement_count_ == live_count_; }
+  bool is_unanimous() const { return is_unanimous_; }
 
  private:
-  int live_count_ = 0;
-  int live_agreement_count_ = 0;
-  int reachable_count_ = 0;
-  int reachable_agreement_count_ = 0;
+  const MemberConfig& config_;
+  const PeerRecordTable& peers_;
+  const std::set<NodeId> drained_cards_;
+  HostTally hosts_;
+  /// The cards that agree, less those that do not.
+  int live_majority_ = 0;
+  int reachable_majority_ = 0;
+  bool has_agreement_ = false;
+  bool is_unanimous_ = true;
 };
-
-bool is_live_card(const Member& member, const PeerRecordTable& peers) {
-  return member.role != MemberRole::kController && member.state != MemberState::kDead &&
-         !peers.get_record(member.node_id).has_exited;
-}
 
 }  // namespace
 
@@ -54,16 +76,16 @@ bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint
       joining_cards.insert(joiner->join_request->card_id);
     }
   }
-  CardTally tally;
+  MemberTally tally(config_, state_, peers_);
   bool hears_card_with_log = false;
   for (const Member& member : state_.get_members()) {
-    if (is_live_card(member, peers_) && !stopped_cards.contains(member.node_id)) {
+    if (member.state != MemberState::kDead && !stopped_cards.contains(member.node_id)) {
       const PeerRecord& record = peers_.get_record(member.node_id);
       const bool is_seeking_leader = peers_.is_heard(member.node_id, now) &&
                                      record.is_seeking_leader &&
                                      record.heartbeat_version >= leader_version_;
-      hears_card_with_log = hears_card_with_log || is_seeking_leader;
-      tally.add_card(member, is_seeking_leader || joining_cards.contains(member.card_id));
+      hears_card_with_log |= is_seeking_leader && member.role != MemberRole::kController;
+      tally.add_member(member, is_seeking_leader || joining_cards.contains(member.card_id));
     }
   }
   if (!tally.has_quorum() || (!tally.has_agreement() && joining_cards.empty())) {
@@ -84,11 +106,9 @@ bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint
 }
 
 bool Election::hears_quorum(TimePoint now) const {
-  CardTally tally;
+  MemberTally tally(config_, state_, peers_);
   for (const Member& member : state_.get_members()) {
-    if (is_live_card(member, peers_)) {
-      tally.add_card(member, peers_.is_heard(member.node_id, now));
-    }
+    tally.add_member(member, peers_.is_heard(member.node_id, now));
   }
   return tally.has_quorum();
 }

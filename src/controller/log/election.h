@@ -11,8 +11,9 @@ namespace flowring {
 /// Decides when a controller that does not lead may append an entry, and so take over.
 ///
 /// Cards turn to the other controllers when the leader is silent, so the heartbeats of half of the
-/// cards show both that the leader has failed and that this controller can replace it. They also
-/// carry the cards' ring versions, which reveal a store that has lost committed entries.
+/// cards show both that the leader has failed and that this controller can replace it. So do those
+/// of all hosts but one. They also carry the cards' ring versions, which reveal a store that has
+/// lost committed entries.
 class Election {
  public:
   /// The references must outlive the election.
@@ -24,7 +25,7 @@ class Election {
   /// `stopped_cards` are those that an operator is removing by force; they do not count.
   bool should_take_over(const std::set<NodeId>& stopped_cards, TimePoint now);
 
-  /// Returns whether half of the cards are heard, whichever controller they follow.
+  /// Returns whether a quorum is heard, whichever controller it follows.
   bool hears_quorum(TimePoint now) const;
 
  private:
