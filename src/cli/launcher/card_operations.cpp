@@ -82,8 +82,8 @@ json post_card_command(AdminClient& client, const std::string& operation,
   return client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
 }
 
-/// `ids` were members before this call. `client` repeats a request after a leader change, and the
-/// new leader refuses it if the old one had already removed the cards.
+/// `ids` were members before this call. The leader refuses the request if an earlier or concurrent
+/// removal has ended for one of them meanwhile.
 json request_removal(AdminClient& client, const CardSelection& selection,
                      const std::set<CardId>& ids, bool is_forced) {
   try {
