@@ -159,6 +159,22 @@ bool AdmissionControl::check_held_records(const SketchKey& source, const Occupan
          std::max(room / kHeavyRoomDivisor, kMinHeavyCount);
 }
 
+bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occupancy& occupancy,
+                                             TimePoint now) {
+  constexpr std::int64_t kFragmentRoomDivisor = 8;
+  if (now >= fragment_period_end_time_) {
+    fragment_record_counts_.clear();
+    fragment_period_end_time_ =
+        now + std::chrono::milliseconds(settings_.timeouts.fragment_record_ms);
+  }
+  std::int64_t& count = fragment_record_counts_[source];
+  if (count * kFragmentRoomDivisor >= get_table_room(occupancy)) {
+    return false;
+  }
+  ++count;
+  return true;
+}
+
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
   update_quota_if_due(occupancy, now);
   backlog_.record_replica_backlog(occupancy.replica_backlog);

@@ -77,17 +77,23 @@ class AdmissionControl {
   }
 
   /// Returns why `request` must not create the fragment record `value`. A nearly full table takes
-  /// those of saved connections, and those of the other accepted datagrams as it does connections.
+  /// those of saved connections, and those of the other accepted datagrams as it does connections,
+  /// both up to a limit for each source.
   /// The fragments of a dropped datagram are dropped without a record too.
   template <typename Address>
   std::optional<Reason> admit_fragment(const Request<Address>& request, const RecordValue& value,
                                        const Occupancy& occupancy, TimePoint now) {
     update_quota_if_due(occupancy, now);
     const auto verdict = static_cast<Verdict>(value.shared_flags);
-    const bool is_refused = get_action(verdict) == Action::kAccept
-                                ? get_reason(verdict) != Reason::kEstablished &&
-                                      is_source_over_limit(request, occupancy, now)
-                                : is_nearly_full(occupancy) && !request.is_resent();
+    const bool is_limited = is_nearly_full(occupancy) && !request.is_resent();
+    const bool is_refused =
+        get_action(verdict) == Action::kAccept
+            ? (get_reason(verdict) != Reason::kEstablished &&
+               is_source_over_limit(request, occupancy, now)) ||
+                  (is_limited &&
+                   !count_fragment_record(make_sketch_key(request.key, request.is_reversed(), true),
+                                          occupancy, now))
+            : is_limited;
     return is_refused ? std::optional(Reason::kTableFull) : std::nullopt;
   }
 
@@ -177,6 +183,8 @@ class AdmissionControl {
   }
   /// Returns true if `source` holds too many records for the remaining room.
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
+  /// Returns false, and counts nothing, if `source` has created too many for the remaining room.
+  bool count_fragment_record(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
     sketch_.decay_counts({retained_count_, has_ample_room_ && now < full_check_end_time_}, now);
@@ -248,6 +256,10 @@ class AdmissionControl {
   AddressSketch sketch_;
   HeavyAddressCache heavy_addresses_;
   SourceSample source_sample_;
+  /// The fragment records that each source has created in a nearly full table, during the current
+  /// period of one record timeout. They expire too soon for `source_sample_`.
+  boost::unordered_flat_map<SketchKey, std::int64_t> fragment_record_counts_;
+  TimePoint fragment_period_end_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

@@ -231,6 +231,25 @@ TEST_F(AdmissionControlTest, nearly_full_table_takes_only_the_fragment_records_t
   EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kEstablished), std::nullopt);
 }
 
+TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fill_the_table) {
+  const auto admit_fragment = [&](std::uint64_t source_prefix) {
+    const auto verdict =
+        static_cast<std::uint8_t>(make_verdict(Action::kAccept, Reason::kEstablished));
+    return admission_.admit_fragment(make_request(source_prefix, 3),
+                                     {{}, 0, RecordState::kFragment, verdict, 0, 0},
+                                     get_occupancy(), now_);
+  };
+  hold_connections(kCapacity, [&] { return random_(); });
+  const std::uint64_t initial_free_count = get_occupancy().free_record_count;
+  while (get_occupancy().free_record_count > 1 && !admit_fragment(1)) {
+    free_record_count_ -= 2;
+  }
+  EXPECT_GT(get_occupancy().free_record_count, initial_free_count * 3 / 4);
+  EXPECT_EQ(admit_fragment(2), std::nullopt);
+  now_ += 2s;
+  EXPECT_EQ(admit_fragment(1), std::nullopt);
+}
+
 TEST_F(AdmissionControlTest, empty_table_of_a_survivor_of_many_failures_is_not_nearly_full) {
   set_card_count(100);
   for (Member& member : std::span(members_).subspan(2)) {
