@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -107,6 +108,10 @@ class Client {
   /// gets the verdict `skip`, and a malformed one `drop`.
   bool submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
+
+  /// If the fragment that was submitted last continues fragments that await their result, returns
+  /// the id of the first of those. It is then an orphan only if that one is.
+  std::optional<std::uint64_t> get_preceding_fragment_id() const;
 
   /// Applies to each RawFrame that is submitted from now on. The default is kIgnore. The call is
   /// one store, so it can precede every frame.

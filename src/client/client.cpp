@@ -212,6 +212,10 @@ bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
   return implementation_->core.submit(ingress_index, packet, packet_id);
 }
 
+std::optional<std::uint64_t> Client::get_preceding_fragment_id() const {
+  return implementation_->core.get_fragment_tracker().get_preceding_packet_id();
+}
+
 void Client::set_checksum_mode(ChecksumMode mode) { implementation_->checksum_mode = mode; }
 
 ChecksumMode Client::get_checksum_mode() const { return implementation_->get_checksum_mode(); }

@@ -143,7 +143,8 @@ template <typename Address>
 void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                               std::uint64_t packet_id) {
   if (steps.is_fragment()) [[unlikely]] {
-    fragments_.add_fragment(ingress_index, steps, packet_id);
+    const std::uint32_t input_group = directory_.get_device_path(selected_path_index_).input.group;
+    fragments_.add_fragment({ingress_index, selected_path_index_, input_group}, steps, packet_id);
   } else if (steps.has_follow_up()) [[unlikely]] {
     start_steps({steps, packet_id, ingress_index, selected_path_index_});
   } else {
@@ -161,10 +162,9 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
   multi_step_packets_.emplace(next_step_key_++, packet);
 }
 
-void ClientCore::submit_fragment_request(std::size_t ingress_index, const AnyPacketSteps& steps,
-                                         std::uint64_t request_id) {
-  // A first fragment gets here within its submit(), and fragment records ignore devices.
-  start_steps({steps, request_id, ingress_index, selected_path_index_, true});
+void ClientCore::submit_fragment_request(const FragmentTracker::Origin& origin,
+                                         const AnyPacketSteps& steps, std::uint64_t request_id) {
+  start_steps({steps, request_id, origin.ingress_index, origin.device_path_index, true});
 }
 
 void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {

@@ -66,6 +66,7 @@ class ClientCore final : public StateMachine,
                      std::uint64_t first_packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
 
+  const FragmentTracker& get_fragment_tracker() const { return fragments_; }
   bool has_queued_packets() const { return !active_indexes_.empty() || has_routed_packets_; }
   /// The part of process_timeouts() that sends submitted packets.
   void send_queued_packets(TimePoint now);
@@ -114,7 +115,7 @@ class ClientCore final : public StateMachine,
   void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
   void start_steps(const MultiStepPacket& packet);
-  void submit_fragment_request(std::size_t ingress_index, const AnyPacketSteps& steps,
+  void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                std::uint64_t request_id) override;
   void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override;
   template <typename Address>

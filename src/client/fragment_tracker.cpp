@@ -17,46 +17,102 @@ Result resize_address(const Address& address) {
   return result;
 }
 
+constexpr Verdict kOrphanVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
+
+bool is_decided(Verdict verdict) { return get_action(verdict) <= Action::kDrop; }
+
+/// Returns the due time of the first timer that remains.
+template <typename Timer, typename Callback>
+TimePoint run_due_timers(Fifo<Timer>& timers, TimePoint now, const Callback& handle_timer) {
+  while (!timers.is_empty()) {
+    const Timer timer = timers.get_values().front();
+    if (timer.due_time > now) {
+      return timer.due_time;
+    }
+    timers.pop_front(1);
+    handle_timer(timer);
+  }
+  return TimePoint::max();
+}
+
 }  // namespace
 
 template <typename Address>
-void FragmentTracker::add_fragment(std::size_t ingress_index, const PacketSteps<Address>& steps,
+void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Address>& steps,
                                    std::uint64_t packet_id) {
   const FragmentHeader& header = steps.fragment;
   const Descriptor<Address>& descriptor = steps.get_all_descriptors().back();
   const ByteSpan descriptors = std::as_bytes(steps.get_all_descriptors());
   const auto iterator =
       select_datagram({header.datagram_id, descriptor.zone, std::is_same_v<Address, Ipv6Address>,
+                       origin.device_path_index, origin.input_group,
                        resize_address<Ipv6Address>(descriptor.source_address),
                        resize_address<Ipv6Address>(descriptor.destination_address)},
                       header.extent, descriptors);
   auto& [id, datagram] = *iterator;
+  const HeldFragment fragment{header.extent, packet_id, origin.ingress_index};
   ++pending_count_;
-  if (auto run = datagram.runs.upper_bound(header.extent.begin);
-      run != datagram.runs.begin() && (--run)->second.extent.end >= header.extent.end &&
-      header.extent.begin != 0 && datagram.fragments.has_fragment(header.extent)) {
-    run->second.packet_ids.push_back(packet_id);
+  preceding_packet_id_.reset();
+  const bool is_repeated = datagram.fragments.has_fragment(header.extent);
+  datagram.is_invalid = !datagram.fragments.add_fragment(header);
+  datagram.is_closed = datagram.is_invalid || datagram.fragments.is_complete();
+  if (header.extent.begin != 0 && !datagram.is_invalid &&
+      add_to_run(datagram, fragment, is_repeated)) {
+    remember_fragments(id, 1);
     return;
   }
   if (datagram.held_fragments.empty()) {
     unstarted_timers_.push_back(id);
   }
-  datagram.held_fragments.push_back({header.extent, packet_id, ingress_index});
-  datagram.is_invalid = !datagram.fragments.add_fragment(header);
-  datagram.is_closed = datagram.is_invalid || datagram.fragments.is_complete();
-  if (header.extent.begin == 0 && !datagram.is_invalid) {
+  datagram.held_fragments.push_back(fragment);
+  if (header.extent.begin == datagram.held_prefix_end && !datagram.is_invalid) {
+    datagram.held_prefix_end = header.extent.end;
+    preceding_packet_id_ = datagram.held_prefix_packet_id;
+    datagram.held_prefix_packet_id = preceding_packet_id_.value_or(packet_id);
+  }
+  if (header.extent.begin == 0 && !datagram.is_invalid && !datagram.is_first_undecided) {
     // It is submitted at once, to stay in order with the other packets of its connection.
     datagram.first_descriptors.assign(descriptors.begin(), descriptors.end());
     datagram.record_offset = 0;
-    ++datagram.undecided_first_count;
+    datagram.is_first_undecided = true;
     requesters_.emplace(next_serial_number_, Requester{iterator, std::nullopt});
-    listener_.submit_fragment_request(ingress_index, steps, next_serial_number_++);
+    listener_.submit_fragment_request(origin, steps, next_serial_number_++);
   }
   update_datagram(iterator);
 }
 
-template void FragmentTracker::add_fragment(std::size_t, const Ipv4PacketSteps&, std::uint64_t);
-template void FragmentTracker::add_fragment(std::size_t, const Ipv6PacketSteps&, std::uint64_t);
+template void FragmentTracker::add_fragment(const Origin&, const Ipv4PacketSteps&, std::uint64_t);
+template void FragmentTracker::add_fragment(const Origin&, const Ipv6PacketSteps&, std::uint64_t);
+
+bool FragmentTracker::add_to_run(Datagram& datagram, const HeldFragment& fragment,
+                                 bool is_repeated) {
+  const FragmentExtent& extent = fragment.extent;
+  if (is_repeated) {
+    auto run = datagram.runs.upper_bound(extent.begin);
+    if (run == datagram.runs.begin() || (--run)->second.extent.end < extent.end) {
+      return false;
+    }
+    run->second.packet_ids.push_back(fragment.packet_id);
+    return true;
+  }
+  Run* const preceding_run = find_preceding_run(datagram, extent.begin);
+  if (preceding_run == nullptr) {
+    return false;
+  }
+  preceding_packet_id_ = preceding_run->packet_ids.front();
+  if (preceding_run->step == Run::Step::kFollow) {
+    preceding_run->extent = {preceding_run->extent.begin, extent.end, extent.has_more_fragments};
+    preceding_run->packet_ids.push_back(fragment.packet_id);
+  } else {
+    datagram.runs.emplace(extent.begin, Run{extent,
+                                            fragment.ingress_index,
+                                            {fragment.packet_id},
+                                            Verdict{},
+                                            false,
+                                            Run::Step::kFollow});
+  }
+  return true;
+}
 
 FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const DatagramKey& key,
                                                                    const FragmentExtent& extent,
@@ -81,6 +137,7 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
   if (is_repeated && extent.begin != 0) {
     successor->second.first_verdict = datagram.first_verdict;
     successor->second.record_offset = datagram.record_offset;
+    successor->second.verdict_expiry_time = datagram.verdict_expiry_time;
   }
   datagram.is_closed = true;
   update_datagram(latest);
@@ -88,33 +145,92 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
 }
 
 void FragmentTracker::update_datagram(DatagramIterator iterator) {
+  // The next datagram with this key may be waiting for the erased one.
+  for (const DatagramKey key = iterator->first.key;
+       iterator != datagrams_.end() && iterator->first.key == key;
+       iterator = datagrams_.erase(iterator)) {
+    update_held_fragments(iterator);
+    if (!iterator->second.is_closed || !iterator->second.is_idle()) {
+      return;
+    }
+  }
+}
+
+void FragmentTracker::update_held_fragments(DatagramIterator iterator) {
   Datagram& datagram = iterator->second;
-  if (datagram.undecided_first_count != 0) {
+  if (datagram.is_first_undecided) {
     return;
   }
-  if (datagram.is_invalid || (datagram.fragments.is_complete() && !datagram.is_shared)) {
-    for (const HeldFragment& fragment : datagram.held_fragments) {
-      listener_.add_fragment_result(
-          fragment.packet_id, datagram.is_invalid ? kMalformedVerdict : datagram.first_verdict);
+  const auto close_datagram = [&](Verdict verdict) {
+    for (HeldFragment& fragment : std::exchange(datagram.held_fragments, {})) {
+      add_result(fragment.packet_id, verdict);
+      --pending_count_;
     }
-    pending_count_ -= datagram.held_fragments.size();
-    datagram.held_fragments.clear();
+    datagram.held_prefix_end = 0;
+    datagram.hold_end_time.reset();
+    datagram.is_closed = true;
+  };
+  if (datagram.is_invalid || (datagram.fragments.is_complete() && !datagram.is_shared)) {
+    close_datagram(datagram.is_invalid ? kMalformedVerdict : datagram.first_verdict);
   }
-  if (datagram.is_closed && datagram.is_idle()) {
-    datagrams_.erase(iterator);
+  if (!datagram.hold_end_time) {
+    return;
+  }
+  if (!awaits_older_datagram(iterator, now_ - *datagram.hold_end_time)) {
+    start_runs(iterator);
+    return;
+  }
+  // Only their record has to wait, and their connection's next packets may be waiting for them.
+  for (; datagram.visited_count < datagram.held_fragments.size(); ++datagram.visited_count) {
+    HeldFragment& fragment = datagram.held_fragments[datagram.visited_count];
+    if (fragment.extent.end <= datagram.held_prefix_end) {
+      add_result(fragment.packet_id, datagram.first_verdict);
+    }
+  }
+  datagram.held_prefix_packet_id.reset();
+  if (pending_count_ > kMaxWaitingCount) {
+    close_datagram(make_verdict(Action::kRefused, Reason::kOverload));
+  }
+}
+
+/// An older datagram with the same key uses the same fragment records.
+bool FragmentTracker::awaits_older_datagram(DatagramIterator iterator, Duration delay) const {
+  if (iterator == datagrams_.begin() || std::prev(iterator)->first.key != iterator->first.key) {
+    return false;
+  }
+  const auto is_reading = [](const auto& entry) { return !entry.second.has_verdict; };
+  const Datagram& older = std::prev(iterator)->second;
+  return delay < get_reuse_delay() ||
+         (delay < max_hold_ &&
+          (older.is_first_undecided || !std::ranges::all_of(older.runs, is_reading)));
+}
+
+void FragmentTracker::add_result(PendingPacketId& packet_id, Verdict verdict) {
+  if (packet_id) {
+    listener_.add_fragment_result(*packet_id, verdict);
+    packet_id.reset();
   }
 }
 
 TimePoint FragmentTracker::process_timeouts(TimePoint now, Duration max_hold) {
+  now_ = now;
+  max_hold_ = max_hold;
   for (const DatagramId& id : unstarted_timers_) {
-    hold_timers_.push_back({id, now, now + kHoldTime});
+    hold_timers_.push_back({id, now + kHoldTime});
   }
   unstarted_timers_.clear();
-  while (!hold_timers_.is_empty() && hold_timers_.get_values().front().due_time <= now) {
-    const HoldTimer timer = hold_timers_.get_values().front();
-    hold_timers_.pop_front(1);
-    process_hold_timer(timer, now, max_hold);
-  }
+  const TimePoint hold_time = run_due_timers(hold_timers_, now, [&](const HoldTimer& timer) {
+    const auto iterator = datagrams_.find(timer.datagram_id);
+    if (iterator != datagrams_.end() && !iterator->second.held_fragments.empty()) {
+      iterator->second.hold_end_time = now;
+      check_waiting_datagram(timer.datagram_id);
+    }
+  });
+  const TimePoint reuse_time = run_due_timers(reuse_timers_, now, [&](const HoldTimer& timer) {
+    check_waiting_datagram(timer.datagram_id);
+  });
+  const TimePoint retry_time = run_due_timers(
+      retry_timers_, now, [&](const RetryTimer& timer) { advance_run(timer.datagram, timer.run); });
 
   // The fragments of a forgotten datagram still find its fragment records.
   for (; !shared_fragments_.is_empty(); shared_fragments_.pop_front(1)) {
@@ -128,35 +244,37 @@ TimePoint FragmentTracker::process_timeouts(TimePoint now, Duration max_hold) {
       update_datagram(iterator);
     }
   }
-  return hold_timers_.is_empty() ? TimePoint::max() : hold_timers_.get_values().front().due_time;
+  return std::min({hold_time, reuse_time, retry_time});
 }
 
-void FragmentTracker::process_hold_timer(const HoldTimer& timer, TimePoint now, Duration max_hold) {
-  const auto iterator = datagrams_.find(timer.datagram_id);
-  if (iterator == datagrams_.end() || iterator->second.held_fragments.empty()) {
-    return;
+void FragmentTracker::check_waiting_datagram(const DatagramId& id) {
+  if (const auto iterator = datagrams_.find(id); iterator != datagrams_.end()) {
+    update_datagram(iterator);
   }
-  auto& [id, datagram] = *iterator;
-  // An older datagram with this key uses the same fragment records. It gets time for a failover,
-  // but not for the fragment timeout, since it may be waiting for a record of this datagram.
-  const bool awaits_older = iterator != datagrams_.begin() &&
-                            std::prev(iterator)->first.key == id.key &&
-                            now - timer.start_time < max_hold / 4;
-  if (awaits_older || datagram.undecided_first_count != 0) {
-    hold_timers_.push_back({id, timer.start_time, now + kHoldTime});
-    return;
+  if (const auto iterator = datagrams_.find(id);
+      iterator != datagrams_.end() && iterator->second.hold_end_time) {
+    reuse_timers_.push_back({id, now_ + get_reuse_delay()});
   }
-  shared_fragments_.push_back({id, now, datagram.held_fragments.size()});
-  remembered_count_ += datagram.held_fragments.size();
-  start_runs(iterator);
-  update_datagram(iterator);
+}
+
+void FragmentTracker::remember_fragments(const DatagramId& id, std::size_t count) {
+  shared_fragments_.push_back({id, now_, count});
+  remembered_count_ += count;
 }
 
 void FragmentTracker::start_runs(DatagramIterator iterator) {
   Datagram& datagram = iterator->second;
   datagram.is_shared = true;
+  remember_fragments(iterator->first, datagram.held_fragments.size());
+  if (std::exchange(datagram.held_prefix_end, 0) != 0) {
+    datagram.verdict_expiry_time = now_ + 2 * max_hold_;
+  }
+  datagram.held_prefix_packet_id.reset();
+  datagram.hold_end_time.reset();
+  datagram.visited_count = 0;
   std::vector<HeldFragment> fragments = std::exchange(datagram.held_fragments, {});
-  std::ranges::sort(fragments, {}, [](const HeldFragment& held) { return held.extent.begin; });
+  std::ranges::stable_sort(fragments, {},
+                           [](const HeldFragment& held) { return held.extent.begin; });
   for (auto next = fragments.begin(); next != fragments.end();) {
     const std::uint32_t begin = next->extent.begin;
     Run run{next->extent, next->ingress_index, {}, datagram.first_verdict, begin == 0};
@@ -168,27 +286,44 @@ void FragmentTracker::start_runs(DatagramIterator iterator) {
   }
 }
 
+FragmentTracker::Run* FragmentTracker::find_preceding_run(Datagram& datagram,
+                                                          std::uint32_t offset) {
+  const auto next = datagram.runs.lower_bound(offset);
+  if (next == datagram.runs.begin()) {
+    return nullptr;
+  }
+  Run& run = std::prev(next)->second;
+  return run.extent.end == offset ? &run : nullptr;
+}
+
 void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_iterator) {
   using enum Run::Step;
+  const DatagramKey& key = iterator->first.key;
   Datagram& datagram = iterator->second;
   Run& run = run_iterator->second;
   const auto submit_step = [&](Run::Step step, PacketKind kind, std::uint32_t offset) {
     run.step = step;
     last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
     const FragmentChange change{static_cast<std::uint32_t>(run.verdict), last_nonce_};
+    const std::uint32_t sequence = step == kRead && pending_count_ > kMaxWaitingCount
+                                       ? kNonBlockingFragmentRead
+                                       : std::bit_cast<std::uint32_t>(change);
     requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
-    listener_.submit_fragment_request(
-        run.ingress_index, make_record_request(iterator->first.key, offset, kind, change),
-        next_serial_number_++);
+    listener_.submit_fragment_request({run.ingress_index, key.device_path_index, key.input_group},
+                                      make_record_request(key, offset, kind, sequence),
+                                      next_serial_number_++);
   };
   const auto [begin, end, has_more_fragments] = run.extent;
-  if (!run.has_verdict && run.step == kStart && begin < datagram.record_offset) {
+  if (!run.has_verdict && run.step == kStart && begin < datagram.record_offset &&
+      now_ < datagram.verdict_expiry_time) {
     // The run is a duplicate if no client has taken that record. It then writes it again.
     run.probe_offset = datagram.record_offset;
     submit_step(kProbe, PacketKind::kDeleteFragmentRecord, run.probe_offset);
+  } else if (!run.has_verdict && find_preceding_run(datagram, begin) != nullptr) {
+    run.step = kFollow;
   } else if (!run.has_verdict) {
     submit_step(kRead, PacketKind::kLaterFragment, begin);
-  } else if (run.step == kRead) {
+  } else if (run.step == kRead || run.step == kFollow) {
     submit_step(kDelete, PacketKind::kDeleteFragmentRecord, begin);
   } else if (run.step != kWrite && has_more_fragments) {
     if (begin <= datagram.record_offset) {
@@ -197,21 +332,36 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     submit_step(kWrite, PacketKind::kFragmentVerdict,
                 run.step == kProbe ? std::max(run.probe_offset, end) : end);
   } else {
-    for (const std::uint64_t packet_id : run.packet_ids) {
-      listener_.add_fragment_result(packet_id, run.verdict);
-    }
-    pending_count_ -= run.packet_ids.size();
-    datagram.runs.erase(run_iterator);
+    finish_run(iterator, run_iterator);
   }
+}
+
+void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_iterator) {
+  Runs& runs = iterator->second.runs;
+  Run& run = run_iterator->second;
+  for (PendingPacketId& packet_id : run.packet_ids) {
+    add_result(packet_id, run.verdict);
+  }
+  pending_count_ -= run.packet_ids.size();
+  for (auto [next, end] = runs.equal_range(run.extent.end); next != end; ++next) {
+    if (next->second.step == Run::Step::kFollow) {
+      next->second.verdict = run.verdict;
+      next->second.has_verdict = true;
+      advance_run(iterator, next);  // Submits a deletion, so `next` stays valid.
+    }
+  }
+  runs.erase(run_iterator);
 }
 
 /// The ports hold the identifier, and the protocol field the direction, which keys ignore but
 /// identifiers do not. Five bits of the offset fit there too, above the assigned protocol
 /// numbers. The other eight change every byte of the identifier: IPv4's highest byte is free, and
-/// two IPv6 datagrams then collide only as often as random identifiers do.
+/// two IPv6 datagrams then collide only as often as random identifiers do. The input group changes
+/// the identifier too, so a datagram that crosses the firewall twice has two sets of records.
 AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std::uint32_t offset,
-                                                    PacketKind kind, FragmentChange change) {
-  const std::uint32_t ports = key.datagram_id ^ (offset >> 8U) * 0x01010101U;
+                                                    PacketKind kind, std::uint32_t sequence) {
+  const std::uint32_t ports =
+      key.datagram_id ^ (offset >> 8U) * 0x01010101U ^ (key.input_group + 1) * 0x9E3779B1U;
   const std::uint32_t protocol =
       (key.source_address < key.destination_address ? 0xC0U : 0xE0U) | (offset & 0xFFU) >> 3U;
   const auto make_steps = [&]<typename Address>(Descriptor<Address> descriptor) -> AnyPacketSteps {
@@ -222,7 +372,7 @@ AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std:
     descriptor.zone = key.zone;
     descriptor.protocol = static_cast<std::uint8_t>(protocol);
     descriptor.kind = kind;
-    descriptor.sequence = std::bit_cast<std::uint32_t>(change);
+    descriptor.sequence = sequence;
     return PacketSteps<Address>(descriptor);
   };
   return key.is_ipv6 ? make_steps(Ipv6Descriptor{}) : make_steps(Ipv4Descriptor{});
@@ -232,27 +382,47 @@ void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict) 
   const auto [iterator, run_iterator] = requesters_.at(request_id);
   requesters_.erase(request_id);
   Datagram& datagram = iterator->second;
-  if (run_iterator) {
-    Run& run = (*run_iterator)->second;
-    const bool is_accepted = get_action(verdict) == Action::kAccept;
-    if (run.step == Run::Step::kProbe) {
-      run.has_verdict = is_accepted;
-      datagram.record_offset = is_accepted ? datagram.record_offset : 0;
-    } else if (run.step == Run::Step::kRead) {
-      run.verdict = verdict;
-      run.has_verdict = true;
-    } else if (run.step == Run::Step::kWrite && !is_accepted &&
-               get_action(run.verdict) == Action::kAccept) {
-      // Without the record the next run is dropped. The first fragment had its effect, so the
-      // datagram cannot be reported as refused.
-      run.verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+  if (!run_iterator) {
+    // The failure of a duplicate does not undo the effect of the original.
+    if (is_decided(verdict) || get_action(datagram.first_verdict) == Action::kRefused) {
+      datagram.first_verdict = verdict;
     }
+    datagram.is_first_undecided = false;
+  } else if (apply_step_verdict(datagram, (*run_iterator)->second, verdict)) {
     advance_run(iterator, *run_iterator);
   } else {
-    datagram.first_verdict = verdict;
-    --datagram.undecided_first_count;
+    retry_timers_.push_back({iterator, *run_iterator, now_ + kDeletionRetryInterval});
   }
   update_datagram(iterator);
+}
+
+bool FragmentTracker::apply_step_verdict(Datagram& datagram, Run& run, Verdict verdict) const {
+  using enum Run::Step;
+  const bool is_accepted = get_action(verdict) == Action::kAccept;
+  if (run.step == kProbe) {
+    run.has_verdict = is_accepted;
+    datagram.record_offset = is_accepted ? datagram.record_offset : 0;
+  } else if (run.step == kRead) {
+    run.verdict = verdict;
+    // The run is no orphan if the fragments before it are here, but still wait for the cluster.
+    run.has_verdict =
+        verdict != kOrphanVerdict || (datagram.held_prefix_end == 0 &&
+                                      find_preceding_run(datagram, run.extent.begin) == nullptr);
+  } else if (run.step == kDelete && !is_decided(verdict) && is_decided(run.verdict) &&
+             run.verdict != kOrphanVerdict) {
+    // The next datagram would find the verdict until the record expires.
+    run.deletion_deadline = std::min(run.deletion_deadline, now_ + 2 * max_hold_);
+    if (now_ < run.deletion_deadline) {
+      run.step = kRead;
+      return false;
+    }
+    run.verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+  } else if (run.step == kWrite && !is_accepted && get_action(run.verdict) == Action::kAccept) {
+    // Without the record the next run is dropped. The first fragment had its effect, so the
+    // datagram cannot be reported as refused.
+    run.verdict = make_verdict(Action::kTimeout, get_reason(verdict));
+  }
+  return true;
 }
 
 }  // namespace flowring

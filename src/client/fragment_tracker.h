@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -9,6 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/clock.h"
+#include "base/device_path.h"
 #include "base/fifo.h"
 #include "client/fragment_set.h"
 #include "packet/fragment_change.h"
@@ -32,6 +34,8 @@ namespace flowring {
 ///
 /// Writes and deletions carry a nonce, so each takes effect once even if it is sent again.
 /// A fragment that overlaps another client's therefore finds no record, and is an orphan.
+/// So is one from a device that the policy distinguishes from the writer's. A run that follows a
+/// pending run of this client takes that run's verdict, in place of step 2.
 /// See journal/fragments.md.
 class FragmentTracker {
  public:
@@ -39,11 +43,26 @@ class FragmentTracker {
   static constexpr Duration kHoldTime = std::chrono::milliseconds(2);
   /// The limit on fragments that are remembered after their results.
   static constexpr std::size_t kMaxRememberedCount = std::size_t{1} << 16U;
+  /// Beyond this many pending fragments, no further one waits for a missing fragment or for an
+  /// older datagram. Orphans thus leave most of the client's batches to other packets.
+  static constexpr std::size_t kMaxWaitingCount = std::size_t{1} << 15U;
+  /// How long a datagram waits for an older one with its identifier that lacks a fragment. It is
+  /// below the fragment timeout, since the older one may be waiting for a record of this one.
+  static constexpr Duration kMaxReuseDelay = std::chrono::milliseconds(250);
+  static constexpr Duration kDeletionRetryInterval = std::chrono::milliseconds(50);
+
+  /// Where a fragment arrived.
+  struct Origin {
+    std::size_t ingress_index = 0;
+    std::uint16_t device_path_index = 0;
+    /// Of that path's input device.
+    std::uint32_t input_group = kNoDeviceGroup;
+  };
 
   class Listener {
    public:
     /// The listener passes the verdict to handle_verdict(), but not from within this call.
-    virtual void submit_fragment_request(std::size_t ingress_index, const AnyPacketSteps& steps,
+    virtual void submit_fragment_request(const Origin& origin, const AnyPacketSteps& steps,
                                          std::uint64_t request_id) = 0;
     virtual void add_fragment_result(std::uint64_t packet_id, Verdict verdict) = 0;
 
@@ -57,14 +76,16 @@ class FragmentTracker {
 
   /// Requires `steps.is_fragment()`.
   template <typename Address>
-  void add_fragment(std::size_t ingress_index, const PacketSteps<Address>& steps,
+  void add_fragment(const Origin& origin, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
+  /// See Client::get_preceding_fragment_id().
+  std::optional<std::uint64_t> get_preceding_packet_id() const { return preceding_packet_id_; }
   void handle_verdict(std::uint64_t request_id, Verdict verdict);
 
   /// Returns the latest time for the next call.
   TimePoint process_timeouts(TimePoint now, Duration max_hold);
 
-  /// Returns the number of fragments without a result. Each has at most one outstanding request.
+  /// Returns the number of unfinished fragments. Each has at most one outstanding request.
   std::size_t get_pending_count() const { return pending_count_; }
   std::size_t get_datagram_count() const { return datagrams_.size(); }
 
@@ -73,6 +94,8 @@ class FragmentTracker {
     std::uint32_t datagram_id;
     std::uint16_t zone;
     bool is_ipv6;
+    std::uint16_t device_path_index;
+    std::uint32_t input_group;
     /// An IPv4 address is padded with zeros.
     Ipv6Address source_address;
     Ipv6Address destination_address;
@@ -88,23 +111,28 @@ class FragmentTracker {
     auto operator<=>(const DatagramId&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
+  /// Empty if the fragment has its result, and remains only for its fragment record.
+  using PendingPacketId = std::optional<std::uint64_t>;
+
   struct HeldFragment {
     FragmentExtent extent;
-    std::uint64_t packet_id;
+    PendingPacketId packet_id;
     std::size_t ingress_index;
   };
 
   struct Run {
-    /// A run performs some of these, in this order.
-    enum class Step : std::uint8_t { kStart, kProbe, kRead, kDelete, kWrite };
+    /// A run performs some of these, in this order. kFollow awaits the preceding run's verdict.
+    enum class Step : std::uint8_t { kStart, kProbe, kFollow, kRead, kDelete, kWrite };
 
     FragmentExtent extent;
     std::size_t ingress_index;
-    std::vector<std::uint64_t> packet_ids;
+    std::vector<PendingPacketId> packet_ids;
     Verdict verdict;
     bool has_verdict;
     Step step = Step::kStart;
     std::uint32_t probe_offset = 0;
+    /// Set by the first deletion that fails.
+    TimePoint deletion_deadline = TimePoint::max();
   };
   /// By the offset at which they begin.
   using Runs = std::multimap<std::uint32_t, Run>;
@@ -118,11 +146,21 @@ class FragmentTracker {
     Runs runs;
     /// The descriptors of the first fragment, which tell its duplicate from another datagram's.
     std::vector<std::byte> first_descriptors;
-    Verdict first_verdict{};
-    std::size_t undecided_first_count = 0;
+    Verdict first_verdict = make_verdict(Action::kRefused, Reason::kUnavailable);
     /// The offset of the record to which this client alone has passed `first_verdict`, or 0. A
-    /// datagram inherits both values if it may be a late duplicate of its predecessor.
+    /// datagram inherits these three values if it may be a late duplicate of its predecessor.
     std::uint32_t record_offset = 0;
+    /// After this time, no duplicate of a later fragment gets `first_verdict`.
+    TimePoint verdict_expiry_time;
+    /// The end of the held fragments that arrived in order from a held first fragment, or 0.
+    std::uint32_t held_prefix_end = 0;
+    /// The first of those.
+    PendingPacketId held_prefix_packet_id;
+    /// Set from the end of the hold time until the held fragments start their runs.
+    std::optional<TimePoint> hold_end_time;
+    /// The held fragments that were examined during the wait for an older datagram.
+    std::size_t visited_count = 0;
+    bool is_first_undecided = false;
     bool is_shared = false;
     bool is_invalid = false;
     /// Further fragments with this key belong to another datagram.
@@ -131,7 +169,6 @@ class FragmentTracker {
 
   struct HoldTimer {
     DatagramId datagram_id;
-    TimePoint start_time;
     TimePoint due_time;
   };
 
@@ -143,6 +180,13 @@ class FragmentTracker {
 
   using DatagramIterator = std::map<DatagramId, Datagram>::iterator;
 
+  /// The run has no request meanwhile, so nothing else ends it.
+  struct RetryTimer {
+    DatagramIterator datagram;
+    Runs::iterator run;
+    TimePoint due_time;
+  };
+
   struct Requester {
     DatagramIterator datagram;
     /// Empty for the steps of a first fragment.
@@ -151,14 +195,27 @@ class FragmentTracker {
 
   DatagramIterator select_datagram(const DatagramKey& key, const FragmentExtent& extent,
                                    std::span<const std::byte> descriptors);
-  /// Answers the held fragments if they need no fragment record, and erases a finished datagram.
+  /// Returns false if `fragment` neither repeats nor continues a run.
+  bool add_to_run(Datagram& datagram, const HeldFragment& fragment, bool is_repeated);
+  /// Answers or starts the held fragments that need not wait, and erases a finished datagram.
   void update_datagram(DatagramIterator iterator);
-  void process_hold_timer(const HoldTimer& timer, TimePoint now, Duration max_hold);
+  void update_held_fragments(DatagramIterator iterator);
+  bool awaits_older_datagram(DatagramIterator iterator, Duration delay) const;
+  void add_result(PendingPacketId& packet_id, Verdict verdict);
+  Duration get_reuse_delay() const { return std::min(max_hold_ / 4, kMaxReuseDelay); }
+  /// Updates a datagram whose hold time has ended, and starts a reuse timer if it still waits.
+  void check_waiting_datagram(const DatagramId& id);
+  void remember_fragments(const DatagramId& id, std::size_t count);
   void start_runs(DatagramIterator iterator);
+  /// Returns nullptr if no run ends at `offset`.
+  static Run* find_preceding_run(Datagram& datagram, std::uint32_t offset);
   /// Submits the next request of the run, or answers its fragments.
   void advance_run(DatagramIterator iterator, Runs::iterator run_iterator);
+  void finish_run(DatagramIterator iterator, Runs::iterator run_iterator);
+  /// Returns false if the run's deletion must be repeated.
+  bool apply_step_verdict(Datagram& datagram, Run& run, Verdict verdict) const;
   static AnyPacketSteps make_record_request(const DatagramKey& key, std::uint32_t offset,
-                                            PacketKind kind, FragmentChange change);
+                                            PacketKind kind, std::uint32_t sequence);
 
   Listener& listener_;
   std::uint32_t last_nonce_;
@@ -168,10 +225,16 @@ class FragmentTracker {
   /// The datagrams whose hold timer starts at the next process_timeouts().
   std::vector<DatagramId> unstarted_timers_;
   Fifo<HoldTimer> hold_timers_;
+  Fifo<HoldTimer> reuse_timers_;
+  Fifo<RetryTimer> retry_timers_;
   Fifo<SharedFragments> shared_fragments_;
   /// The sum of the counts in `shared_fragments_`.
   std::size_t remembered_count_ = 0;
   std::size_t pending_count_ = 0;
+  std::optional<std::uint64_t> preceding_packet_id_;
+  /// The arguments of the last process_timeouts().
+  TimePoint now_;
+  Duration max_hold_{};
   /// Numbers datagrams and requests.
   std::uint64_t next_serial_number_ = 0;
 };

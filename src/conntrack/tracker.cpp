@@ -416,6 +416,14 @@ class PacketDecider {
         is_new || event_.is_resent ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
+  /// A verdict holds only for the device paths that the policy treats as it does the writer's.
+  bool has_fragment_verdict() const {
+    return decision_.value.shared_flags != kNoFragmentVerdict &&
+           !rules_.policy->distinguishes_paths(std::is_same_v<Address, Ipv6Address>,
+                                               rules_.get_device_path(decision_.device_path_id),
+                                               rules_.get_device_path(path_id_));
+  }
+
   void change_fragment_verdict(const RecordValue* existing) {
     const auto change = std::bit_cast<FragmentChange>(event_.sequence);
     const bool deletes_verdict = is_deletion(event_.kind);
@@ -429,7 +437,7 @@ class PacketDecider {
     auto history = has_record ? std::bit_cast<FragmentHistory>(value.max_ack) : FragmentHistory{};
     if (event_.is_resent && history.has_change(deletes_verdict, change.nonce)) {
       decision_.verdict = kFoundVerdict;
-    } else if (!deletes_verdict || (has_record && value.shared_flags != kNoFragmentVerdict)) {
+    } else if (!deletes_verdict || (has_record && has_fragment_verdict())) {
       create_record(existing, RecordState::kFragment,
                     deletes_verdict ? kNoFragmentVerdict : change.verdict);
       history.add_change(deletes_verdict, change.nonce);
@@ -439,7 +447,7 @@ class PacketDecider {
   }
 
   void find_fragment_verdict(const RecordValue* existing) {
-    if (load_record(existing) && decision_.value.shared_flags != kNoFragmentVerdict) {
+    if (load_record(existing) && has_fragment_verdict()) {
       decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
     } else {
       decision_.verdict = kOrphanFragmentVerdict;

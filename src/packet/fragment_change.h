@@ -4,6 +4,9 @@
 
 namespace flowring {
 
+/// The `sequence` of a kLaterFragment request that is refused if it would wait for its record.
+inline constexpr std::uint32_t kNonBlockingFragmentRead = UINT32_MAX;
+
 /// The `sequence` of a kFragmentVerdict or kDeleteFragmentRecord request.
 struct FragmentChange {
   static constexpr unsigned kNonceBitCount = 21;

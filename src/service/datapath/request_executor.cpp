@@ -1,6 +1,7 @@
 #include "service/datapath/request_executor.h"
 
 #include "base/prefetch.h"
+#include "packet/fragment_change.h"
 
 namespace flowring {
 namespace {
@@ -333,7 +334,8 @@ template <typename Address>
                        has_expired(staged, now) ? RecordChange::kDelete : RecordChange::kNone};
     return std::nullopt;
   }
-  if (fragments_.get_request_count() >= kMaxHeldFragmentCount) {
+  if (fragments_.get_request_count() >= kMaxHeldFragmentCount ||
+      staged.request.sequence == kNonBlockingFragmentRead) {
     return make_verdict(Action::kRefused, Reason::kOverload);
   }
   fragments_.add_request(staged.request.id.get_hash(), {staged.origin, staged.request});

@@ -30,13 +30,6 @@ class DirectionHasher {
     return mix_words(hash_addresses(descriptor), other_fields, 4) | 1U;
   }
 
-  template <typename Address>
-  std::uint64_t compute_datagram_hash(const Descriptor<Address>& descriptor,
-                                      std::uint32_t datagram_id) const {
-    return mix_words(hash_addresses(descriptor),
-                     std::uint64_t{descriptor.zone} << 32U | datagram_id, 4);
-  }
-
  private:
   template <typename Address>
   std::uint64_t hash_addresses(const Descriptor<Address>& descriptor) const {

@@ -99,7 +99,6 @@ void Forwarder::finish_pending_frames() {
 }
 
 inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome) {
-  fragment_flows_.remove_frame(frame);
   QueueState& state = queues_[frame.queue_index];
   if (outcome == Outcome::kForwarded) [[likely]] {
     state.output.push_back(frame.buffer);
@@ -110,14 +109,12 @@ inline void Forwarder::release_frame(const PendingFrame& frame, Outcome outcome)
 }
 
 inline void Forwarder::set_outcome(PendingFrames::FrameId id, Outcome outcome) {
-  pending_frames_.set_outcome(id, outcome,
-                              [this](const PendingFrame& frame, Outcome frame_outcome) {
-                                release_frame(frame, frame_outcome);
-                              });
+  pending_frames_.set_outcome(id, outcome, make_release_callback());
 }
 
 inline PendingFrames::FrameId Forwarder::add_pending_frame(const PendingFrame& frame,
                                                            PendingFrames::DirectionHash hash) {
+  pending_frames_.evict_fragments(frame, hash, make_release_callback());
   const PendingFrames::FrameId id = pending_frames_.add_frame(frame, hash);
   if (id == PendingFrames::kNoFrame) [[unlikely]] {
     release_frame(frame, Outcome::kBufferFull);
@@ -164,30 +161,27 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
 [[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
   const ParsedPacket packet =
       classify_frame(frame.bytes, get_checksum_mode(frame), options_.classifier, &segment_ends_);
-  PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
+  const PendingFrame pending_frame{frame.buffer, frame.memory_size, queue_index};
   if (const auto* verdict = std::get_if<Verdict>(&packet)) {
     release_frame(pending_frame, get_outcome(*verdict));
     return;
   }
-  const auto assign_flow = [&](const auto& steps) {
-    const PendingFrames::DirectionHash own_hash = hasher_.compute_hash(steps.get_descriptor());
-    if (!steps.is_fragment()) {
-      return own_hash;
-    }
-    const std::uint64_t datagram_hash = hasher_.compute_datagram_hash(
-        steps.get_all_descriptors().back(), steps.fragment.datagram_id);
-    return fragment_flows_.add_fragment(pending_frame, datagram_hash, steps.fragment.extent,
-                                        own_hash);
-  };
   const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet);
-  const PendingFrames::DirectionHash hash = ipv4_steps != nullptr
-                                                ? assign_flow(*ipv4_steps)
-                                                : assign_flow(std::get<Ipv6PacketSteps>(packet));
+  const PendingFrames::DirectionHash hash =
+      ipv4_steps != nullptr
+          ? hasher_.compute_hash(ipv4_steps->get_descriptor())
+          : hasher_.compute_hash(std::get<Ipv6PacketSteps>(packet).get_descriptor());
   const auto id = add_pending_frame(pending_frame, hash);
-  if (id != PendingFrames::kNoFrame) {
-    Client& client = connection_.get_client();
-    record_submission(
-        {&id, 1}, client.submit(ingress_index_, packet, packet_ids_.get_next_packet_id()) ? 1 : 0);
+  if (id == PendingFrames::kNoFrame) {
+    return;
+  }
+  Client& client = connection_.get_client();
+  const bool is_submitted = client.submit(ingress_index_, packet, packet_ids_.get_next_packet_id());
+  record_submission({&id, 1}, is_submitted ? 1 : 0);
+  // A later fragment would otherwise overtake a first fragment that waits for its flow.
+  if (const std::optional<std::uint64_t> packet_id = client.get_preceding_fragment_id();
+      is_submitted && hash == PendingFrames::kNoFlow && packet_id) {
+    pending_frames_.join_flow(id, packet_ids_.get_frame_id(*packet_id));
   }
 }
 

@@ -7,7 +7,6 @@
 #include "traffic/bridge/bridge_report.h"
 #include "traffic/bridge/cluster_connection.h"
 #include "traffic/bridge/direction_hasher.h"
-#include "traffic/bridge/fragment_flows.h"
 #include "traffic/bridge/packet_id_table.h"
 #include "traffic/bridge/pending_frames.h"
 
@@ -66,6 +65,9 @@ class alignas(64) Forwarder {
   /// Returns false if there was no result and no frame to transmit.
   bool transmit_decided_frames(Duration timeout);
   void release_frame(const PendingFrame& frame, Outcome outcome);
+  auto make_release_callback() {
+    return [this](const PendingFrame& frame, Outcome outcome) { release_frame(frame, outcome); };
+  }
   void finish_pending_frames();
 
   const BridgeOptions& options_;
@@ -80,7 +82,6 @@ class alignas(64) Forwarder {
   PendingFrames pending_frames_;
   PacketIdTable packet_ids_;
   DirectionHasher hasher_;
-  FragmentFlows fragment_flows_;
   SegmentEndCache segment_ends_;
   std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};

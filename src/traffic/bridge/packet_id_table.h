@@ -28,6 +28,11 @@ class PacketIdTable {
     std::copy(frame_ids.begin(), frame_ids.end(), batch.frame_ids.begin());
   }
 
+  /// Requires that the packet has not been removed.
+  PendingFrames::FrameId get_frame_id(std::uint64_t packet_id) const {
+    return batches_[packet_id / kIdStride].frame_ids[packet_id % kIdStride];
+  }
+
   /// Calls `handle_frame` with the FrameId of each packet of `group`, and forgets the packets.
   template <typename Callback>
   void remove_packets(const ResultGroup& group, const Callback& handle_frame) {

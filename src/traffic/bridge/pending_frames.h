@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "traffic/bridge/backend.h"
@@ -11,13 +13,11 @@ struct PendingFrame {
   FrameBuffer* buffer;
   std::uint32_t memory_size;
   /// Among the queues of the thread.
-  std::uint32_t queue_index : 24;
-  /// An index of FragmentFlows, or 0 if the frame is no fragment.
-  std::uint32_t fragment_slot : 8 = 0;
+  std::uint32_t queue_index;
 };
 
-/// The frames that await a verdict. Verdicts arrive in any order, but the frames of one flow leave
-/// in their order of arrival. No flow waits for another. Not thread-safe.
+/// The frames that await a verdict. Verdicts arrive in any order, but the accepted frames of one
+/// flow leave in their order of arrival. No flow waits for another. Not thread-safe.
 class PendingFrames {
  public:
   using FrameId = std::uint32_t;
@@ -33,10 +33,19 @@ class PendingFrames {
 
   std::size_t get_count() const { return count_; }
 
+  /// Releases the oldest frames of kNoFlow until `frame` fits. Orphans are the ones that wait
+  /// longest, so they cannot keep other frames out.
+  template <typename Callback>
+  void evict_fragments(const PendingFrame& frame, DirectionHash hash,
+                       const Callback& release_frame) {
+    while (!has_room(frame, hash) && oldest_fragment_id_ != kNoFrame) [[unlikely]] {
+        discard_frame(nodes_[oldest_fragment_id_], Outcome::kBufferFull, release_frame);
+      }
+  }
+
   /// Returns kNoFrame if the buffer is full.
   FrameId add_frame(PendingFrame frame, DirectionHash hash) {
-    if (frame.memory_size > free_bytes_ ||
-        (hash == kNoFlow && frame.memory_size > free_fragment_bytes_)) [[unlikely]] {
+    if (!has_room(frame, hash)) [[unlikely]] {
       return kNoFrame;
     }
     if (first_free_id_ == kNoFrame) [[unlikely]] {
@@ -49,40 +58,44 @@ class PendingFrames {
     ++count_;
     free_bytes_ -= frame.memory_size;
     if (hash == kNoFlow) [[unlikely]] {
-      free_fragment_bytes_ -= frame.memory_size;
-      return id;
+      link_fragment(id);
+    } else {
+      append_to_flow(id);
     }
-    FrameId& last_id = find_last_frame(hash);
-    if (last_id != kNoFrame) {
-      nodes_[last_id].successor_id = id;
-      node.next_id = nodes_[last_id].next_id;
-      node.has_predecessor = true;
-    }
-    return last_id = id;
+    return id;
   }
 
-  /// Call once for each frame. Calls `release_frame` with each PendingFrame that may now leave, and
-  /// its outcome.
+  /// Moves the frame `id`, which was just added with kNoFlow, to the flow of `preceding_id`, if
+  /// any.
+  void join_flow(FrameId id, FrameId preceding_id);
+
+  /// Call once for each frame, also for an evicted one. Calls `release_frame` with each
+  /// PendingFrame that may now leave, and its outcome.
   template <typename Callback>
   void set_outcome(FrameId id, Outcome outcome, const Callback& release_frame) {
     Node* node = &nodes_[id];
-    node->outcome = outcome;
     node->has_outcome = true;
+    if (outcome != Outcome::kForwarded && !node->is_discarded) {
+      discard_frame(*node, outcome, release_frame);
+    }
     if (node->has_predecessor) {
       return;
     }
+    if (node->hash == kNoFlow && !node->is_discarded) [[unlikely]] {
+      unlink_fragment(*node);
+    }
     do {
       const FrameId successor_id = node->successor_id;
-      if (node->hash == kNoFlow) [[unlikely]] {
-        free_fragment_bytes_ += node->frame.memory_size;
-      } else if (successor_id == kNoFrame) {
+      if (successor_id == kNoFrame && node->hash != kNoFlow) {
         find_last_frame(node->hash) = node->next_id;
       }
       node->next_id = first_free_id_;
       first_free_id_ = id;
       --count_;
       free_bytes_ += node->frame.memory_size;
-      release_frame(node->frame, node->outcome);
+      if (!node->is_discarded) {
+        release_frame(node->frame, Outcome::kForwarded);
+      }
       if (successor_id == kNoFrame) {
         return;
       }
@@ -106,14 +119,47 @@ class PendingFrames {
   struct Node {
     PendingFrame frame;
     DirectionHash hash;
-    /// In its bucket, which lists the last frame of each flow, or in the free list.
+    /// In its bucket, which lists the last frame of each flow, or in the free list. With kNoFlow,
+    /// the next older such frame.
     FrameId next_id = kNoFrame;
-    /// In its flow.
+    /// In its flow. With kNoFlow, the next newer such frame.
     FrameId successor_id = kNoFrame;
     bool has_predecessor = false;
     bool has_outcome = false;
-    Outcome outcome{};
+    /// The frame has been released, and only this node counts towards the buffer.
+    bool is_discarded = false;
   };
+
+  bool has_room(const PendingFrame& frame, DirectionHash hash) const {
+    return frame.memory_size <= free_bytes_ &&
+           (hash != kNoFlow || frame.memory_size <= free_fragment_bytes_);
+  }
+
+  template <typename Callback>
+  void discard_frame(Node& node, Outcome outcome, const Callback& release_frame) {
+    if (node.hash == kNoFlow) {
+      unlink_fragment(node);
+    }
+    release_frame(node.frame, outcome);
+    const auto node_size = std::min<std::uint32_t>(node.frame.memory_size, sizeof node);
+    free_bytes_ += std::exchange(node.frame.memory_size, node_size) - node_size;
+    node.is_discarded = true;
+  }
+
+  void append_to_flow(FrameId id) {
+    Node& node = nodes_[id];
+    FrameId& last_id = find_last_frame(node.hash);
+    if (last_id != kNoFrame) {
+      nodes_[last_id].successor_id = id;
+      node.next_id = nodes_[last_id].next_id;
+      node.has_predecessor = true;
+    }
+    last_id = id;
+  }
+
+  /// These maintain the list of the undiscarded frames of kNoFlow, and `free_fragment_bytes_`.
+  void link_fragment(FrameId id);
+  void unlink_fragment(Node& node);
 
   /// Returns the link to the last frame of a flow, or else the end of its bucket.
   FrameId& find_last_frame(DirectionHash hash) {
@@ -134,6 +180,8 @@ class PendingFrames {
   std::vector<FrameId> buckets_;
   std::size_t bucket_shift_ = 0;
   FrameId first_free_id_ = kNoFrame;
+  FrameId oldest_fragment_id_ = kNoFrame;
+  FrameId newest_fragment_id_ = kNoFrame;
 };
 
 }  // namespace flowring::bridge

@@ -11,7 +11,6 @@ namespace flowring {
 /// A FragmentTracker whose requests a MapTracker decides.
 class FragmentClient final : private FragmentTracker::Listener {
  public:
-  static constexpr Duration kMaxHold = std::chrono::seconds(1);
   static constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
   static constexpr Duration kResendDelay = std::chrono::milliseconds(40);
 
@@ -21,7 +20,7 @@ class FragmentClient final : private FragmentTracker::Listener {
   /// Runs the timers, and decides the requests that were submitted at least `delay` ago.
   void poll_cluster(TimePoint now, Duration delay = {}) {
     now_ = now;
-    tracker.process_timeouts(now, kMaxHold);
+    tracker.process_timeouts(now, max_hold);
     for (std::size_t count = requests_.size(); count > 0; --count) {
       PendingRequest request = requests_.front();
       requests_.pop_front();
@@ -29,7 +28,15 @@ class FragmentClient final : private FragmentTracker::Listener {
         if (steps.get_descriptor().kind == refused_kind) {
           return make_verdict(Action::kRefused, Reason::kTableFull);
         }
+        if (steps.get_descriptor().kind == stalled_kind) {
+          return std::nullopt;
+        }
+        cluster_.device_path_id = request.device_path_id;
         const Decision decision = cluster_.apply_descriptor(steps.get_descriptor());
+        if (decision.change == RecordChange::kAwaitFragment &&
+            steps.get_descriptor().sequence == kNonBlockingFragmentRead) {
+          return make_verdict(Action::kRefused, Reason::kOverload);
+        }
         const bool is_waiting = decision.change == RecordChange::kAwaitFragment &&
                                 now - request.time < kFragmentTimeout;
         if (PacketKind& kind = steps.get_descriptor().kind; !is_waiting && kind == resent_kind) {
@@ -53,7 +60,10 @@ class FragmentClient final : private FragmentTracker::Listener {
   FragmentTracker tracker;
   std::map<std::uint64_t, Verdict> results;
   std::size_t request_count = 0;
+  Duration max_hold = std::chrono::seconds(1);
   std::optional<PacketKind> refused_kind;
+  /// Requests of this kind wait, as for a failover.
+  std::optional<PacketKind> stalled_kind;
   /// The next request of this kind is applied, loses its reply, and is re-sent after kResendDelay.
   std::optional<PacketKind> resent_kind;
 
@@ -62,11 +72,13 @@ class FragmentClient final : private FragmentTracker::Listener {
     AnyPacketSteps steps;
     std::uint64_t id;
     TimePoint time;
+    DevicePathId device_path_id;
   };
 
-  void submit_fragment_request(std::size_t /*ingress_index*/, const AnyPacketSteps& steps,
+  void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                std::uint64_t request_id) override {
-    requests_.push_back({steps, request_id, now_});
+    requests_.push_back(
+        {steps, request_id, now_, static_cast<DevicePathId>(origin.device_path_index)});
     ++request_count;
   }
   void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override {

@@ -34,7 +34,8 @@ class FragmentTrackerTest : public testing::Test {
     payload.resize(extent.end - extent.begin);
     const ParsedPacket packet = parse_bytes(make_ip_packet<Address>(fields_, payload));
     clients_.at(client_index)
-        .tracker.add_fragment(0, std::get<PacketSteps<Address>>(packet), datagram_verdicts_.size());
+        .tracker.add_fragment({0, path_index_, cluster_.device_paths[path_index_].input.group},
+                              std::get<PacketSteps<Address>>(packet), datagram_verdicts_.size());
     datagram_verdicts_.push_back(verdict);
   }
 
@@ -66,6 +67,16 @@ class FragmentTrackerTest : public testing::Test {
     EXPECT_EQ(take_verdicts(), expected_verdicts);
   }
 
+  /// Sets the input device of the next fragments.
+  void select_device(std::string_view name, std::uint32_t group) {
+    const DevicePath path{make_device(name, group), {}};
+    std::vector<DevicePath>& paths = cluster_.device_paths;
+    path_index_ = static_cast<std::uint16_t>(std::ranges::find(paths, path) - paths.begin());
+    if (path_index_ == paths.size()) {
+      paths.push_back(path);
+    }
+  }
+
   Verdict draw_verdict() { return random_() % 2 == 0 ? kAccepted : kDenied; }
   std::vector<FragmentExtent> draw_order() {
     std::vector extents = {kFirst, kMiddle, kLast};
@@ -78,6 +89,7 @@ class FragmentTrackerTest : public testing::Test {
                                          FragmentClient(cluster_, 1U << 20U)};
   Duration cluster_delay_{};
   IpFields fields_;
+  std::uint16_t path_index_ = 0;
   /// By packet id.
   std::vector<Verdict> datagram_verdicts_;
   TimePoint now_;
@@ -275,6 +287,174 @@ TYPED_TEST(FragmentTrackerTest, incomplete_datagrams_take_bounded_memory) {
   this->advance_time(10ms);
   EXPECT_EQ(this->clients_[0].tracker.get_datagram_count(), FragmentTracker::kMaxRememberedCount);
   this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, denied_device_neither_takes_nor_removes_a_verdict) {
+  this->cluster_.load_policy(make_chain_text("iifname wan drop; udp dport 443 accept"));
+  for (const std::uint32_t denied_group : {1, 2}) {
+    for (const auto& [spacing, client_index] :
+         {std::pair(0ms, 0), {10ms, 0}, {10ms, 1}, {600ms, 1}}) {
+      this->select_device("lan", 1);
+      this->submit_fragment(kFirst);
+      this->advance_time(spacing);
+      this->select_device("wan", denied_group);
+      this->submit_fragment(kRemainder, kOrphanFragmentVerdict, client_index);
+      this->advance_time(spacing);
+      this->select_device("lan", 1);
+      this->submit_fragment(kRemainder);
+      this->expect_datagram_verdicts();
+    }
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, datagram_can_use_devices_that_the_policy_treats_alike) {
+  for (const int rule_count : {1, 100}) {
+    std::string rules;
+    for (int index = 0; index < rule_count; ++index) {
+      rules += "iifname { lan0, lan2 } udp dport " + std::to_string(443 + 2 * index) + " accept\n";
+    }
+    this->cluster_.load_policy(make_chain_text(rules));
+    this->select_device("lan0", 1);
+    this->submit_fragment(kFirst);
+    this->select_device("lan2", 1);
+    this->submit_fragment(kMiddle);
+    this->select_device("lan1", 1);
+    this->submit_fragment(kLast, kOrphanFragmentVerdict);
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, datagram_can_cross_the_firewall_twice) {
+  for (const FragmentExtent& extent : {kFirst, kMiddle, kLast}) {
+    for (const std::uint32_t group : {1, 2}) {
+      this->select_device("", group);
+      this->submit_fragment(extent, kAccepted, group - 1);
+      this->advance_time(10ms);
+    }
+  }
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, only_a_fragment_that_continues_a_pending_one_has_a_predecessor) {
+  FragmentClient& client = this->clients_[0];
+  const auto find_predecessor = [&](FragmentExtent extent, Verdict verdict = kAccepted) {
+    this->submit_fragment(extent, verdict);
+    return client.tracker.get_preceding_packet_id();
+  };
+  client.stalled_kind = PacketKind::kFragmentVerdict;
+  EXPECT_EQ(find_predecessor(kFirst), std::nullopt);
+  EXPECT_EQ(find_predecessor(kMiddle), 0);
+  this->advance_time(10ms);
+  EXPECT_EQ(find_predecessor(kLast), 0);
+  client.stalled_kind.reset();
+  this->expect_datagram_verdicts();
+
+  EXPECT_EQ(find_predecessor(kRemainder), std::nullopt);
+  EXPECT_EQ(find_predecessor(kFirst), std::nullopt);
+  EXPECT_EQ(find_predecessor(kRemainder, kOrphanFragmentVerdict), std::nullopt);
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, denied_orphan_does_not_delay_the_next_datagram) {
+  this->submit_fragment(kFirst, kDenied);
+  this->submit_fragment(kLast, kOrphanFragmentVerdict);
+  this->advance_time(10ms);
+  for (const FragmentExtent& extent : {kFirst, kMiddle, kLast}) {
+    this->submit_fragment(extent);
+    this->advance_time(10ms);
+    EXPECT_TRUE(this->clients_[0].results.contains(this->datagram_verdicts_.size() - 1));
+  }
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, repeated_first_fragments_do_not_accumulate) {
+  this->cluster_delay_ = 3ms;
+  for (int count = 0; count < 200; ++count) {
+    this->submit_fragment(kFirst, kDenied);
+    this->advance_time(1ms);
+  }
+  EXPECT_LT(this->clients_[0].tracker.get_pending_count(), 20);
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, failover_beyond_the_fragment_timeout_makes_no_orphan) {
+  for (int round = 0; round < 60; ++round) {
+    this->clients_[0].stalled_kind =
+        round % 2 == 0 ? PacketKind::kData : PacketKind::kFragmentVerdict;
+    for (const FragmentExtent& extent : this->draw_order()) {
+      this->submit_fragment(extent);
+      this->advance_time(5ms);
+    }
+    this->advance_time(800ms);
+    this->clients_[0].stalled_kind.reset();
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, long_max_hold_makes_no_orphan_after_an_identifier_is_reused) {
+  this->clients_[0].max_hold = 3s;
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(3s);
+  this->submit_fragment(kRemainder);
+  this->submit_fragment(kFirst);
+  this->advance_time(6s);
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, failed_deletion_leaves_no_verdict_for_the_next_datagram) {
+  for (const int outage_ms : {100, 5000}) {
+    FragmentClient& reader = this->clients_[1];
+    reader.refused_kind = PacketKind::kDeleteFragmentRecord;
+    this->submit_fragment(kFirst);
+    this->submit_fragment(
+        kRemainder,
+        outage_ms == 100 ? kAccepted : make_verdict(Action::kTimeout, Reason::kTableFull), 1);
+    for (int time_ms = 0; time_ms < outage_ms && reader.results.empty(); ++time_ms) {
+      this->advance_time(1ms);
+    }
+    reader.refused_kind.reset();
+    this->advance_time(100ms);
+    this->submit_fragment(kRemainder, kDenied, 1);
+    this->advance_time(10ms);
+    this->submit_fragment(kFirst, kDenied);
+    this->expect_datagram_verdicts();
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, refused_duplicate_keeps_the_verdict_of_the_first_fragment) {
+  this->submit_fragment(kFirst);
+  this->advance_time(1ms);
+  this->clients_[0].refused_kind = PacketKind::kData;
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder);
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, repeated_fragment_does_not_renew_its_verdict) {
+  this->submit_fragment(kFirst);
+  for (int count = 0; count < 30; ++count) {
+    this->submit_fragment(kMiddle);
+    this->advance_time(200ms);
+  }
+  const std::vector<Verdict> verdicts = this->take_verdicts();
+  EXPECT_THAT(std::vector(verdicts.begin(), verdicts.begin() + 10), Each(kAccepted));
+  EXPECT_THAT(std::vector(verdicts.begin() + 12, verdicts.end()), Each(kOrphanFragmentVerdict));
+}
+
+TYPED_TEST(FragmentTrackerTest, orphans_are_limited_and_displace_no_ordered_fragment) {
+  for (std::size_t count = 1; count < FragmentTracker::kMaxWaitingCount + 5000; ++count) {
+    this->fields_ = {.fragment_id = static_cast<std::uint16_t>(count)};
+    this->submit_fragment(kLast);
+    this->advance_time(count % 1000 == 0 ? 1ms : 0ms);
+  }
+  this->fields_ = {};
+  for (const FragmentExtent& extent : {kFirst, kMiddle, kLast}) {
+    this->submit_fragment(extent);
+    this->advance_time(10ms);
+    EXPECT_EQ(this->clients_[0].results.at(this->datagram_verdicts_.size() - 1), kAccepted);
+  }
+  EXPECT_LE(this->clients_[0].tracker.get_pending_count(), FragmentTracker::kMaxWaitingCount);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "support/packet_builder.h"
-#include "traffic/bridge/fragment_flows.h"
 #include "traffic/bridge/frame_classifier.h"
 #include "traffic/bridge/pending_frames.h"
 #include "traffic/bridge/socket_frame.h"
@@ -58,26 +57,6 @@ TEST(FrameClassifier, only_on_link_discovery_bypasses_the_policy) {
     EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 255}),
                                  {.passed_ether_types = {}, .filters_neighbor_discovery = true}));
   }
-}
-
-TEST(FragmentFlows, fragment_joins_a_flow_only_directly_after_a_pending_one) {
-  constexpr PendingFrames::DirectionHash kFlow = 7;
-  constexpr PendingFrames::DirectionHash kNoFlow = PendingFrames::kNoFlow;
-  FragmentFlows flows;
-  PendingFrame frame{reinterpret_cast<FrameBuffer*>(&flows), 0, 0};
-  const auto add_fragment = [&](std::uint64_t datagram_hash, std::uint32_t begin) {
-    return flows.add_fragment(frame, datagram_hash, {begin, begin + 8, true},
-                              begin == 0 ? kFlow : kNoFlow);
-  };
-  EXPECT_EQ(add_fragment(1, 0), kFlow);
-  EXPECT_EQ(add_fragment(2, 8), kNoFlow);
-  EXPECT_EQ(add_fragment(1, 8), kFlow);
-  EXPECT_EQ(add_fragment(1, 16), kFlow);
-  EXPECT_EQ(add_fragment(1, 32), kNoFlow);
-
-  EXPECT_EQ(add_fragment(3, 0), kFlow);
-  flows.remove_frame(frame);
-  EXPECT_EQ(add_fragment(3, 8), kNoFlow);
 }
 
 TEST(SocketFrame, restored_vlan_tag_moves_the_offload_offsets) {
@@ -157,6 +136,47 @@ TEST(PendingFrames, undecided_flow_and_orphan_fragments_delay_no_other_flow) {
       pending.add_frame(make_sized_frame(60), 2), Outcome::kForwarded,
       [&](const PendingFrame& frame, Outcome) { sizes.push_back(frame.memory_size); });
   EXPECT_THAT(sizes, testing::ElementsAre(60));
+}
+
+TEST(PendingFrames, denied_frame_frees_its_buffer_while_its_flow_waits) {
+  PendingFrames pending(100'000);
+  pending.add_frame(make_sized_frame(1500), 1);
+  int released_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    const PendingFrames::FrameId id = pending.add_frame(make_sized_frame(1500), 1);
+    ASSERT_NE(id, PendingFrames::kNoFrame);
+    pending.set_outcome(id, Outcome::kDropped,
+                        [&](const PendingFrame&, Outcome) { ++released_count; });
+  }
+  EXPECT_EQ(released_count, 1000);
+}
+
+TEST(PendingFrames, oldest_fragment_without_a_flow_is_evicted) {
+  PendingFrames pending(12'500);
+  std::vector<std::pair<std::uint32_t, Outcome>> releases;
+  const auto release_frame = [&](const PendingFrame& frame, Outcome outcome) {
+    releases.emplace_back(frame.memory_size, outcome);
+  };
+  const auto add_frame = [&](std::uint32_t size, PendingFrames::DirectionHash hash) {
+    pending.evict_fragments(make_sized_frame(size), hash, release_frame);
+    return pending.add_frame(make_sized_frame(size), hash);
+  };
+  for (int round = 0; round < 100; ++round) {
+    std::vector ids = {add_frame(1000, 1), add_frame(1001, PendingFrames::kNoFlow)};
+    pending.join_flow(ids[1], ids[0]);
+    for (std::uint32_t size = 1002; size <= 1005; ++size) {
+      ids.push_back(add_frame(size, PendingFrames::kNoFlow));
+    }
+    for (const std::size_t index : {1, 4, 2, 5, 3, 0}) {
+      pending.set_outcome(ids[index], Outcome::kForwarded, release_frame);
+    }
+    using enum Outcome;
+    const decltype(releases) expected_releases = {{1002, kBufferFull}, {1004, kForwarded},
+                                                  {1005, kForwarded},  {1003, kForwarded},
+                                                  {1000, kForwarded},  {1001, kForwarded}};
+    ASSERT_EQ(std::exchange(releases, {}), expected_releases);
+  }
+  EXPECT_NE(add_frame(12'500, 1), PendingFrames::kNoFrame);
 }
 
 }  // namespace
