@@ -14,6 +14,8 @@ enum class ChecksumMode : std::uint8_t {
   kVerifyUnlessOffloaded,
   /// As kVerify, and also the data packets of TCP and SCTP, which means reading every payload.
   kVerifyAll,
+  /// For a frame whose transport checksum a device has verified, or has yet to compute.
+  kVerifyIpHeader,
 };
 
 }  // namespace flowring

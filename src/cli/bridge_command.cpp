@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <csignal>
 #include <memory>
 
 #include "cli/bridge_reporter.h"
@@ -115,6 +116,7 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
     }
     arguments->directory = options.directory;
     raise_open_file_limit();
+    std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
     BridgeReporter reporter(options.directory);
     const bridge::BridgeReport report =
         bridge::run_bridge(*arguments, install_stop_signal_handler(),

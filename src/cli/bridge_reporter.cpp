@@ -1,6 +1,6 @@
 #include "cli/bridge_reporter.h"
 
-#include <fmt/core.h>
+#include <cstdio>
 
 #include "admin/bridge_registry.h"
 
@@ -38,7 +38,7 @@ void BridgeReporter::send_reports(const std::stop_token& stop_token) {
       logged_error.clear();
     } catch (const std::exception& error) {
       if (std::exchange(logged_error, error.what()) != error.what()) {
-        fmt::print(stderr, "warning: cannot report to the controllers: {}\n", error.what());
+        std::fprintf(stderr, "warning: cannot report to the controllers: %s\n", error.what());
       }
     }
     lock.lock();
@@ -52,7 +52,7 @@ void BridgeReporter::withdraw_report() {
   try {
     if (report_) remove_bridge(directory_, report_->name);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "warning: cannot remove the bridge from the status: {}\n", error.what());
+    std::fprintf(stderr, "warning: cannot remove the bridge from the status: %s\n", error.what());
   }
 }
 

@@ -31,7 +31,8 @@ inline std::uint64_t sum_words(PacketView bytes) {
 inline bool needs_checksum(ChecksumMode mode, std::uint8_t protocol, PacketKind kind) {
   const bool is_data =
       kind == (protocol == ip_protocol::kTcp ? PacketKind::kData : PacketKind::kSctpPayload);
-  return is_data ? mode == ChecksumMode::kVerifyAll : mode != ChecksumMode::kIgnore;
+  return is_data ? mode == ChecksumMode::kVerifyAll
+                 : mode != ChecksumMode::kIgnore && mode != ChecksumMode::kVerifyIpHeader;
 }
 
 /// Returns true for a UDP datagram whose sender computed no checksum.

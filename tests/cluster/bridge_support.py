@@ -13,7 +13,7 @@ import threading
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S
+from cluster import COMMAND_TIMEOUT_S, wait_until
 from driver.bridge_topology import FIREWALL_DEVICES, create_topology
 
 __all__ = ["create_bridge_topology", "select_backend", "start_firewall_cluster"]
@@ -98,6 +98,14 @@ def stop_bridge(bridge):
     ]
 
 
+def wait_for_frame_count(cluster, device_index, outcomes, min_count):
+    def count_frames():
+        return sum(bridge["devices"][device_index]["frame_counts"][outcome]
+                   for bridge in cluster.get_status()["bridges"] for outcome in outcomes)
+
+    wait_until(lambda: count_frames() >= min_count)
+
+
 def serve_file(host, directory, size, port=80):
     content = random.Random(size).randbytes(size)
     (directory / "file").write_bytes(content)
@@ -120,14 +128,18 @@ def can_ping(host, address, *options, timeout_s=30):
     return host.run("ping", "-c1", f"-w{timeout_s}", *options, address, check=False).returncode == 0
 
 
-def exchange_frames(sender, receiver, frames, expected_count, offload_header=bytes(10)):
+def exchange_ordered_frames(sender, receiver, frames, expected_count, offload_header=bytes(10)):
     """Sends `frames`, and returns the first `expected_count` that arrive."""
     listener = receiver.start(sys.executable, "-c", RECEIVER_SCRIPT)
     listener.stdout.readline()
     arguments = [(offload_header + frame).hex() for frame in frames]
     sender.run(sys.executable, "-c", SENDER_SCRIPT, *arguments)
     lines = (line for line in listener.stdout if line.startswith(MAC_ADDRESSES.hex()))
-    return {bytes.fromhex(line) for line in itertools.islice(lines, expected_count)}
+    return [bytes.fromhex(line) for line in itertools.islice(lines, expected_count)]
+
+
+def exchange_frames(*arguments, **options):
+    return set(exchange_ordered_frames(*arguments, **options))
 
 
 def build_frame(payload, *words):

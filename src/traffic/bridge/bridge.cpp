@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cstdio>
 #include <thread>
 #include <utility>
 
@@ -65,14 +66,16 @@ BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& i
     return report.failure_reason;
   };
   update_state();
-  fmt::print(stderr, "bridging {} and {}\n", description.devices[0].name,
-             description.devices[1].name);
+  // Unlike fmt::print(), this does not throw if the log is unwritable.
+  std::fprintf(stderr, "bridging %s and %s\n", description.devices[0].name.c_str(),
+               description.devices[1].name.c_str());
 
   std::string logged_reason;
   while (!is_stopped && !pool.has_failed()) {
     if (const std::string reason = update_state(); std::exchange(logged_reason, reason) != reason) {
-      fmt::print(stderr, "{}{}\n",
-                 logged_reason.empty() ? "forwarding" : "warning: not forwarding: ", logged_reason);
+      std::fprintf(stderr, "%s%s\n",
+                   logged_reason.empty() ? "forwarding" : "warning: not forwarding: ",
+                   logged_reason.c_str());
     }
     std::this_thread::sleep_for(kSupervisionInterval);
   }

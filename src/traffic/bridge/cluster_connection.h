@@ -24,12 +24,16 @@ class ClusterConnection {
 
   Client& get_client() { return client_; }
 
-  /// Takes every result. The client itself drops some fragments, so a drop proves nothing.
-  void record_result(const ResultGroup& group) {
-    has_answer_ |= group.first_packet_id == kProbeId
-                       ? get_reason(group.verdict) != Reason::kUnavailable
-                       : get_action(group.verdict) == Action::kAccept;
+  /// Returns true if only a service card can have given this result. The client itself drops some
+  /// fragments, and an interface card refuses the packets of a silent service card as overload.
+  static bool is_service_card_answer(const ResultGroup& group) {
+    const Action action = get_action(group.verdict);
+    return action == Action::kAccept ||
+           (action == Action::kDrop && group.first_packet_id == kProbeId);
   }
+
+  /// Takes every result.
+  void record_result(const ResultGroup& group) { has_answer_ |= is_service_card_answer(group); }
 
   /// Call after each poll. Returns true if the caller should collect all pending results and then
   /// call replace_client().

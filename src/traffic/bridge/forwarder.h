@@ -44,7 +44,7 @@ class alignas(64) Forwarder {
   /// Prepares a new Client.
   void configure_client(Client& client);
   ChecksumMode get_checksum_mode(const Frame& frame) const {
-    return frame.is_checksum_verified ? ChecksumMode::kIgnore : checksum_mode_;
+    return frame.is_checksum_verified ? ChecksumMode::kVerifyIpHeader : checksum_mode_;
   }
   /// Returns the number of frames received.
   std::size_t submit_burst(std::uint32_t queue_index);

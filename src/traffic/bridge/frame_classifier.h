@@ -13,7 +13,7 @@ struct ClassifierOptions {
   std::vector<std::uint16_t> passed_ether_types;
   /// If true, the policy decides neighbor and multicast listener discovery too.
   bool filters_neighbor_discovery = false;
-  /// If true, a frame's zone is its outer VLAN id, and not `zone`.
+  /// If true, a frame's zone is its first VLAN id other than 0, and not `zone`.
   bool uses_vlan_zones = false;
   std::uint16_t zone = 0;
 };
@@ -33,12 +33,17 @@ struct FramePayload {
 
 inline FramePayload find_payload(ByteSpan frame, const ClassifierOptions& options) {
   constexpr std::uint16_t kVlanIdMask = 0x0FFF;
+  constexpr std::size_t kTagLength = 4;
   PacketView view(frame, frame.size());
   LinkHeader header = read_ethernet_header(view);
   std::uint16_t vlan_id = 0;
   if (is_vlan_ether_type(header.ether_type)) {
-    vlan_id = view.read_uint16(header.length) & kVlanIdMask;
+    std::size_t tag_offset = header.length;
     header = skip_vlan_tags(header, view);
+    // A tag with id 0 carries only a priority.
+    for (; vlan_id == 0 && tag_offset < header.length; tag_offset += kTagLength) {
+      vlan_id = view.read_uint16(tag_offset) & kVlanIdMask;
+    }
   }
   return {view.get_suffix(header.length), header.ether_type,
           options.uses_vlan_zones ? vlan_id : options.zone};

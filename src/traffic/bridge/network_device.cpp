@@ -10,6 +10,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <cstdio>
 #include <cstring>
 #include <memory>
 #include <stdexcept>
@@ -76,10 +77,12 @@ bool has_ip_address(const std::string& name) {
 }  // namespace
 
 NetworkDevice::NetworkDevice(const std::string& name)
-    : name_(name), index_(static_cast<int>(::if_nametoindex(name.c_str()))) {
-  if (index_ == 0) {
+    : index_(static_cast<int>(::if_nametoindex(name.c_str()))) {
+  std::array<char, IF_NAMESIZE> primary_name{};
+  if (::if_indextoname(index_, primary_name.data()) == nullptr) {
     throw std::runtime_error(fmt::format("device '{}' does not exist", name));
   }
+  name_ = primary_name.data();  // `name` may be an alternative name, which `iifname` ignores.
   LinkMessage message = query_link(*this);
   if (message.link.ifi_type != ARPHRD_ETHER) {
     throw std::runtime_error(fmt::format("device '{}' is not an Ethernet device", name));
@@ -91,11 +94,11 @@ NetworkDevice::NetworkDevice(const std::string& name)
         name));
   }
   mtu_ = read_integer_attribute(message, IFLA_MTU);
-  if (has_ip_address(name)) {
-    fmt::print(stderr,
-               "warning: device '{}' has an IP address; the policy does not apply to packets "
-               "that this host receives or routes\n",
-               name);
+  if (has_ip_address(name_)) {
+    std::fprintf(stderr,
+                 "warning: device '%s' has an IP address; the policy does not apply to packets "
+                 "that this host receives or routes\n",
+                 name_.c_str());
   }
 }
 
@@ -170,8 +173,9 @@ void check_device_pair(const NetworkDevice& first, const NetworkDevice& second) 
     throw std::invalid_argument(fmt::format("device '{}' is given twice", first.get_name()));
   }
   if (first.get_mtu() != second.get_mtu()) {
-    fmt::print(stderr, "warning: the MTUs are {} and {}; frames beyond the smaller are discarded\n",
-               first.get_mtu(), second.get_mtu());
+    std::fprintf(stderr,
+                 "warning: the MTUs are %d and %d; frames beyond the smaller are discarded\n",
+                 first.get_mtu(), second.get_mtu());
   }
 }
 

@@ -4,7 +4,9 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -12,8 +14,10 @@
 
 #include <fmt/core.h>
 
+#include "traffic/bridge/fanout_program.h"
 #include "traffic/bridge/network_device.h"
 #include "traffic/bridge/socket_frame.h"
+#include "traffic/bridge/transmit_backlog.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring::bridge {
@@ -120,12 +124,17 @@ class SocketQueue final : public FrameQueue {
     bind_socket(output_socket_, output_device, 0);
   }
 
-  /// Divides the device's frames among the members of a group, by flow hash. Creates the group if
+  /// Divides the device's frames among the members of a group, by addresses. Creates the group if
   /// `group_id` is empty. Returns its id.
   std::uint16_t join_fanout_group(std::optional<std::uint16_t> group_id) {
-    const std::uint32_t mode = PACKET_FANOUT_HASH | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
+    const std::uint32_t mode = PACKET_FANOUT_CBPF | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
     std::uint32_t value = mode << 16U | group_id.value_or(0);
     set_option(input_socket_, SOL_PACKET, PACKET_FANOUT, value);
+    if (!group_id) {
+      std::vector<sock_filter> program = make_fanout_program();
+      set_option(input_socket_, SOL_PACKET, PACKET_FANOUT_DATA,
+                 sock_fprog{static_cast<unsigned short>(program.size()), program.data()});
+    }
     socklen_t size = sizeof value;
     check_system_call(::getsockopt(input_socket_.get(), SOL_PACKET, PACKET_FANOUT, &value, &size),
                       "getsockopt(PACKET_FANOUT)");
@@ -173,25 +182,28 @@ class SocketQueue final : public FrameQueue {
   }
 
   void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
-    std::array<std::array<iovec, 2>, kBurstSize> parts;
-    std::array<mmsghdr, kBurstSize> messages;
-    while (!buffers.is_empty()) {
-      const std::span burst = buffers.get_values().first(std::min(buffers.get_size(), kBurstSize));
-      for (std::size_t index = 0; index < burst.size(); ++index) {
-        auto& [offload, bytes] = *static_cast<SocketFrame*>(burst[index]);
-        parts[index] = {{{&offload, sizeof offload}, {bytes.data(), bytes.size()}}};
-        messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0},
-                           0};
+    for (std::size_t count = std::min(buffers.get_size(), kMaxTransmitCount); count != 0;) {
+      int sent_count = send_frames(buffers.get_values().first(count));
+      if (sent_count < 0 && (errno == ENOBUFS || errno == EAGAIN)) {
+        if (has_queued_output()) {
+          break;
+        }
+        // Either the device's queue has just emptied, or the device refuses this frame.
+        sent_count = send_frames(buffers.get_values().first(1));
       }
       // An error always belongs to the first frame.
-      const int sent_count = ::sendmmsg(output_socket_.get(), messages.data(), burst.size(), 0);
       const auto finished_count = static_cast<std::size_t>(std::max(sent_count, 1));
       counts.add_count(sent_count > 0 ? Outcome::kForwarded : Outcome::kTransmitError,
                        finished_count);
-      for (FrameBuffer* buffer : burst.first(finished_count)) {
-        free_frame(buffer);
-      }
-      buffers.pop_front(finished_count);
+      free_frames(buffers, finished_count);
+      backlog_.remove_frames(finished_count);
+      count -= finished_count;
+    }
+    if (!buffers.is_empty()) {
+      const std::size_t expired_count =
+          backlog_.take_expired_count(buffers.get_size(), Clock::now());
+      counts.add_count(Outcome::kTransmitError, expired_count);
+      free_frames(buffers, expired_count);
     }
   }
 
@@ -203,6 +215,32 @@ class SocketQueue final : public FrameQueue {
   }
 
  private:
+  /// Returns the result of sendmmsg().
+  int send_frames(std::span<FrameBuffer*> buffers) {
+    std::array<std::array<iovec, 2>, kMaxTransmitCount> parts;
+    std::array<mmsghdr, kMaxTransmitCount> messages;
+    for (std::size_t index = 0; index < buffers.size(); ++index) {
+      auto& [offload, bytes] = *static_cast<SocketFrame*>(buffers[index]);
+      parts[index] = {{{&offload, sizeof offload}, {bytes.data(), bytes.size()}}};
+      messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0}, 0};
+    }
+    return ::sendmmsg(output_socket_.get(), messages.data(), buffers.size(), 0);
+  }
+
+  bool has_queued_output() const {
+    int byte_count = 0;
+    check_system_call(::ioctl(output_socket_.get(), SIOCOUTQ, &byte_count), "ioctl(SIOCOUTQ)");
+    return byte_count != 0;
+  }
+
+  void free_frames(Fifo<FrameBuffer*>& buffers, std::size_t count) {
+    for (FrameBuffer* buffer : buffers.get_values().first(count)) {
+      free_frame(buffer);
+    }
+    buffers.pop_front(count);
+  }
+
+  TransmitBacklog backlog_;
   FileDescriptor input_socket_ = open_socket();
   FileDescriptor output_socket_ = open_socket();
   std::unique_ptr<ReceiveBuffers> buffers_ = std::make_unique_for_overwrite<ReceiveBuffers>();

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "support/known_issue.h"
 #include "support/packet_builder.h"
 #include "unit/client/fragment_client.h"
 
@@ -455,6 +456,39 @@ TYPED_TEST(FragmentTrackerTest, orphans_are_limited_and_displace_no_ordered_frag
     EXPECT_EQ(this->clients_[0].results.at(this->datagram_verdicts_.size() - 1), kAccepted);
   }
   EXPECT_LE(this->clients_[0].tracker.get_pending_count(), FragmentTracker::kMaxWaitingCount);
+}
+
+TYPED_TEST(FragmentTrackerTest, undecided_first_fragment_is_not_polled) {
+  FragmentClient& client = this->clients_[0];
+  client.stalled_kind = PacketKind::kData;
+  this->submit_fragment(kFirst);
+  this->advance_time(10ms);
+  EXPECT_GT(client.tracker.process_timeouts(this->now_, client.max_hold), this->now_ + 100ms);
+  client.stalled_kind.reset();
+  this->advance_time(3ms);
+  EXPECT_EQ(client.results.size(), 1);
+}
+
+TYPED_TEST(FragmentTrackerTest, datagram_can_cross_two_firewalls_with_the_same_zone_and_groups) {
+  for (const FragmentExtent& extent : {kFirst, kRemainder}) {
+    for (const std::size_t client_index : {0, 1}) {
+      this->submit_fragment(extent, kAccepted, client_index);
+      this->advance_time(10ms);
+    }
+  }
+  const std::vector<Verdict> verdicts = this->take_verdicts();
+  EXPECT_THAT(verdicts, ElementsAre(kAccepted, kAccepted, kAccepted, testing::_));
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[3], kAccepted));
+}
+
+TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_older_datagram) {
+  this->submit_fragment(kFirst);
+  this->advance_time(10ms);
+  this->submit_fragment(kRemainder, kDenied);
+  this->submit_fragment(kFirst, kDenied);
+  const std::vector<Verdict> verdicts = this->take_verdicts();
+  EXPECT_THAT(verdicts, ElementsAre(kAccepted, testing::_, kDenied));
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[1], kDenied));
 }
 
 }  // namespace

@@ -4,9 +4,11 @@
 #include <random>
 
 #include "support/packet_builder.h"
+#include "traffic/bridge/cluster_connection.h"
 #include "traffic/bridge/frame_classifier.h"
 #include "traffic/bridge/pending_frames.h"
 #include "traffic/bridge/socket_frame.h"
+#include "traffic/bridge/transmit_backlog.h"
 
 namespace flowring::bridge {
 namespace {
@@ -56,6 +58,37 @@ TEST(FrameClassifier, only_on_link_discovery_bypasses_the_policy) {
         bypasses_policy(make_icmpv6_frame(type, {.has_more_fragments = true, .hop_limit = 255})));
     EXPECT_FALSE(bypasses_policy(make_icmpv6_frame(type, {.hop_limit = 255}),
                                  {.passed_ether_types = {}, .filters_neighbor_discovery = true}));
+  }
+}
+
+TEST(ClusterConnection, refused_probe_is_no_answer) {
+  const auto is_answer = [](Action action, Reason reason) {
+    return ClusterConnection::is_service_card_answer(
+        {ClusterConnection::kProbeId, 1, make_verdict(action, reason)});
+  };
+  EXPECT_TRUE(is_answer(Action::kDrop, Reason::kUnknown));
+  EXPECT_FALSE(is_answer(Action::kRefused, Reason::kOverload));
+  EXPECT_FALSE(is_answer(Action::kTimeout, Reason::kOverload));
+  EXPECT_FALSE(is_answer(Action::kTimeout, Reason::kUnavailable));
+}
+
+TEST(TransmitBacklog, only_a_backlog_that_does_not_shrink_expires) {
+  // The device takes 10 frames in each millisecond.
+  for (const std::size_t arrival_count : {7, 12}) {
+    TransmitBacklog backlog;
+    std::size_t waiting_count = 10'000;
+    std::size_t total_expired_count = 0;
+    for (std::chrono::milliseconds time{}; time < std::chrono::seconds(10); ++time) {
+      waiting_count += arrival_count;
+      const std::size_t sent_count = std::min<std::size_t>(waiting_count, 10);
+      backlog.remove_frames(sent_count);
+      const std::size_t expired_count =
+          backlog.take_expired_count(waiting_count - sent_count, TimePoint{} + time);
+      waiting_count -= sent_count + expired_count;
+      total_expired_count += expired_count;
+    }
+    EXPECT_EQ(total_expired_count == 0, arrival_count < 10);
+    EXPECT_LT(waiting_count, 3000);
   }
 }
 

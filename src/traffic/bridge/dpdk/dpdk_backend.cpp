@@ -6,13 +6,10 @@
 #include "base/prefetch.h"
 #include "traffic/bridge/dpdk/port_pair.h"
 #include "traffic/bridge/dpdk_module.h"
+#include "traffic/bridge/transmit_backlog.h"
 
 namespace flowring::bridge {
 namespace {
-
-/// The frames that a failover has held leave at once, and fill the transmit queue. A frame waits
-/// for one to two of these intervals, so a congested device builds no lasting backlog.
-constexpr std::chrono::milliseconds kTransmitTimeout(100);
 
 bool is_checksum_verified(const rte_mbuf& buffer) {
   // RTE_MBUF_F_RX_L4_CKSUM_NONE, which means verified by other means, includes the first flag.
@@ -55,7 +52,7 @@ class alignas(64) DpdkQueue final : public FrameQueue {
         rte_eth_tx_burst(output_port_, queue_id_, first_buffer,
                          std::min<std::size_t>(buffers.get_size(), kMaxTransmitCount));
     counts.add_count(Outcome::kForwarded, sent_count);
-    old_frame_count_ -= std::min(old_frame_count_, sent_count);
+    backlog_.remove_frames(sent_count);
     std::size_t expired_count = 0;
     if (sent_count < buffers.get_size()) [[unlikely]] {
       expired_count = take_expired_count(buffers.get_size() - sent_count);
@@ -74,30 +71,20 @@ class alignas(64) DpdkQueue final : public FrameQueue {
   }
 
  private:
-  /// Some drivers read every buffer of a burst, also those that they cannot enqueue.
-  static constexpr std::size_t kMaxTransmitCount = 8 * kBurstSize;
-
   /// Returns how many of the oldest of `waiting_count` frames are to be discarded. The other
   /// direction shares the pool, so a backlog may take only half of it.
   std::size_t take_expired_count(std::size_t waiting_count) {
-    std::size_t expired_count =
+    const std::size_t excess_count =
         waiting_count - std::min<std::size_t>(waiting_count, pool_.size / 2);
-    if (const TimePoint now = Clock::now(); now >= expiry_time_) {
-      expired_count = std::max(expired_count, old_frame_count_);
-      old_frame_count_ = waiting_count;
-      expiry_time_ = now + kTransmitTimeout;
-    }
-    old_frame_count_ -= std::min(old_frame_count_, expired_count);
-    return expired_count;
+    backlog_.remove_frames(excess_count);
+    return excess_count + backlog_.take_expired_count(waiting_count - excess_count, Clock::now());
   }
 
   std::uint16_t input_port_;
   std::uint16_t output_port_;
   std::uint16_t queue_id_;
   const rte_mempool& pool_;
-  /// The waiting frames that are discarded at `expiry_time_`.
-  std::size_t old_frame_count_ = 0;
-  TimePoint expiry_time_;
+  TransmitBacklog backlog_;
 };
 
 class DpdkBackend final : public Backend {

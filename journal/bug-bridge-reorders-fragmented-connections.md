@@ -1,0 +1,17 @@
+# The bridge reordered connections that have fragments
+
+**Found by.** An independent test of the bridge.
+
+**Symptom.** With `--threads 4`, up to 974 of 5,000 datagrams were reordered. With interleaved datagrams, up to 242 of 1,500 were.
+
+**Cause.** The kernel's hash uses ports only for unfragmented packets. The table that gave fragments their flow had 255 slots.
+
+**Fix.** Packet sockets and PCI devices hash only the addresses. The client names a fragment's predecessor, so the table is gone.
+
+**Test.** `test_threads_keep_fragmented_and_whole_datagrams_in_order` and
+`only_a_fragment_that_continues_a_pending_one_has_a_predecessor`.
+
+**Cost.** All connections between two addresses share one thread.
+
+**Rejected and remaining.** With AF_XDP the kernel device chooses the queue, so the operator must set its hash. The PCI setting is
+untested on hardware.
