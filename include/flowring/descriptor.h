@@ -46,6 +46,9 @@ enum class PacketKind : std::uint8_t {
   kLoadRecord,
   /// An RST whose sequence number is the highest segment end that its sender has sent.
   kTcpRstAtSegmentEnd,
+  // The client library derives these two from kTcpFin.
+  kTcpFinLookup,    ///< Step 1 of a FIN: has its record seen a FIN of this direction?
+  kTcpRepeatedFin,  ///< Step 2 if so.
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,

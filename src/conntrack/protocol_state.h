@@ -27,6 +27,9 @@ enum class TransitionResult : std::uint8_t {
 TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event);
 TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event);
 
+/// Returns true if the TCP connection has seen a FIN in the packet's direction.
+bool has_seen_fin(const RecordValue& value, const PacketEvent& event);
+
 /// Returns the state of the record that a packet of `kind` creates, or nullopt if it creates none.
 std::optional<SctpState> get_initial_sctp_state(PacketKind kind);
 /// Applies the packet that has created `value`.
@@ -47,7 +50,8 @@ constexpr bool is_handshake_packet(PacketKind kind) {
 
 constexpr bool is_closing_packet(PacketKind kind) {
   return (kind >= PacketKind::kTcpFin && kind <= PacketKind::kTcpRstAck) ||
-         kind == PacketKind::kTcpRstAtSegmentEnd || kind == PacketKind::kSctpReflected ||
+         kind == PacketKind::kTcpRstAtSegmentEnd || kind == PacketKind::kTcpRepeatedFin ||
+         kind == PacketKind::kSctpReflected ||
          (kind >= PacketKind::kSctpShutdownAck &&
           kind <= PacketKind::kSctpReflectedShutdownComplete);
 }

@@ -28,6 +28,8 @@ inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 /// `max_ack` of this direction is current. Otherwise it is a lower bound that a failed owner has
 /// replicated, or 0 if it is unknown.
 inline constexpr std::uint8_t kAckCurrentPair = 0x03;
+/// Only in kLastAck: the last packet was the answer to an ignored SYN.
+inline constexpr std::uint8_t kLastWasChallengeAck = 0x08;
 /// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
 /// current after a failover. The first advance is a write that clears the flag.
 inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;

@@ -1,5 +1,6 @@
 #include "conntrack/protocol_state.h"
 #include "conntrack/tcp_sequence.h"
+#include "packet/packet_kind.h"
 
 namespace flowring {
 namespace {
@@ -52,6 +53,7 @@ void undo_provisional_reset(RecordValue& value) {
 TransitionResult finish_transition(RecordValue& value, std::uint8_t last_packet_flag = 0) {
   value.shared_flags &= ~(tcp_flags::kLastWasIgnoredSyn | tcp_flags::kLastWasOriginalReset);
   value.shared_flags |= last_packet_flag;
+  value.local_flags &= ~tcp_flags::kLastWasChallengeAck;
   return TransitionResult::kValid;
 }
 
@@ -111,7 +113,8 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   undo_provisional_reset(value);
   record_acknowledgement(value, event);
   const std::uint8_t fin_bit = select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed);
-  const bool is_applied = event.is_resent && has_shared_flag(value, fin_bit);
+  const bool is_applied =
+      event.is_resent && event.kind != PacketKind::kTcpRepeatedFin && has_seen_fin(value, event);
   if (value.state <= RecordState::kEstablished) {
     value.state = RecordState::kFinWait;
   } else if (value.state < RecordState::kLastAck && !is_applied) {
@@ -133,13 +136,19 @@ RecordState get_state_after_data(const RecordValue& value, const PacketEvent& ev
     case RecordState::kFinWait:
       return RecordState::kCloseWait;
     case RecordState::kLastAck:
-      // The answer to an ignored SYN is a challenge ACK (RFC 5961), not the last ACK.
-      return is_reply(value, event) && has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn)
-                 ? value.state
-                 : RecordState::kTimeWait;
+      return RecordState::kTimeWait;
     default:
       return value.state;
   }
+}
+
+/// In kLastAck, the answer to an ignored SYN is a challenge ACK (RFC 5961), not the last ACK. So is
+/// its second attempt.
+bool is_challenge_ack(const RecordValue& value, const PacketEvent& event, bool has_advanced) {
+  const bool is_applied = event.is_resent && !has_advanced &&
+                          (value.local_flags & tcp_flags::kLastWasChallengeAck) != 0;
+  return value.state == RecordState::kLastAck && is_reply(value, event) &&
+         (is_applied || has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn));
 }
 
 TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
@@ -148,7 +157,13 @@ TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
     return is_reply(value, event) ? finish_transition(value) : TransitionResult::kInvalid;
   }
   undo_provisional_reset(value);
+  const auto previous_acks = value.max_ack;
   record_acknowledgement(value, event);
+  if (is_challenge_ack(value, event, value.max_ack != previous_acks)) {
+    finish_transition(value);
+    value.local_flags |= tcp_flags::kLastWasChallengeAck;
+    return TransitionResult::kValid;
+  }
   value.state = get_state_after_data(value, event);
   return finish_transition(value);
 }
@@ -231,9 +246,9 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
 
 TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event,
                                         bool was_open) {
-  const bool is_reset = event.kind == PacketKind::kTcpRst || event.kind == PacketKind::kTcpRstAck ||
-                        event.kind == PacketKind::kTcpRstAtSegmentEnd;
+  const bool is_reset = is_tcp_reset(event.kind);
   if (is_aborted(value)) {
+    // The client's lookup has found the connection, so the RST's first attempt has aborted it.
     return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;
   }
   switch (event.kind) {
@@ -242,6 +257,7 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
     case PacketKind::kTcpSynAck:
       return apply_syn_ack(value, event);
     case PacketKind::kTcpFin:
+    case PacketKind::kTcpRepeatedFin:
       return apply_fin(value, event);
     default:
       return is_reset ? apply_reset(value, event, was_open) : apply_data(value, event);
@@ -269,6 +285,11 @@ TransitionResult apply_packet_after_pickup(RecordValue& value, const PacketEvent
 }
 
 }  // namespace
+
+bool has_seen_fin(const RecordValue& value, const PacketEvent& event) {
+  return is_tcp_state(value.state) && value.state > RecordState::kEstablished &&
+         has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed));
+}
 
 // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
 // handshake. No ACK follows those, so the half-open timeout would end an idle connection.

@@ -96,7 +96,8 @@ template <typename Address>
 bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
   switch (protocol) {
     case ip_protocol::kTcp:
-      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd;
+      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd ||
+             kind == PacketKind::kTcpRepeatedFin;
     case ip_protocol::kIcmpOf<Address>:
       return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
     case ip_protocol::kSctp:
@@ -149,6 +150,11 @@ class PacketDecider {
     switch (event_.kind) {
       case PacketKind::kRelatedLookup:
         decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
+                                ? kFoundVerdict
+                                : kNotFoundVerdict;
+        break;
+      case PacketKind::kTcpFinLookup:
+        decision_.verdict = load_record(existing) && has_seen_fin(decision_.value, event_)
                                 ? kFoundVerdict
                                 : kNotFoundVerdict;
         break;

@@ -6,7 +6,14 @@ namespace flowring {
 
 /// Returns true for a first step that only reads a record.
 constexpr bool is_lookup(PacketKind kind) {
-  return kind == PacketKind::kRelatedLookup || kind == PacketKind::kSctpTagLookup;
+  return kind == PacketKind::kRelatedLookup || kind == PacketKind::kSctpTagLookup ||
+         kind == PacketKind::kTcpFinLookup;
+}
+
+/// Requires a TCP packet.
+constexpr bool is_tcp_reset(PacketKind kind) {
+  return kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAck ||
+         kind == PacketKind::kTcpRstAtSegmentEnd;
 }
 
 constexpr bool is_deletion(PacketKind kind) {

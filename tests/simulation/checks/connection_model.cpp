@@ -13,9 +13,9 @@ std::uint64_t ConnectionModel::encode_state() const {
         unsigned{server_ack_index_} << 4U | client_ack_index_}) {
     state = state << 8U | byte;
   }
-  for (const bool flag :
-       {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_, follows_ignored_syn_,
-        follows_reset_, is_restarted_, is_server_ack_current_, has_initial_acks_}) {
+  for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
+                          follows_ignored_syn_, follows_reset_, has_challenge_ack_, is_restarted_,
+                          is_server_ack_current_, has_initial_acks_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -129,10 +129,11 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
   } else if (packet.kind == PacketKind::kTcpFin) {
     apply_fin(packet, is_resent);
   } else if (packet.kind == PacketKind::kData && phase_ != Phase::kSynSent) {
-    apply_data(packet);
+    apply_data(packet, is_resent);
   }
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
   has_initial_acks_ = has_initial_acks_ && phase_ == Phase::kEstablished && !is_restarted_;
+  has_challenge_ack_ = has_challenge_ack_ && phase_ == Phase::kLastAck;
   follows_ignored_syn_ = packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent;
   follows_reset_ = packet.is_reset() && phase_ == Phase::kReset;
 }
@@ -183,14 +184,16 @@ void ConnectionModel::apply_fin(const Packet& packet, bool is_resent) {
   has_sender_fin = has_fin() || phase_ != Phase::kReset;
 }
 
-void ConnectionModel::apply_data(const Packet& packet) {
+void ConnectionModel::apply_data(const Packet& packet, bool is_resent) {
   apply_acknowledgement(packet);
   is_restarted_ = is_restarted_ && packet.is_from_server;
   if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
     phase_ = Phase::kEstablished;
     has_initial_acks_ = is_server_ack_current_;
-  } else if (phase_ == Phase::kLastAck && !(packet.is_from_server && follows_ignored_syn_)) {
-    phase_ = Phase::kTimeWait;
+  } else if (phase_ == Phase::kLastAck) {
+    has_challenge_ack_ =
+        packet.is_from_server && (follows_ignored_syn_ || (is_resent && has_challenge_ack_));
+    phase_ = has_challenge_ack_ ? phase_ : Phase::kTimeWait;
   }
 }
 

@@ -54,7 +54,7 @@ class ConnectionModel {
   void apply_reset(const Packet& packet);
   void apply_syn_ack(const Packet& packet);
   void apply_fin(const Packet& packet, bool is_resent);
-  void apply_data(const Packet& packet);
+  void apply_data(const Packet& packet, bool is_resent);
   void apply_acknowledgement(const Packet& packet);
   Outcome change_fragment_verdict(const Packet& packet, bool is_resent);
   Outcome open_connection(FlowType type, const Packet& packet);
@@ -74,6 +74,8 @@ class ConnectionModel {
   bool has_server_fin_ = false;
   bool follows_ignored_syn_ = false;
   bool follows_reset_ = false;
+  /// Only in kLastAck: the server has answered an ignored SYN.
+  bool has_challenge_ack_ = false;
   /// A repeated handshake awaits its last ACK.
   bool is_restarted_ = false;
   bool is_server_ack_current_ = false;
