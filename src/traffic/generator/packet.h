@@ -50,6 +50,12 @@ constexpr auto is_tcp_session(Index connection_index) {
   return connection_index * 0x9E3779B1U < static_cast<std::uint32_t>((9ULL << 32U) / 14);
 }
 
+/// Returns true for a step that needs the short-lived state of the previous one.
+constexpr bool is_follow_up_step(Step step) {
+  return step == Step::kFirstReply || step == Step::kHandshakeAck || step == Step::kFinReply ||
+         step == Step::kLastAck;
+}
+
 constexpr bool is_reply_step(Step step) {
   return step == Step::kFirstReply || step == Step::kFinReply || step == Step::kProbe;
 }

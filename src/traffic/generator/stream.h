@@ -22,7 +22,7 @@ class Stream {
   /// card. Returns the number of packets generated.
   std::uint32_t send_burst(std::uint32_t burst_size, TimePoint now);
 
-  const Workload& get_workload() const { return workload_; }
+  Workload& get_workload() { return workload_; }
   const PacketSchedule& get_schedule() const { return schedule_.get_next_schedule(); }
   /// Ends the load, and returns the number of due packets that were not sent.
   std::uint64_t take_unsent_count(TimePoint now) { return schedule_.take_unsent_count(now); }

@@ -145,10 +145,13 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
   Packet packet = batch->packets.get_packet(offset);
   const Action action = get_action(result.verdict);
+  const bool spans_pause = batch->send_time < pause_end_time_;
   if (result.verdict == get_expected_verdict(packet)) {
-    handle_correct_verdict(packet, *batch->workload);
+    handle_correct_verdict(packet, *batch->workload, spans_pause);
   } else if (action == Action::kRefused || action == Action::kTimeout) {
-    handle_undecided_packet(packet, action, *batch->workload);
+    handle_undecided_packet(packet, result.verdict, *batch->workload);
+  } else if (spans_pause && is_follow_up_step(packet.step) && is_miss(result.verdict)) {
+    batch->workload->abandon_connection(packet);
   } else {
     handle_wrong_verdict(*batch, offset, result.verdict);
   }
@@ -161,7 +164,7 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   finish_packets(*batch, std::uint64_t{1} << offset);
 }
 
-void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload) {
+void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload, bool spans_pause) {
   Counters& counters = *counters_;
   if (packet.connection_class == ConnectionClass::kFlood) {
     ++counters[Counters::kAcceptedFlood];
@@ -171,15 +174,17 @@ void VerdictChecker::handle_correct_verdict(Packet packet, Workload& workload) {
   const bool is_new = get_reason(get_expected_verdict(packet)) == Reason::kNew;
   counters[Counters::kSavedConnection] += is_new ? 1 : 0;
   counters[Counters::kProbedSession] += packet.step == Step::kProbe ? 1 : 0;
-  counters[Counters::kOpenedSession] += workload.continue_connection(packet) ? 1 : 0;
+  counters[Counters::kOpenedSession] += workload.continue_connection(packet, spans_pause) ? 1 : 0;
 }
 
-void VerdictChecker::handle_undecided_packet(Packet packet, Action action, Workload& workload) {
-  if (action == Action::kRefused) {
+void VerdictChecker::handle_undecided_packet(Packet packet, Verdict verdict, Workload& workload) {
+  if (get_action(verdict) == Action::kRefused) {
     ++latest_results_.refused_count;
     if (packet.connection_class == ConnectionClass::kFlood) {
       ++(*counters_)[Counters::kRefusedFlood];
-    } else if (packet.step == Step::kFirst) {
+    } else if (packet.step == Step::kFirst &&
+               (packet.connection_class != ConnectionClass::kUnknown ||
+                get_reason(verdict) != Reason::kUnavailable)) {
       ++(*counters_)[Counters::kRefusedConnection];
     } else {
       ++(*counters_)[Counters::kRefusedSavedPacket];

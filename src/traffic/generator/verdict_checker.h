@@ -22,6 +22,9 @@ class VerdictChecker {
   /// Expects one result for each packet of `batch`, and releases it after the last.
   void expect_verdicts(PendingBatch& batch);
   void check_results(std::span<const ResultGroup> groups, TimePoint now);
+  /// This process did not run for so long that the records of its pending handshakes and closes may
+  /// have expired.
+  void record_pause(TimePoint end_time) { pause_end_time_ = end_time; }
   /// Counts every packet that is still pending as missing, and flushes the history.
   void finish_run(TimePoint now);
 
@@ -33,8 +36,8 @@ class VerdictChecker {
   void record_round_trip(const PendingBatch& batch, TimePoint now);
   void record_data_latencies(const PendingBatch& batch, std::uint64_t packet_mask, TimePoint now);
   void check_result(PacketResult result, TimePoint now);
-  void handle_correct_verdict(Packet packet, Workload& workload);
-  void handle_undecided_packet(Packet packet, Action action, Workload& workload);
+  void handle_correct_verdict(Packet packet, Workload& workload, bool spans_pause);
+  void handle_undecided_packet(Packet packet, Verdict verdict, Workload& workload);
   void handle_wrong_verdict(const PendingBatch& batch, std::uint32_t offset, Verdict verdict);
   /// Returns true for the first few wrong verdicts, which are reported in full.
   bool count_wrong_verdict();
@@ -51,6 +54,7 @@ class VerdictChecker {
   Counters* counters_;
   bool is_timing_ = false;
   TimePoint measurement_start_;
+  TimePoint pause_end_time_ = TimePoint::min();
   Duration timeline_interval_;
   /// The latencies of the current call of check_results().
   TimelineInterval latest_results_;

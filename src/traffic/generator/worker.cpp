@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "traffic/generator/stream.h"
@@ -23,6 +24,8 @@ constexpr Duration kMaxWait = 1ms;
 /// A phase without a fixed duration is abandoned if the cluster decides no packet, or leaves one
 /// without a result, for this long.
 constexpr Duration kStallTimeout = 15s;
+/// Half of the default timeout of half-open, closed and DNS records.
+constexpr Duration kMaxPause = 5s;
 
 class Worker {
  public:
@@ -179,13 +182,23 @@ class Worker {
     const bool is_idle = send_bursts() == 0 && can_wait;
     const std::size_t result_count =
         environment_.receive_results(results_, is_idle ? get_max_wait() : Duration::zero());
-    now_ = environment_.get_time();
+    update_time();
     if (result_count > 0) {
       checker_.check_results(std::span(results_).first(result_count), now_);
-      now_ = environment_.get_time();
+      update_time();
     }
     if (now_ >= next_progress_time_) {
       update_progress();
+    }
+  }
+
+  void update_time() {
+    const TimePoint previous_time = std::exchange(now_, environment_.get_time());
+    if (now_ - previous_time > kMaxPause) [[unlikely]] {
+      checker_.record_pause(now_);
+      for (const auto& stream : streams_) {
+        stream->get_workload().abandon_queued_steps();
+      }
     }
   }
 

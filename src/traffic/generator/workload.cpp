@@ -101,8 +101,12 @@ void Workload::start_phase(Phase phase, TimePoint now) {
   }
 }
 
-[[gnu::flatten]] bool Workload::continue_connection(Packet packet) {
+[[gnu::flatten]] bool Workload::continue_connection(Packet packet, bool may_have_expired) {
   if (const std::optional<Step> next_step = get_next_step(packet)) {
+    if (may_have_expired) [[unlikely]] {
+      abandon_connection(packet);
+      return false;
+    }
     packet.step = *next_step;
     queues_[get_side(packet)].push_back(packet);
     return false;
@@ -112,6 +116,20 @@ void Workload::start_phase(Phase phase, TimePoint now) {
   }
   sessions_.finish_opening(packet.connection_index);
   return true;
+}
+
+void Workload::abandon_queued_steps() {
+  for (Fifo<Packet>& queue : queues_) {
+    for (std::size_t count = queue.get_size(); count > 0; --count) {
+      const Packet packet = queue.get_values().front();
+      queue.pop_front(1);
+      if (is_follow_up_step(packet.step)) {
+        abandon_connection(packet);
+      } else {
+        queue.push_back(packet);
+      }
+    }
+  }
 }
 
 bool Workload::abandon_connection(Packet packet) {

@@ -31,8 +31,11 @@ class Workload {
   void finish_batch(const PacketBatch& batch) { sessions_.release_epoch(batch.epoch); }
 
   /// Continues the connection of a packet that got its expected verdict. Returns true if that
-  /// completes the handshake of a session.
-  bool continue_connection(Packet packet);
+  /// completes the handshake of a session. If it `may_have_expired`, an unfinished handshake or
+  /// close is abandoned.
+  bool continue_connection(Packet packet, bool may_have_expired = false);
+  /// Abandons the handshakes and closes whose next step is queued.
+  void abandon_queued_steps();
   /// Sends no more packets on the connection of `packet`. Returns false if it already was
   /// abandoned.
   bool abandon_connection(Packet packet);

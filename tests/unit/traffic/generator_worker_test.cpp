@@ -75,6 +75,34 @@ TEST_F(GeneratorTest, DeliversRequestedRatesWithExactTotals) {
               testing::AllOf(HasSubstr("drop/policy"), HasSubstr("drop/unknown")));
 }
 
+TEST_F(GeneratorTest, RefusedSegmentOfNoConnectionFailsTheRun) {
+  options.profile = Profile::kMisses;
+  options.connection_count = 0;
+  cluster.intercept_packet = [](bool /*has_record*/) {
+    return make_verdict(Action::kRefused, Reason::kUnavailable);
+  };
+  EXPECT_EQ(run_workers(), kUnansweredExitCode);
+}
+
+TEST_F(GeneratorTest, OwnPauseLosesNoConnection) {
+  options.profile = Profile::kShortTcp;
+  replace_one_result([&](PacketResult result) {
+    cluster.results.push_back(result);
+    cluster.now += 12s;
+  });
+  EXPECT_EQ(run_workers(), 0) << cluster.messages;
+  EXPECT_EQ(totals[Counters::kLostConnection], 0U);
+}
+
+TEST_F(GeneratorTest, OwnPauseExcusesNoLossOfAnOpenConnection) {
+  replace_one_result([&](PacketResult result) {
+    cluster.results.push_back(result);
+    cluster.now += 12s;
+    cluster.records.clear();
+  });
+  EXPECT_EQ(run_workers(), kWrongVerdictExitCode);
+}
+
 TEST_F(GeneratorTest, NewConnectionsHaveTheMobileMixAndEndAsFastAsTheyOpen) {
   options.connection_count = 140;
   options.packet_rate = 150'000;
