@@ -52,7 +52,8 @@ struct CardListHeader {
 struct CardAddress {
   NodeId node_id = kNoNode;
   CardId card_id = 0;
-  std::uint32_t port = 0;
+  std::uint16_t port = 0;
+  std::uint16_t is_interface_card = 0;
   FixedString<256> host;
   FixedString<64> ip_address;
 };

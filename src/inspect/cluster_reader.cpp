@@ -60,9 +60,12 @@ void ClusterReader::request_card_list(TimePoint now) {
   next_request_time_ = now + kRetryInterval;
   const bool has_timed_out = std::exchange(is_reply_awaited_, false);
   if (has_timed_out || sources_.empty()) {
-    for (const NodeAddress& address : interface_cards_) {
-      sink_.discover_peer(address);
+    for (const auto& addresses : {interface_cards_, listed_interface_cards_, load_addresses_()}) {
+      for (const NodeAddress& address : addresses) {
+        sink_.discover_peer(address);
+      }
     }
+    has_current_list_ = false;
   }
   if (sources_.empty()) {
     return;
@@ -95,25 +98,41 @@ void ClusterReader::handle_card_list(ByteReader reader, TimePoint now) {
     next_list_version_ = reply->list_version;
   }
   while (const auto* card = reader.read_value<CardAddress>()) {
-    next_cards_[card->node_id] = card->card_id;
-    if (!cards_.contains(card->node_id)) {
-      sink_.add_peer(card->node_id, {card->host.to_string(), card->ip_address.to_string(),
-                                     static_cast<std::uint16_t>(card->port)});
-    }
+    next_cards_[card->node_id] = *card;
   }
+  has_current_list_ = has_current_list_ || is_last_page;
   if (is_last_page && next_list_version_ != list_version_) {
-    for (const auto& [node_id, card_id] : cards_) {
-      if (!next_cards_.contains(node_id)) {
-        sink_.remove_peer(node_id);
-      }
-    }
-    cards_ = std::exchange(next_cards_, {});
-    list_version_ = next_list_version_;
-    handle_card_change();
+    apply_next_list();
   }
   if (!cards_.empty()) {
     progress_timer_.record_progress();
   }
+}
+
+void ClusterReader::apply_next_list() {
+  const CardIds old_cards = std::exchange(cards_, {});
+  const std::vector<NodeAddress> old_addresses = std::exchange(listed_interface_cards_, {});
+  for (const auto& [node_id, card] : std::exchange(next_cards_, {})) {
+    const NodeAddress address{card.host.to_string(), card.ip_address.to_string(), card.port};
+    if (card.is_interface_card != 0) {
+      listed_interface_cards_.push_back(address);
+      if (std::ranges::count(old_addresses, address) == 0) {
+        sink_.discover_peer(address);
+      }
+      continue;
+    }
+    cards_[node_id] = card.card_id;
+    if (!old_cards.contains(node_id)) {
+      sink_.add_peer(node_id, address);
+    }
+  }
+  for (const auto& [node_id, card_id] : old_cards) {
+    if (!cards_.contains(node_id)) {
+      sink_.remove_peer(node_id);
+    }
+  }
+  list_version_ = next_list_version_;
+  handle_card_change();
 }
 
 }  // namespace flowring

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -39,6 +40,14 @@ class ClusterReader : public StateMachine {
   void handle_peer_event(const PeerEvent& event, TimePoint now) final;
   TimePoint process_timeouts(TimePoint now) final;
 
+  /// `loader` returns further interface cards, and runs whenever the polled one fails. A reader
+  /// that was blocked may have missed every list that named them.
+  void set_address_loader(std::function<std::vector<NodeAddress>()> loader) {
+    load_addresses_ = std::move(loader);
+  }
+  /// Returns false while no interface card answers, so that a card could join unnoticed.
+  bool has_current_list() const { return has_current_list_; }
+
  protected:
   using CardIds = std::map<NodeId, CardId>;
 
@@ -56,9 +65,15 @@ class ClusterReader : public StateMachine {
  private:
   void request_card_list(TimePoint now);
   void handle_card_list(ByteReader reader, TimePoint now);
+  void apply_next_list();
 
   MessageSink& sink_;
   std::vector<NodeAddress> interface_cards_;
+  /// Of the latest list. They replace `interface_cards_` if those are removed.
+  std::vector<NodeAddress> listed_interface_cards_;
+  std::function<std::vector<NodeAddress>()> load_addresses_ = [] {
+    return std::vector<NodeAddress>();
+  };
   /// The discovered interface cards. The first is polled.
   std::deque<NodeId> sources_;
   TimePoint next_rotation_time_ = TimePoint::min();
@@ -69,8 +84,9 @@ class ClusterReader : public StateMachine {
 
   CardIds cards_;
   std::uint64_t list_version_ = 0;
+  bool has_current_list_ = false;
   // The list whose pages are arriving.
-  CardIds next_cards_;
+  std::map<NodeId, CardAddress> next_cards_;
   std::uint64_t next_list_version_ = 0;
 };
 

@@ -17,11 +17,24 @@ constexpr Duration kLastEventsTimeout = std::chrono::seconds(2);
 /// A reader's transport, and the addresses from which it learns the cluster.
 struct ReaderEndpoint {
   explicit ReaderEndpoint(const std::filesystem::path& directory)
-      : config(load_client_config(directory)),
+      : cluster_directory(directory),
+        config(load_client_config(directory)),
         transport_config(make_client_transport_config(directory, config)),
         transport(transport_config),
         hasher(derive_hash_key(transport_config.cluster_key)) {}
 
+  /// Lets `reader` find the interface cards that client.toml names later.
+  void attach_reader(ClusterReader& reader) const {
+    reader.set_address_loader([this]() -> std::vector<NodeAddress> {
+      try {
+        return load_client_config(cluster_directory).interface_cards;
+      } catch (const std::runtime_error&) {
+        return {};  // This host has stopped, but the reader may know cards of others.
+      }
+    });
+  }
+
+  std::filesystem::path cluster_directory;
   ClientConfig config;
   TransportConfig transport_config;
   Transport transport;
@@ -38,6 +51,7 @@ template <typename Handler>
 std::uint64_t run_scan(ReaderEndpoint& endpoint, const ScanRequest& request,
                        const Handler& handle_records) {
   TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
+  endpoint.attach_reader(scan);
   DutyCycle duty_cycle(endpoint.transport, scan);
   std::uint64_t record_count = 0;
   while (!scan.is_finished()) {
@@ -145,6 +159,7 @@ EventCounts follow_events(const Query& query, std::uint8_t event_mask, std::size
   EventPrinter printer(query.format, buffer_bytes);
   EventFollower follower({.filter = query.filter, .event_mask = event_mask}, printer,
                          endpoint.config.interface_cards, endpoint.transport);
+  endpoint.attach_reader(follower);
   DutyCycle duty_cycle(endpoint.transport, follower, {.max_polling_time = {}});
   // The follower's timers end each wait within 200 ms.
   while (!is_stopped && !follower.has_subscribed()) {
@@ -157,11 +172,18 @@ EventCounts follow_events(const Query& query, std::uint8_t event_mask, std::size
 
   follower.end_subscriptions();
   const TimePoint deadline = Clock::now() + kLastEventsTimeout;
-  while (!follower.is_finished() && duty_cycle.get_time() < deadline) {
+  while (!(follower.is_finished() && follower.has_current_list()) &&
+         duty_cycle.get_time() < deadline) {
     duty_cycle.run_or_wait_until(deadline);
   }
   follower.report_unfinished_cards();
-  return printer.finish_output();
+  const EventCounts counts = printer.finish_output();
+  if (follower.has_subscribed() && !follower.has_current_list()) {
+    throw std::runtime_error(
+        "no interface card answers, so the events of any service card that has joined since are "
+        "missing");
+  }
+  return counts;
 }
 
 }  // namespace flowring

@@ -11,7 +11,8 @@ constexpr std::size_t kCardsPerPage = 32;
 std::vector<CardAddress> list_page(const ClusterState& state, NodeId previous_node_id) {
   std::vector<std::pair<NodeId, const Member*>> members;
   for (const Member& member : state.get_members()) {
-    if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead &&
+    if ((member.role == MemberRole::kServiceCard || member.role == MemberRole::kInterfaceCard) &&
+        !member.is_embedded() && member.state != MemberState::kDead &&
         member.node_id > previous_node_id) {
       members.emplace_back(member.node_id, &member);
     }
@@ -21,6 +22,7 @@ std::vector<CardAddress> list_page(const ClusterState& state, NodeId previous_no
   std::vector<CardAddress> cards;
   for (const auto& [node_id, member] : std::span(members.begin(), page_end)) {
     cards.push_back({node_id, member->card_id, member->address.port,
+                     static_cast<std::uint16_t>(member->role == MemberRole::kInterfaceCard),
                      decltype(CardAddress::host)(member->address.host),
                      decltype(CardAddress::ip_address)(member->address.ip_address)});
   }

@@ -78,6 +78,31 @@ TEST_F(EventFollowerTest, cards_count_what_a_full_link_cannot_take) {
   EXPECT_EQ(flows_by_event_[RecordEvent::kNew].size() + missed_count_, 5000);
 }
 
+TEST_F(EventFollowerTest, reader_finds_new_cards_after_its_interface_cards_are_replaced) {
+  const CardId card_id = cluster.add_member(MemberRole::kInterfaceCard).get_config().card_id;
+  cluster.run_command(WaitUntilBalancedCommand{{card_id}});
+  open_flows(1);
+  environment.run_for(2s);
+  cluster.run_command(RemoveCardsCommand{{kFirstInterfaceCardId, kFirstInterfaceCardId + 1}, ""});
+  environment.run_for(1s);
+  add_card();
+  flows_by_event_.clear();
+  const FlowIndexes flows = open_flows(500);
+  end_subscriptions();
+  EXPECT_EQ(flows_by_event_[RecordEvent::kNew], flows);
+  EXPECT_THAT(gaps_, IsEmpty());
+}
+
+TEST_F(EventFollowerTest, list_is_not_current_while_no_interface_card_answers) {
+  cluster.get_member(kFirstInterfaceCardId).pause_process();
+  cluster.get_member(kFirstInterfaceCardId + 1).pause_process();
+  environment.run_for(1s);
+  EXPECT_FALSE(process_.reader.has_current_list());
+  cluster.get_member(kFirstInterfaceCardId).resume_process();
+  environment.run_for(1s);
+  EXPECT_TRUE(process_.reader.has_current_list());
+}
+
 TEST_F(EventFollowerTest, late_subscription_is_a_gap) {
   process_.pause_process();
   add_card();
