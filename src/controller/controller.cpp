@@ -59,15 +59,9 @@ class Controller::Implementation {
 
   std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
 
-  CardId find_highest_card_id(TimePoint now) const {
-    CardId card_id = 0;
-    for (const Member& member : state_.get_members()) {
-      card_id = std::max(card_id, member.card_id);
-    }
-    for (const PeerRecord* joiner : peers_.list_joiners(now)) {
-      card_id = std::max(card_id, joiner->join_request->card_id);
-    }
-    return card_id;
+  void reserve_card_ids(CardId highest_card_id) {
+    peers_.record_reserved_card_id(highest_card_id);
+    session_.set_highest_reserved_card_id(highest_card_id);
   }
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
@@ -389,6 +383,7 @@ class Controller::Implementation {
     admin_queue_.add_changes(builder, now);
     const bool awaits_sweeps = policy_activator_.add_activation(builder, now);
     device_path_requests_.add_changes(builder);
+    builder.reserve_card_ids(peers_.get_highest_reserved_card_id());
     add_pickup_end(builder, now);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
@@ -479,8 +474,8 @@ void Controller::cancel_admin_command(AdminCommandId id) {
 
 const ClusterState& Controller::get_state() const { return implementation_->get_state(); }
 
-CardId Controller::find_highest_card_id(TimePoint now) const {
-  return implementation_->find_highest_card_id(now);
+void Controller::reserve_card_ids(CardId highest_card_id) {
+  implementation_->reserve_card_ids(highest_card_id);
 }
 
 std::string Controller::describe_store_problem(TimePoint now) const {

@@ -101,18 +101,19 @@ class Controller : public StateMachine {
   void handle_plan_result(PlanResult result, TimePoint now);
 
   /// Starts `command`, which ends in one Listener::handle_admin_result() unless it is cancelled.
-  /// Only GetStatusCommand has a timeout. Every command can safely be repeated.
+  /// Only GetStatusCommand has a timeout.
   void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now);
   /// Forgets a command. What it has committed stays in effect.
   void cancel_admin_command(AdminCommandId id);
+  /// Keeps every AllocateCardIdsCommand above the ids that were allocated before the cluster
+  /// started.
+  void reserve_card_ids(CardId highest_card_id);
 
   const ClusterState& get_state() const;
   const ChunkCache& get_chunk_cache() const;
   bool is_leader() const;
   /// Returns "" for a healthy metadata store.
   std::string describe_store_problem(TimePoint now) const;
-  /// Returns the highest id of the members, and of the processes that wait to be admitted.
-  CardId find_highest_card_id(TimePoint now) const;
 
  private:
   class Implementation;

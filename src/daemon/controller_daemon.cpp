@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
+#include "daemon/initial_card_ids.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_state_sampler.h"
 #include "daemon/store_runner.h"
@@ -60,8 +61,10 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
         bootstrap_files_{format_daemon_config(config), read_policy_override(config.controller)},
         runtime_(config),
         controller_(make_controller_config(), runtime_.get_sink(), *this),
-        next_card_id_(config.controller.first_allocated_id),
-        store_(config.controller) {}
+        initial_card_ids_(config.controller),
+        store_(config.controller) {
+    controller_.reserve_card_ids(initial_card_ids_.get_highest_id());
+  }
 
   void run_until_stopped() {
     const std::filesystem::path data_directory = config_.controller.data_directory;
@@ -103,18 +106,18 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     call_on_polling_thread([&] { reader(controller_); });
   }
 
-  std::optional<CardId> allocate_card_ids(std::uint32_t count) override {
+  std::optional<CardId> allocate_initial_card_ids(std::uint32_t count) override {
     return call_on_polling_thread([&]() -> std::optional<CardId> {
-      const ClusterState& state = controller_.get_state();
-      // No controller leads before the cluster starts, so the first one allocates until then.
-      const bool has_started = state.get_start_generation() >= config_.controller.start_generation;
-      if (has_started ? !controller_.is_leader() : config_.address != config_.controllers.front()) {
+      if (controller_.get_state().get_start_generation() >= config_.controller.start_generation) {
         return std::nullopt;
       }
-      if (has_started) {
-        next_card_id_ = std::max(next_card_id_, controller_.find_highest_card_id(Clock::now()) + 1);
+      if (config_.address != config_.controllers.front()) {
+        throw HttpError(kHttpUnavailable,
+                        "only the first controller allocates card ids before the cluster starts");
       }
-      return std::exchange(next_card_id_, next_card_id_ + count);
+      const CardId first_id = initial_card_ids_.allocate_ids(count);
+      controller_.reserve_card_ids(initial_card_ids_.get_highest_id());
+      return first_id;
     });
   }
 
@@ -246,7 +249,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   // Polling thread only.
   Controller controller_;
   std::map<AdminCommandId, std::promise<AdminResult>> pending_commands_;
-  CardId next_card_id_;
+  InitialCardIds initial_card_ids_;
   bool has_started_failover_ = false;
 
   StoreRunner store_;
