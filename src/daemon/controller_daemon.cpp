@@ -106,7 +106,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     call_on_polling_thread([&] { reader(controller_); });
   }
 
-  std::optional<CardId> allocate_initial_card_ids(std::uint32_t count) override {
+  std::optional<CardId> allocate_card_ids(std::uint32_t count) override {
     return call_on_polling_thread([&]() -> std::optional<CardId> {
       if (controller_.get_state().get_start_generation() >= config_.controller.start_generation) {
         return std::nullopt;
