@@ -158,6 +158,8 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
   state.uses_etcd = should_use_etcd(options, previous_state);
   if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
+  // The chosen fragment timeout need not be below the operator's max_hold_ms.
+  if (options.settings.contains("max_hold_ms")) plan.timeouts.erase("fragment_timeout_ms");
   apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
   return plan;
 }

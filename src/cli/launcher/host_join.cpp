@@ -79,8 +79,10 @@ CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch&
 
 /// Raises the cluster's timeouts to those that this host needs, unless `up --set` chose them.
 /// Returns false if the cluster has not started.
-bool raise_timeouts(AdminClient& client, const SettingValues& timeouts,
-                    const ControllerOptions& options, const Launch& launch) {
+bool raise_timeouts(AdminClient& client, SettingValues timeouts, const ControllerOptions& options,
+                    const Launch& launch) {
+  // An operator's fragment timeout does not keep failure detection from being raised.
+  if (options.settings.contains("fragment_timeout_ms")) timeouts.erase("fragment_timeout_ms");
   if (std::any_of(timeouts.begin(), timeouts.end(),
                   [&](const auto& timeout) { return options.settings.contains(timeout.first); })) {
     return true;
