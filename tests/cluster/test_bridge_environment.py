@@ -1,5 +1,6 @@
 """`flowring bridge` with unusual names, tags, offloads, transmit queues and logs."""
 
+import signal
 import sys
 
 import pytest
@@ -82,8 +83,10 @@ def test_burst_waits_for_the_transmit_queue(topology, cluster):
     topology.firewall.run("tc", "qdisc", "add", "dev", "outside", "root", "tbf", "rate", "10mbit",
                           "burst", "2k", "limit", "8k")
     bridge = start_bridge(cluster)
-    frames = [build_frame(FLOW.build_udp(), 0x0800)] * 1000
+    frames = [build_frame(FLOW.build_udp(), 0x0800) + bytes(1000)] * 200
+    bridge.send_signal(signal.SIGSTOP)
     exchange_frames(topology.subscriber, topology.server, frames, 0)
+    bridge.send_signal(signal.SIGCONT)
     wait_for_frame_count(cluster, 0, ["forwarded", "transmit_error"], len(frames))
     assert stop_bridge(bridge)[0]["transmit_error"] == 0
 

@@ -481,6 +481,53 @@ TYPED_TEST(FragmentTrackerTest, datagram_can_cross_two_firewalls_with_the_same_z
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[3], kAccepted));
 }
 
+TYPED_TEST(FragmentTrackerTest, no_order_of_fragments_delays_a_flow_or_loses_a_result) {
+  FragmentClient& client = this->clients_[0];
+  const std::array extents = {kFirst, kFirst, kMiddle, kMiddle, kLast, kLast, kRemainder};
+  for (int round = 0; round < 1000; ++round) {
+    // The pending fragments that a bridge orders with their connection's other packets.
+    std::map<std::uint64_t, TimePoint> submission_times;
+    for (std::uint64_t packet_id = 0; packet_id < 30 || !submission_times.empty(); ++packet_id) {
+      if (packet_id < 30) {
+        const FragmentExtent extent = extents.at(this->random_() % extents.size());
+        const std::size_t client_index = this->random_() % 4 / 3;
+        const auto earlier_results = client.results;
+        this->submit_fragment(extent, this->draw_verdict(), client_index);
+        const auto preceding_id = client.tracker.get_preceding_packet_id();
+        if (client_index == 0) {
+          ASSERT_FALSE(preceding_id && earlier_results.contains(*preceding_id));
+          if (extent.begin == 0 || (preceding_id && submission_times.contains(*preceding_id))) {
+            submission_times[packet_id] = this->now_;
+          }
+        }
+      }
+      this->cluster_delay_ = round % 3 * 1ms;
+      this->advance_time(this->random_() % 4 * 1ms);
+      std::erase_if(submission_times,
+                    [&](const auto& entry) { return client.results.contains(entry.first); });
+      ASSERT_TRUE(submission_times.empty() || this->now_ - submission_times.begin()->second < 30ms)
+          << "round " << round;
+    }
+    this->advance_time(2s);
+    ASSERT_THAT(this->take_verdicts(), Each(Ne(kNotIpVerdict)));
+  }
+}
+
+using Ipv6FragmentTrackerTest = FragmentTrackerTest<Ipv6Address>;
+
+TEST_F(Ipv6FragmentTrackerTest, chosen_identifier_and_offset_find_no_record) {
+  fields_ = {.fragment_id = 0};
+  submit_fragment(kFirst);
+  fields_.fragment_offset = kFirst.end - 256;
+  fields_.has_more_fragments = false;
+  auto steps =
+      std::get<Ipv6PacketSteps>(parse_bytes(make_ip_packet<Ipv6Address>(fields_, Bytes(8))));
+  steps.fragment.datagram_id ^= 0x01010101;
+  clients_[0].tracker.add_fragment({}, steps, 1);
+  advance_time(1s);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(clients_[0].results.at(1), kOrphanFragmentVerdict));
+}
+
 TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_older_datagram) {
   this->submit_fragment(kFirst);
   this->advance_time(10ms);
