@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <mutex>
+
 #include "transport/file_descriptor.h"
 
 namespace flowring {
@@ -21,21 +23,35 @@ fs::path get_sqlite_path(const ControllerOptions& options) {
   return fs::path(options.data_directory) / "metadata.db";
 }
 
+StoreResult make_corruption_result(const StoreRequest& request, const std::string& message) {
+  StoreResult result;
+  result.kind = request.kind;
+  result.outcome = request.kind == StoreRequest::Kind::kRead ? StoreResult::Outcome::kSuccess
+                                                             : StoreResult::Outcome::kUnknown;
+  result.error_message = message;
+  result.is_corrupt = true;
+  return result;
+}
+
 }  // namespace
 
 StoreRunner::StoreRunner(const ControllerOptions& options)
     : options_(options), growing_file_(options.etcd_database_file) {
   fs::create_directories(options.data_directory);
-  if (options.metadata_store == "sqlite") {
+  if (uses_sqlite()) {
     // SQLite holds no lock on its write-ahead log, so closing another descriptor of it is safe.
     growing_file_ = get_sqlite_path(options).concat("-wal");
-    log_store_ = open_store(false);
-    background_store_ = open_store(true);
+    try {
+      log_store_ = open_store(false);
+      background_store_ = open_store(true);
+    } catch (const StoreCorruptionError& error) {
+      corruption_ = error.what();
+    }
   }
 }
 
 std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_background) const {
-  if (options_.metadata_store == "sqlite") return open_sqlite_store(get_sqlite_path(options_));
+  if (uses_sqlite()) return open_sqlite_store(get_sqlite_path(options_));
   EtcdConfig config;
   config.endpoints = options_.etcd_endpoints;
   config.key_prefix = options_.etcd_key_prefix;
@@ -53,8 +69,6 @@ std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_background) const
 }
 
 StoreResult StoreRunner::run_request(const StoreRequest& request) {
-  const bool is_background = request.is_background();
-  std::unique_ptr<MetadataStore>& store = is_background ? background_store_ : log_store_;
   StoreResult result;
   result.kind = request.kind;
   result.outcome = StoreResult::Outcome::kUnknown;
@@ -64,18 +78,55 @@ StoreResult StoreRunner::run_request(const StoreRequest& request) {
     result.error_message = find_space_shortage(request.bytes.size());
   }
   try {
-    if (!store) store = open_store(is_background);
+    if (result.error_message.empty()) result = execute_request(request);
+  } catch (const StoreCorruptionError& error) {
+    const std::lock_guard lock(mutex_);
+    corruption_ = error.what();
+    result = make_corruption_result(request, corruption_);
   } catch (const StoreFormatError&) {
     throw;
   } catch (const StoreError& error) {
     result.error_message = error.what();
   }
-  if (result.error_message.empty()) result = execute_store_request(*store, request);
   if (!request.is_failover) {
     reserve_space();
     result.space_shortage = find_space_shortage(0);
   }
   return result;
+}
+
+StoreResult StoreRunner::execute_request(const StoreRequest& request) {
+  if (request.kind == StoreRequest::Kind::kSaveSnapshot && uses_sqlite())
+    quarantine_corrupt_database();
+  const std::shared_lock lock(mutex_);
+  if (!corruption_.empty()) {
+    // A new log would silently replace the stored policy and settings.
+    if (request.kind == StoreRequest::Kind::kAppend && request.version == 1) {
+      throw StoreFormatError(fmt::format(
+          "the metadata store is corrupt, and no running process has its log ({}): restore {} from "
+          "a backup, or delete it and load the policy and settings again",
+          corruption_,
+          uses_sqlite() ? fs::weakly_canonical(get_sqlite_path(options_)).string()
+                        : "etcd's data"));
+    }
+    if (uses_sqlite()) return make_corruption_result(request, corruption_);
+  }
+  std::unique_ptr<MetadataStore>& store = request.is_background() ? background_store_ : log_store_;
+  if (!store) store = open_store(request.is_background());
+  return execute_store_request(*store, request);
+}
+
+void StoreRunner::quarantine_corrupt_database() {
+  const std::lock_guard lock(mutex_);
+  if (corruption_.empty()) return;
+  log_store_.reset();
+  background_store_.reset();
+  const std::string path = get_sqlite_path(options_);
+  // The database is last, so that a new one never finds the old write-ahead log.
+  for (const char* suffix : {"-shm", "-wal", ""}) {
+    if (fs::exists(path + suffix)) fs::rename(path + suffix, path + ".corrupt" + suffix);
+  }
+  corruption_.clear();
 }
 
 std::string StoreRunner::find_write_refusal(std::size_t byte_count) const {

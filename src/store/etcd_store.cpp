@@ -55,8 +55,8 @@ Number parse_number(std::string_view text) {
   Number number = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
   if (error != std::errc() || end != text.data() + text.size()) {
-    throw StoreFormatError(fmt::format("etcd holds \"{}\" where a Flowring store has a number",
-                                       text.substr(0, kNumberLength)));
+    throw StoreCorruptionError(fmt::format("etcd holds \"{}\" where a Flowring store has a number",
+                                           text.substr(0, kNumberLength)));
   }
   return number;
 }

@@ -31,6 +31,12 @@ class StoreFormatError : public StoreError {
   using StoreError::StoreError;
 };
 
+/// The store holds other bytes than were written.
+class StoreCorruptionError : public StoreFormatError {
+ public:
+  using StoreFormatError::StoreFormatError;
+};
+
 enum class AppendOutcome {
   /// The entry is durable at the index.
   kCommitted,
@@ -71,8 +77,8 @@ class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
 
-  /// Writes the entry if and only if `index` is the last index plus one. A store failure is
-  /// reported as kUnknown, not thrown.
+  /// Writes the entry if and only if `index` is the last index plus one. Throws
+  /// StoreCorruptionError, and reports any other store failure as kUnknown.
   virtual AppendResult append_entry(LogIndex index, std::string_view bytes) = 0;
 
   /// Returns everything from `first_index` (at least 1) onwards. Throws StoreError.

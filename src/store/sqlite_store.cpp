@@ -51,8 +51,11 @@ auto translate_errors(const std::string& path, Operation operation) {
     return operation();
   } catch (const SQLite::Exception& error) {
     const std::string message = fmt::format("SQLite store {}: {}", path, error.what());
-    if (error.getErrorCode() == SQLITE_NOTADB || error.getErrorCode() == SQLITE_CORRUPT) {
-      throw StoreFormatError(message);
+    // The statements are constant, so SQLITE_ERROR, such as "no such table", means a damaged
+    // schema.
+    if (const int code = error.getErrorCode();
+        code == SQLITE_NOTADB || code == SQLITE_CORRUPT || code == SQLITE_ERROR) {
+      throw StoreCorruptionError(message);
     }
     throw StoreError(message);
   }
@@ -88,6 +91,8 @@ class SqliteStore final : public MetadataStore {
             bytes);
       });
       return {is_inserted ? AppendOutcome::kCommitted : AppendOutcome::kConflict};
+    } catch (const StoreCorruptionError&) {
+      throw;
     } catch (const StoreError& error) {
       return {AppendOutcome::kUnknown, error.what()};
     }

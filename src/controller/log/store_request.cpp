@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "store/metadata_store.h"
+#include "controller/log/store_integrity.h"
 
 namespace flowring {
 namespace {
@@ -19,6 +19,7 @@ void append_entry(MetadataStore& store, const StoreRequest& request, StoreResult
 
 void read_log(MetadataStore& store, const StoreRequest& request, StoreResult& result) {
   LogSuffix suffix = store.read_log(request.version);
+  verify_log_suffix(suffix, request.version);
   result.last_version = static_cast<RingVersion>(suffix.last_index);
   if (suffix.snapshot) {
     result.snapshot = std::move(suffix.snapshot->bytes);
@@ -42,7 +43,7 @@ StoreResult execute_store_request(MetadataStore& store, const StoreRequest& requ
         read_log(store, request, result);
         break;
       case StoreRequest::Kind::kSaveSnapshot:
-        store.save_snapshot(request.version, request.bytes);
+        store.save_snapshot(request.version, add_snapshot_checksum(request.version, request.bytes));
         break;
       case StoreRequest::Kind::kPutChunk:
         store.put_chunk(request.chunk_key, request.bytes);
@@ -57,6 +58,8 @@ StoreResult execute_store_request(MetadataStore& store, const StoreRequest& requ
         store.delete_chunk(request.chunk_key, request.version);
         break;
     }
+  } catch (const StoreCorruptionError&) {
+    throw;
   } catch (const StoreError& error) {
     result.outcome = StoreResult::Outcome::kUnknown;
     result.error_message = error.what();

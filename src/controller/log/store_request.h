@@ -45,6 +45,8 @@ struct StoreResult {
   StoreRequest::Kind kind{};
   Outcome outcome = Outcome::kSuccess;
   std::string error_message;
+  /// The store is corrupt, as `error_message` describes. A kRead then returns an empty store.
+  bool is_corrupt = false;
   /// Present if the disk was checked. Not empty if it is full, so that commits use the reserve.
   std::optional<std::string> space_shortage;
 
@@ -59,6 +61,7 @@ struct StoreResult {
 };
 
 /// Runs `request`, blocking the calling thread. Returns a store failure as Outcome::kUnknown.
+/// It verifies what it reads, and throws StoreCorruptionError.
 StoreResult execute_store_request(MetadataStore& store, const StoreRequest& request);
 
 }  // namespace flowring

@@ -65,12 +65,23 @@ void StoreSession::record_space_shortage(const StoreResult& result) {
   }
 }
 
+void StoreSession::record_corruption(const StoreResult& result) {
+  if (result.is_corrupt && !std::exchange(is_store_corrupt_, true)) {
+    listener_.handle_event({Severity::kError,
+                            "the metadata store is corrupt, and counts as empty until a process "
+                            "that has the log restores it: " +
+                                result.error_message});
+  }
+}
+
 void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
+  record_corruption(result);
   record_space_shortage(result);
   if (result.kind == StoreRequest::Kind::kSaveSnapshot) {
     is_saving_snapshot_ = false;
     if (result.outcome == StoreResult::Outcome::kSuccess) {
       is_store_behind_ = false;
+      is_store_corrupt_ = false;
     } else {
       listener_.handle_event(
           {Severity::kWarning, "cannot save a snapshot: " + result.error_message});
@@ -140,8 +151,12 @@ void StoreSession::handle_failure(const std::string& error_message, TimePoint no
 }
 
 TimePoint StoreSession::process_timeouts(TimePoint now) {
-  if (is_leader() && !is_store_behind_ &&
-      state_.get_version() - snapshot_version_ >= config_.snapshot_interval) {
+  // A member's state is later than all that it read at its start, so a snapshot replaces that.
+  const bool needs_snapshot =
+      is_store_corrupt_
+          ? state_.find_member(config_.member.node_id) != nullptr
+          : is_leader() && state_.get_version() - snapshot_version_ >= config_.snapshot_interval;
+  if (needs_snapshot && !is_store_behind_) {
     save_snapshot(now);
   }
   // The periodic read finds entries whose author died before it published them.

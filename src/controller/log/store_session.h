@@ -51,6 +51,7 @@ class StoreSession {
   void start_request(StoreRequest request, TimePoint now);
   void apply_read_result(const StoreResult& result, RingVersion request_version, TimePoint now);
   void handle_failure(const std::string& error_message, TimePoint now);
+  void record_corruption(const StoreResult& result);
   void record_space_shortage(const StoreResult& result);
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
@@ -66,6 +67,8 @@ class StoreSession {
   bool needs_read_ = true;
   bool has_read_store_ = false;
   bool is_store_behind_ = false;
+  /// Until a snapshot has replaced the corrupt data.
+  bool is_store_corrupt_ = false;
   TimePoint read_time_ = TimePoint::min();
   TimePoint request_time_;
   /// The start of the first request since the last definite result.
