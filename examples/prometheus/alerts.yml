@@ -57,6 +57,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Card {{ $labels.card }} on {{ $labels.host }} is suspected or dead."}
 
+      - alert: FlowringRedundancyLost
+        expr: >
+          max by (job, kind) (flowring_health_problem{
+            kind=~"controller_missing|store_member_down|too_few_service_cards"})
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "The next failure may not be repaired: {{ $labels.kind }}."}
+
       - alert: FlowringCardSlow
         expr: >
           max by (job, card, host) (

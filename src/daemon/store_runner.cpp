@@ -23,6 +23,18 @@ fs::path get_sqlite_path(const ControllerOptions& options) {
   return fs::path(options.data_directory) / "metadata.db";
 }
 
+EtcdConfig make_etcd_config(const ControllerOptions& options) {
+  EtcdConfig config;
+  config.endpoints = options.etcd_endpoints;
+  config.key_prefix = options.etcd_key_prefix;
+  config.ca_file = options.etcd_ca_file;
+  config.certificate_file = options.etcd_certificate_file;
+  config.key_file = options.etcd_key_file;
+  config.allows_insecure_http = options.etcd_allow_insecure_http;
+  config.compacts_history = options.etcd_compact_history;
+  return config;
+}
+
 StoreResult make_corruption_result(const StoreRequest& request, const std::string& message) {
   StoreResult result;
   result.kind = request.kind;
@@ -47,19 +59,25 @@ StoreRunner::StoreRunner(const ControllerOptions& options)
     } catch (const StoreCorruptionError& error) {
       corruption_ = error.what();
     }
+  } else {
+    for (const std::string& endpoint : options.etcd_endpoints) {
+      member_monitors_.emplace_back(make_etcd_config(options), endpoint);
+    }
   }
+}
+
+std::vector<std::string> StoreRunner::list_member_problems() const {
+  std::vector<std::string> problems;
+  for (const EtcdMemberMonitor& monitor : member_monitors_) {
+    if (std::string problem = monitor.get_problem(); !problem.empty())
+      problems.push_back(std::move(problem));
+  }
+  return problems;
 }
 
 std::unique_ptr<MetadataStore> StoreRunner::open_store(bool is_background) const {
   if (uses_sqlite()) return open_sqlite_store(get_sqlite_path(options_));
-  EtcdConfig config;
-  config.endpoints = options_.etcd_endpoints;
-  config.key_prefix = options_.etcd_key_prefix;
-  config.ca_file = options_.etcd_ca_file;
-  config.certificate_file = options_.etcd_certificate_file;
-  config.key_file = options_.etcd_key_file;
-  config.allows_insecure_http = options_.etcd_allow_insecure_http;
-  config.compacts_history = options_.etcd_compact_history;
+  EtcdConfig config = make_etcd_config(options_);
   if (is_background) {
     // No packet waits for a snapshot, but appends would wait for its repeated chunks.
     config.request_timeout = config.retry_timeout;

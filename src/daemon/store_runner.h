@@ -1,13 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
 #include <memory>
 #include <shared_mutex>
 #include <string>
 
 #include "controller/log/store_request.h"
 #include "daemon/daemon_config.h"
-#include "store/metadata_store.h"
+#include "store/etcd_member_monitor.h"
 
 namespace flowring {
 
@@ -29,6 +30,8 @@ class StoreRunner {
   /// Returns why a value of `byte_count` bytes would take the space of later failovers, or "".
   /// Thread-safe.
   std::string find_write_refusal(std::size_t byte_count) const;
+  /// See ClusterStatus::store_member_problems. Thread-safe.
+  std::vector<std::string> list_member_problems() const;
 
  private:
   std::unique_ptr<MetadataStore> open_store(bool is_background) const;
@@ -48,6 +51,7 @@ class StoreRunner {
   std::string corruption_;
   std::unique_ptr<MetadataStore> log_store_;
   std::unique_ptr<MetadataStore> background_store_;
+  std::list<EtcdMemberMonitor> member_monitors_;
 };
 
 }  // namespace flowring

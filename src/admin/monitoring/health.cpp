@@ -1,9 +1,10 @@
 #include "admin/monitoring/health.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
+#include "admin/admin_client.h"
 #include "base/recent_counts.h"
 
 namespace flowring {
@@ -44,6 +45,21 @@ void check_control_plane(const ClusterStatus& status, Problems& problems) {
   } else if (!status.store_problem.empty()) {
     problems.push_back({kWarning, "store_disk_full",
                         "the metadata store is using its reserved space: " + status.store_problem});
+  }
+  if (!status.store_member_problems.empty()) {
+    problems.push_back(
+        {kWarning, "store_member_down",
+         fmt::format("{} etcd member(s) fail, so the store may not survive another failure: {}",
+                     status.store_member_problems.size(),
+                     fmt::join(status.store_member_problems, "; "))});
+  }
+  for (const NodeAddress& address : status.missing_controllers) {
+    const std::string endpoint = format_endpoint(address.ip_address, address.port);
+    problems.push_back(
+        {kWarning,
+         "controller_missing",
+         fmt::format("the controller at {} is configured, but is not a member", endpoint),
+         {{"endpoint", endpoint}}});
   }
   if (status.has_lost_policy_sets) {
     problems.push_back({kCritical, "policy_sets_lost",
@@ -98,6 +114,10 @@ void check_verdicts(const ClusterStatus& status, Problems& problems) {
 std::string describe_repair_blocker(const ClusterStatus& status) {
   if (!status.is_store_available) return "the metadata store is unavailable";
   if (!status.has_leader) return "no controller leads";
+  if (status.has_withheld_failover) {
+    return "the leader has not failed over the silent cards, as when it hears too few others; "
+           "bring them back, or remove them by force";
+  }
   if (status.unreachable_partition_count != 0) {
     return fmt::format("{} of them have no complete copy on a reachable card",
                        status.unreachable_partition_count);
@@ -169,6 +189,12 @@ void check_members(const ClusterStatus& status, Problems& problems) {
   if (status.ring_version != 0 && count_serving_cards(status.interface_cards) == 0) {
     problems.push_back({kCritical, "no_interface_card",
                         "no interface card is reachable, so their clients get no verdicts"});
+  }
+  if (status.ring_version != 0 && status.service_cards.size() < kMinServiceCardCount) {
+    problems.push_back(
+        {kWarning, "too_few_service_cards",
+         fmt::format("the cluster has {} service cards, and needs {} to repair a failure",
+                     status.service_cards.size(), kMinServiceCardCount)});
   }
   for (const MemberStatus* card : status.list_members()) {
     const Member& member = card->member;

@@ -133,6 +133,12 @@ struct ClusterStatus {
   bool is_store_available = true;
   /// Why the store is unavailable, or soon will be. Empty for a healthy one.
   std::string store_problem;
+  /// One sentence for each etcd member that fails. The daemon adds them.
+  std::vector<std::string> store_member_problems;
+  /// The configured controllers that are not members.
+  std::vector<NodeAddress> missing_controllers;
+  /// Some service cards are long silent, but the leader has not failed them over.
+  bool has_withheld_failover = false;
   /// See ChunkKeeper::has_lost_chunks().
   bool has_lost_policy_sets = false;
   std::uint64_t connection_count = 0;

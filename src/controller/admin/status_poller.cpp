@@ -22,6 +22,16 @@ std::vector<MemberStatus>& get_role_list(ClusterStatus& status, const Member& me
   return member.role == MemberRole::kInterfaceCard ? status.interface_cards : status.controllers;
 }
 
+std::vector<NodeAddress> list_missing_controllers(const ControllerContext& context) {
+  std::vector<NodeAddress> addresses = context.config.member.controller_addresses;
+  for (const Member& member : context.state.get_members()) {
+    std::erase_if(addresses, [&](const NodeAddress& address) {
+      return address.ip_address == member.address.ip_address && address.port == member.address.port;
+    });
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void StatusPoller::cancel_command(AdminCommandId id) {
@@ -83,16 +93,17 @@ void StatusPoller::start_poll(TimePoint now) {
 MemberTable StatusPoller::collect_known_members(TimePoint now) const {
   const ClusterState& state = context_.state;
   MemberTable members = state.get_member_table();
-  if (store_.is_available(now)) {
-    return members;
-  }
+  // With a working store, a failover gets the time to commit first.
+  const bool is_store_available = store_.is_available(now);
+  const Duration max_silence =
+      (is_store_available ? 2 : 1) * state.get_settings().heartbeat_timeout;
   for (Member member : state.get_members()) {
     const PeerRecord& record = context_.peers.get_record(member.node_id);
-    if (record.has_exited && member.state != MemberState::kDead) {
+    if (record.has_exited && member.state != MemberState::kDead && !is_store_available) {
       member.state = MemberState::kDead;
       member.failure_reason = "its process exited; the failover is not committed";
     } else if (member.is_reachable() && !statistics_by_node_.contains(member.node_id) &&
-               !record.is_heard_within(state.get_settings().heartbeat_timeout, now)) {
+               record.last_message_time < now - max_silence) {
       member.is_suspected = true;
       member.failure_reason = "it is silent; the failover is not committed";
     }
@@ -122,6 +133,9 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
         count_degraded_partitions(state.get_assignments(), known_members);
     status.is_rebalancing |= status.degraded_partition_count >
                              context_.rebalancer.get_summary().degraded_partition_count;
+    status.has_withheld_failover = count_reachable_service_cards(known_members.get_members()) <
+                                   count_reachable_service_cards(state.get_members());
+    status.missing_controllers = list_missing_controllers(context_);
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
     status.rebalance_partition_count = context_.rebalancer.get_progress().total_partition_count;

@@ -35,7 +35,7 @@ class StatusPoller {
 
  private:
   void start_poll(TimePoint now);
-  /// Returns the log's members, with the failures that an unavailable store has not committed.
+  /// Returns the log's members, with the failures that are not committed.
   MemberTable collect_known_members(TimePoint now) const;
   ClusterStatus make_status(TimePoint now) const;
   MemberStatus make_member_status(const Member& member, TimePoint now) const;
