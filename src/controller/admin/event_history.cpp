@@ -83,6 +83,7 @@ void EventHistory::add_loss(std::uint64_t partition_count) {
 }
 
 void EventHistory::finish_entry() {
+  has_gap_ |= std::exchange(last_version_, state_.get_version()) + 1 != state_.get_version();
   update_rebalance();
   if (std::ranges::any_of(events_, is_unfinished)) {
     update_repairs();
@@ -170,6 +171,7 @@ void EventHistory::restore_events(const std::string& snapshot_bytes) {
   if (!history.ParseFromString(snapshot_bytes)) {
     return;
   }
+  has_gap_ = false;
   events_.clear();
   for (const proto::ClusterEvent& message : history.events()) {
     events_.push_back(

@@ -31,6 +31,9 @@ class EventHistory {
   /// Returns the oldest first. The log does not show whether a rebalance has ended.
   std::vector<ClusterEvent> list_events(bool is_rebalancing) const;
 
+  /// The state has skipped entries by a peer's snapshot, which has no events.
+  bool has_gap() const { return has_gap_; }
+
   /// Returns the bytes to append to a snapshot of the state.
   std::string serialize_events() const;
   /// Call it after the state has applied `snapshot_bytes`.
@@ -44,6 +47,8 @@ class EventHistory {
 
   const ClusterState& state_;
   std::vector<ClusterEvent> events_;
+  RingVersion last_version_ = 0;
+  bool has_gap_ = false;
   /// The last entry belongs to the last rebalance of `events_`.
   bool has_open_rebalance_ = false;
   /// Where has_degraded_partition() last found one.

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "controller/admin/event_reporter.h"
 
 namespace flowring {
 
@@ -35,7 +36,11 @@ void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimeP
 }
 
 void StoreSession::start_request(StoreRequest request, TimePoint now) {
-  request_version_ = request.version = state_.get_version() + 1;
+  // Only a periodic read takes the time for it.
+  is_reading_whole_log_ =
+      request.kind == StoreRequest::Kind::kRead && !needs_read_ && event_history_.has_gap();
+  request_version_ = state_.get_version() + 1;
+  request.version = is_reading_whole_log_ ? 1 : *request_version_;
   request_time_ = now;
   unanswered_time_ = unanswered_time_.value_or(now);
   listener_.start_store_request(std::move(request));
@@ -138,6 +143,23 @@ void StoreSession::apply_read_result(const StoreResult& result, RingVersion requ
   }
   has_read_store_ = true;
   is_store_behind_ = result.last_version + 1 < request_version;
+  if (is_reading_whole_log_ && result.last_version == state_.get_version()) {
+    rebuild_events(result);
+  }
+}
+
+void StoreSession::rebuild_events(const StoreResult& result) {
+  ClusterState state;
+  EventHistory history(state);
+  EventReporter reporter(state, history, listener_);
+  if (!result.snapshot.empty()) {
+    reporter.handle_state_change(state.apply_snapshot(result.snapshot), /*is_replay=*/true);
+    history.restore_events(result.snapshot);
+  }
+  for (const std::string& entry : result.entries) {
+    reporter.handle_state_change(state.apply_entry(entry), /*is_replay=*/true);
+  }
+  event_history_.restore_events(history.serialize_events());
 }
 
 void StoreSession::handle_failure(const std::string& error_message, TimePoint now) {

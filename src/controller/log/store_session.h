@@ -50,6 +50,8 @@ class StoreSession {
  private:
   void start_request(StoreRequest request, TimePoint now);
   void apply_read_result(const StoreResult& result, RingVersion request_version, TimePoint now);
+  /// Derives the events again from `result`, a read of the whole log that ends at the state.
+  void rebuild_events(const StoreResult& result);
   void handle_failure(const std::string& error_message, TimePoint now);
   void record_corruption(const StoreResult& result);
   void record_space_shortage(const StoreResult& result);
@@ -66,6 +68,7 @@ class StoreSession {
   std::string appended_entry_;
   bool needs_read_ = true;
   bool has_read_store_ = false;
+  bool is_reading_whole_log_ = false;
   bool is_store_behind_ = false;
   /// Until a snapshot has replaced the corrupt data.
   bool is_store_corrupt_ = false;
