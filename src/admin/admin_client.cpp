@@ -73,7 +73,8 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
                                   const std::optional<std::string>& body,
                                   std::chrono::seconds timeout,
                                   const std::function<bool()>& should_abort) const {
-  const std::string url = format_admin_url(controller);
+  // Also on loopback, where another user could bind the port of a stopped controller.
+  const std::string url = "https://" + format_endpoint(controller.ip_address, controller.port);
   httplib::Client client(url);
   client.set_ca_cert_path(authority_file_.string());
   client.set_bearer_token_auth(token_);

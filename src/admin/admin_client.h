@@ -15,7 +15,7 @@ namespace flowring {
 /// Returns "192.0.2.1:80" or "[2001:db8::1]:80".
 std::string format_endpoint(const std::string& ip_address, std::uint16_t port);
 
-/// Returns the base URL of a controller's admin API.
+/// Returns the base URL of a controller's admin API for browsers and scripts.
 std::string format_admin_url(const NodeAddress& controller);
 
 /// Calls the admin API. A command takes effect at most once per call, to however many controllers

@@ -67,9 +67,8 @@ HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
                               const std::filesystem::path& tls_directory, AdminBackend& backend) {
   HttpServerConfig config;
   config.address = address;
-  if (!is_loopback_address(address.ip_address)) {
-    write_tls_files(key, address.ip_address, config.tls_files.emplace(tls_directory));
-  }
+  config.tls_directory = tls_directory;
+  write_tls_files(key, address.ip_address, TlsFiles(tls_directory));
   config.max_body_bytes = kMaxPolicyFileBytes;
   HttpRoutes routes;
   add_admin_routes(routes, backend);

@@ -102,12 +102,10 @@ http::response<http::string_body> convert_response(HttpResponse response) {
 class HttpServer::Implementation {
  public:
   explicit Implementation(HttpServerConfig config) : config_(std::move(config)) {
-    if (config_.tls_files) {
-      tls_context_.emplace(asio::ssl::context::tls_server);
-      tls_context_->set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
-      tls_context_->use_certificate_chain_file(config_.tls_files->certificate);
-      tls_context_->use_private_key_file(config_.tls_files->private_key, asio::ssl::context::pem);
-    }
+    const TlsFiles tls_files(config_.tls_directory);
+    tls_context_.set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
+    tls_context_.use_certificate_chain_file(tls_files.certificate);
+    tls_context_.use_private_key_file(tls_files.private_key, asio::ssl::context::pem);
     const NodeAddress& address = config_.address;
     try {
       acceptor_ = {io_context_,
@@ -149,12 +147,20 @@ class HttpServer::Implementation {
     std::optional<UntrustedConnection> untrusted(std::in_place, untrusted_connections_, connection);
     connection.socket().set_option(tcp::no_delay(true));
     connection.expires_after(kTimeout);
-    if (tls_context_) {
-      beast::ssl_stream<beast::tcp_stream&> stream(connection, *tls_context_);
-      co_await stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-      co_await serve_request(stream, untrusted);
+    // On loopback, a client such as a browser may omit TLS.
+    beast::flat_buffer buffer(2 * kMaxHeaderBytes);
+    bool uses_tls = true;
+    if (is_loopback_address(config_.address.ip_address)) {
+      uses_tls = co_await beast::async_detect_ssl(connection, buffer, use_awaitable);
+    }
+    if (uses_tls) {
+      beast::ssl_stream<beast::tcp_stream&> stream(connection, tls_context_);
+      const std::size_t used_byte_count = co_await stream.async_handshake(
+          asio::ssl::stream_base::server, buffer.data(), use_awaitable);
+      buffer.consume(used_byte_count);
+      co_await serve_request(stream, buffer, untrusted);
     } else {
-      co_await serve_request(connection, untrusted);
+      co_await serve_request(connection, buffer, untrusted);
     }
     // Closing a connection with an unread body would reset it, and the client could lose the
     // response.
@@ -164,8 +170,8 @@ class HttpServer::Implementation {
   }
 
   template <typename Stream>
-  awaitable<void> serve_request(Stream& stream, std::optional<UntrustedConnection>& untrusted) {
-    beast::flat_buffer buffer(2 * kMaxHeaderBytes);
+  awaitable<void> serve_request(Stream& stream, beast::flat_buffer& buffer,
+                                std::optional<UntrustedConnection>& untrusted) {
     http::request_parser<http::string_body> parser;
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(config_.max_body_bytes);
@@ -218,7 +224,7 @@ class HttpServer::Implementation {
   }
 
   const HttpServerConfig config_;
-  std::optional<asio::ssl::context> tls_context_;
+  asio::ssl::context tls_context_{asio::ssl::context::tls_server};
   /// `io_thread_` only.
   UntrustedConnection::Table untrusted_connections_;
   asio::thread_pool handler_threads_{kHandlerThreadCount};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "admin/certificates.h"
 #include "admin/http_message.h"
@@ -11,8 +10,8 @@ namespace flowring {
 
 struct HttpServerConfig {
   NodeAddress address;
-  /// Plain HTTP without them.
-  std::optional<TlsFiles> tls_files;
+  /// Has the TlsFiles. On loopback, the server also accepts plain HTTP.
+  std::filesystem::path tls_directory;
   std::size_t max_body_bytes = 0;
   /// Gets the request before its body is read. It must not block or throw.
   std::function<bool(const HttpRequest&)> is_trusted;

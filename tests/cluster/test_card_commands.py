@@ -11,6 +11,7 @@ import time
 import pytest
 
 from cluster import REPOSITORY_DIRECTORY, Cluster, finish_traffic, is_process_running, wait_until
+from mock_tls import enable_tls
 
 
 def test_add_and_remove_under_traffic(cluster):
@@ -105,8 +106,10 @@ class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
 
     def send_json(self, status, content):
         self.send_response(status)
+        body = json.dumps(content).encode()
+        self.send_header("Content-Length", len(body))
         self.end_headers()
-        self.wfile.write(json.dumps(content).encode())
+        self.wfile.write(body)
 
     def do_GET(self):
         members = [{"id": card_id, "host": "edge1"} for card_id in self.server.card_ids]
@@ -128,6 +131,7 @@ class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
 def serve_mock_controller(directory, handler):
     """Yields the server, and a Cluster whose commands reach it."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        enable_tls(server, directory / "tls")
         server.card_ids = {1, 2, 3, 4, 5}
         for name in ("controller.toml", "client.toml"):
             text = (REPOSITORY_DIRECTORY / "examples/daemons" / name).read_text()

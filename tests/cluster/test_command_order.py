@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import COMMAND_TIMEOUT_S, Cluster
+from mock_tls import enable_tls
 
 SETTING = "tcp_established_timeout_ms"
 
@@ -73,8 +74,9 @@ class Proxy(http.server.ThreadingHTTPServer):
 def run_overlapping_commands(cluster, proxy_directory, first, second, holds_request):
     """Runs `second` while a proxy holds the request of `first`, which is killed, or its reply."""
     with Proxy(cluster.get_controller_endpoint(), holds_request) as proxy:
-        threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
         proxy_directory.mkdir(mode=0o700, exist_ok=True)
+        enable_tls(proxy, proxy_directory / "tls")
+        threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
         for name in ("cluster.key", "client.toml"):
             shutil.copy(cluster.directory / name, proxy_directory)
         state = cluster.get_host_state()

@@ -1,0 +1,15 @@
+# A command gave the admin token to whoever listened on the controller's loopback port
+
+**Found by** a review; `docs/security.md` listed it as a limit.
+
+**How it showed.** With the default address, another local user could bind the port of a stopped controller, and got the token from the next command.
+
+**Cause.** Commands used plain HTTP on loopback, so they could not authenticate the controller.
+
+**Fix.** Commands always use TLS with the cluster's authority. On loopback the controller detects the protocol from the first bytes, so the dashboard, Prometheus and scripts keep working over plain HTTP.
+
+**Test.** `tests/cluster/test_controller_authentication.py`.
+
+**Cost.** A TLS handshake per request. A command cannot reach a running loopback controller of an earlier release; `down --no-wait` still stops it. A script that chooses plain HTTP still exposes its token.
+
+**Rejected.** A challenge before the request leaves a race, because each request has its own connection. A signed request can be replayed, and its reply forged.
