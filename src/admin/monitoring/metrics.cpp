@@ -183,7 +183,8 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
                     status.moving_partition_count);
   metrics.add_gauge("rebalance_partitions", "Moved and moving partitions of the current rebalance.",
                     status.rebalance_partition_count);
-  metrics.add_gauge("same_host_partitions", "Partitions with all copies on one host.",
+  metrics.add_gauge("same_host_partitions",
+                    "Partitions without complete, reachable copies on two hosts.",
                     status.same_host_partition_count);
   metrics.add_counter("lost_partitions_total", "Partitions that lost all their copies.",
                       status.lost_partition_count);
