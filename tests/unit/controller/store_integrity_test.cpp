@@ -1,5 +1,6 @@
 #include "controller/log/store_integrity.h"
 
+#include "cluster/log.pb.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring::test {
@@ -49,9 +50,16 @@ TEST_F(StoreIntegrityTest, missing_values_are_detected) {
   EXPECT_THROW(verify_log_suffix(suffix_, 1), StoreCorruptionError);
 }
 
-TEST_F(StoreIntegrityTest, snapshot_without_a_checksum_is_accepted) {
-  suffix_.snapshot.value().bytes = snapshot_bytes_;
-  EXPECT_NO_THROW(verify_log_suffix(suffix_, 1));
+TEST_F(StoreIntegrityTest, snapshots_of_earlier_releases_are_accepted) {
+  // They have no checksum, and begin with the annotation if they have one.
+  proto::Snapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(snapshot_bytes_));
+  proto::Snapshot annotation;
+  annotation.set_allocated_annotation(snapshot.release_annotation());
+  for (const std::string& prefix : {std::string(), annotation.SerializeAsString()}) {
+    suffix_.snapshot.value().bytes = prefix + snapshot.SerializeAsString();
+    EXPECT_NO_THROW(verify_log_suffix(suffix_, 1));
+  }
 }
 
 }  // namespace
