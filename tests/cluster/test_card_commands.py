@@ -135,6 +135,7 @@ def serve_mock_controller(directory, handler):
         server.card_ids = {1, 2, 3, 4, 5}
         for name in ("controller.toml", "client.toml"):
             text = (REPOSITORY_DIRECTORY / "examples/daemons" / name).read_text()
+            text = text.replace("/var/lib/flowring", ".")
             (directory / name).write_text(text.replace("7400", str(server.server_port)))
         cluster = Cluster(directory)
         cluster.run("key", "generate", directory / "cluster.key")

@@ -141,5 +141,5 @@ def test_join_with_another_key_is_refused(cluster, create_cluster, tmp_path):
     key_path = tmp_path / "other.key"
     host.run("key", "generate", key_path)
     errors = host.run_failing("join", cluster.get_controller_endpoint(), "--key-file", key_path)
-    assert "not this cluster's" in errors
+    assert "does not match the cluster key" in errors
     assert host.get_pids() == {}
