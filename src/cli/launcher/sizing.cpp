@@ -91,6 +91,8 @@ SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_co
     return {{"suspicion_timeout_ms", std::to_string(kSingleHostSuspicionTimeoutMs)}};
   }
   const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
+  const std::uint32_t default_fragment_ms =
+      Settings{}.fragment_timeout / std::chrono::milliseconds(1);
   // A healthy packet waits for the other cards of two cores, and for the network.
   const Duration slow_delay =
       Settings{}.slow_delay * std::max(cards_per_core, 2U) / 2 + 2 * min_round_trip;
@@ -101,13 +103,17 @@ SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_co
           {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},
           {"heartbeat_timeout_ms",
            std::to_string(std::max(hold_ms, kCardStartTimeMs * cards_per_core))},
+          // The preceding fragment may be waiting for a failover at another client.
+          {"fragment_timeout_ms", std::to_string(std::max(default_fragment_ms, 3 * suspicion_ms))},
           {"fragment_record_timeout_ms",
            std::to_string(std::max(Timeouts{}.fragment_record_ms, 2 * hold_ms))}};
 }
 
 SettingValues add_election_allowance(SettingValues timeouts) {
-  const auto hold_ms = (apply_setting_values({}, timeouts).max_hold + kElectionAllowance) /
-                       std::chrono::milliseconds(1);
+  const Settings settings = apply_setting_values({}, timeouts);
+  const auto hold_ms = (settings.max_hold + kElectionAllowance) / std::chrono::milliseconds(1);
+  timeouts["fragment_timeout_ms"] = std::to_string(
+      (settings.fragment_timeout + kElectionAllowance) / std::chrono::milliseconds(1));
   timeouts["max_hold_ms"] = std::to_string(hold_ms);
   timeouts["fragment_record_timeout_ms"] = std::to_string(2 * hold_ms);
   return timeouts;

@@ -81,6 +81,17 @@ TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
   EXPECT_EQ(choose_timeouts(make_machine(8), 2, {}).at("heartbeat_timeout_ms"), "1000");
 }
 
+TEST(SizingTest, fragment_timeout_covers_a_failover) {
+  for (std::uint32_t cards_per_core = 1; cards_per_core < 20; ++cards_per_core) {
+    const SettingValues timeouts = choose_timeouts(make_machine(32), cards_per_core, {});
+    const Settings settings = apply_setting_values({}, timeouts);
+    const Duration failover_time = settings.suspicion_timeout * 5 / 4 + settings.lease_duration;
+    EXPECT_GT(settings.fragment_timeout, failover_time);
+    EXPECT_GT(apply_setting_values({}, add_election_allowance(timeouts)).fragment_timeout,
+              failover_time + std::chrono::seconds(2));
+  }
+}
+
 TEST(SizingTest, slow_delay_covers_shared_cores_and_the_network) {
   EXPECT_EQ(choose_timeouts(make_machine(4), 1, std::chrono::milliseconds(3)).at("slow_delay_ms"),
             "56");
