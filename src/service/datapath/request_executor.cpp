@@ -265,6 +265,12 @@ template <typename Address>
     return create_record(staged, now);
   }
   if (decision.change == RecordChange::kWrite && has_replica) {
+    // A connection that reuses a record needs no memory or credit, but enters the quota.
+    if (is_unconfirmed(decision.value.state) && !is_unconfirmed(slot.value.state)) [[unlikely]] {
+      if (const Verdict refusal = admit_record(staged, 0, now); refusal != kAdmitted) {
+        return refuse_record(staged, refusal, now);
+      }
+    }
     admission_.record_transition(request, slot.value, decision.value, now);
   }
   policy_.count_rule_hits(decision.rule_index);
@@ -458,10 +464,15 @@ template <typename Address>
                             .replica_backlog = replica_backlog,
                             .owned_record_count = store_.get_owned_counts().live_count};
   const RecordValue& value = staged.decision.value;
+  // A SYN-ACK can reopen a record, and the connection's source is then the packet's destination.
+  Request<Address> first_request = staged.request;
+  if (first_request.is_reversed() != value.is_origin_reversed()) {
+    first_request.key.flags ^= FlowKey<Address>::kReversedFlag;
+  }
   const std::optional<Reason> reason =
       value.state == RecordState::kFragment
           ? admission_.admit_fragment(staged.request, value, occupancy, now)
-          : admission_.admit_connection(staged.request, occupancy, now);
+          : admission_.admit_connection(first_request, occupancy, now);
   return reason ? make_verdict(Action::kRefused, *reason) : kAdmitted;
 }
 
