@@ -422,8 +422,8 @@ class Controller::Implementation {
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
-  const ControllerContext context_{config_,     state_,         peers_,       membership_,
-                                   rebalancer_, event_history_, chunk_keeper_};
+  const ControllerContext context_{config_,     state_,         peers_,        membership_,
+                                   rebalancer_, event_history_, chunk_keeper_, store_};
   PolicyActivator policy_activator_{context_};
   PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};

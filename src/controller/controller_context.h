@@ -17,6 +17,7 @@ struct ControllerContext {
   const Rebalancer& rebalancer;
   const EventHistory& event_history;
   ChunkKeeper& chunk_keeper;
+  StoreSession& store;
 
   /// False while the state is empty, or is that of an earlier start generation.
   bool is_started() const {

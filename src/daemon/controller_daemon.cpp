@@ -231,6 +231,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   void handle_admin_result(AdminResult result) override {
     if (auto command = pending_commands_.extract(result.id)) {
+      result.status.store_member_problems = store_.list_member_problems();
       command.mapped().set_value(std::move(result));
     }
   }
