@@ -7,20 +7,6 @@
 
 namespace flowring {
 
-void CopySender::add_request(NodeId requester, const ItemHeader& item) {
-  const bool is_merge = item.type == ItemType::kMergeRequest;
-  enqueue_request(
-      {requester, item, is_merge || state_.get_assignment(item.partition).replicas.size() < 2});
-  has_merge_request_ |= is_merge;
-}
-
-void CopySender::enqueue_request(const CopyRequest& request) {
-  requests_.insert(request.is_urgent
-                       ? std::ranges::partition_point(requests_, &CopyRequest::is_urgent)
-                       : requests_.end(),
-                   request);
-}
-
 TimePoint CopySender::poll_acknowledgements(TimePoint now) {
   constexpr Duration kCheckInterval = std::chrono::microseconds(500);
   if (now < next_finish_time_) {
@@ -33,10 +19,8 @@ TimePoint CopySender::poll_acknowledgements(TimePoint now) {
 }
 
 StepWork CopySender::run_step(std::uint32_t entry_limit, TimePoint now) {
-  if (requests_.empty() || is_retry_due(now)) {
-    for (const CopyRequest& request : blocked_requests_) {
-      enqueue_request(request);
-    }
+  if (requests_.empty()) {
+    requests_.assign(blocked_requests_.begin(), blocked_requests_.end());
     blocked_requests_.clear();
     next_retry_time_ = now + state_.get_settings().lease_duration / 4;
   }
