@@ -46,7 +46,7 @@ bool CardSession::send_hello() {
                        .count = batch.count,
                        .device_path_id = *device_path_id,
                        .batch_id = batch_indexes[index]};
-    headers_[index].header.flags = batch.is_ipv6() ? ClientHeader::kIpv6Flag : 0;
+    headers_[index].header.flags = batch.get_header_flags();
     headers_[index].set_queueing_delay(polling_time - batch.submission_time);
   }
   const auto get_part = [&](std::size_t part_index) {

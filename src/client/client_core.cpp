@@ -1,6 +1,7 @@
 #include "client/client_core.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <stdexcept>
 
@@ -22,6 +23,7 @@ bool is_session_message(ByteSpan bytes) {
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
     : sink_(sink),
       max_pending_count_(config.max_pending_packet_count),
+      hasher_(std::bit_cast<HashKey>(std::array{config.nonce_seed, config.nonce_seed})),
       directory_(config.seed_addresses, config.preferred_host, sink, *this),
       embedded_config_(config.embedded_card),
       fragments_(*this, config.nonce_seed) {}
@@ -41,11 +43,6 @@ bool ClientCore::has_room() const {
          is_connected();
 }
 
-inline void ClientCore::add_result_group(const ResultGroup& group) {
-  results_.push_back(group);
-  result_count_ += std::popcount(group.packet_mask);
-}
-
 inline ClientCore::Ingress& ClientCore::find_or_add_ingress(std::size_t ingress_index) {
   ingress_index %= kMaxIngressCount;
   if (ingress_index >= ingresses_.size()) [[unlikely]] {
@@ -54,28 +51,32 @@ inline ClientCore::Ingress& ClientCore::find_or_add_ingress(std::size_t ingress_
   return ingresses_[ingress_index];
 }
 
-inline std::uint32_t ClientCore::allocate_batch(std::size_t ingress_index,
-                                                std::uint16_t device_path_index, bool is_ipv6) {
+inline std::uint32_t ClientCore::allocate_batch(BatchAttributes attributes, bool is_ipv6) {
   const std::uint32_t batch_index = pool_.allocate_batch();
+  if (batch_index == packet_keys_.size()) [[unlikely]] {
+    packet_keys_.emplace_back();
+  }
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.submission_time = ++polling_time_;
-  batch.ingress_index = static_cast<std::uint16_t>(ingress_index % kMaxIngressCount);
-  batch.device_path_index = device_path_index;
+  batch.ingress_index = static_cast<std::uint16_t>(attributes.ingress_index % kMaxIngressCount);
+  batch.device_path_index = attributes.device_path_index;
+  batch.is_single_attempt = attributes.is_single_attempt;
   batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
   return batch_index;
 }
 
 /// Appends as many of `descriptors` as fit in one batch, and returns their count.
 template <typename Address>
-inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
-                                                  std::uint16_t device_path_index,
+inline std::size_t ClientCore::append_descriptors(BatchAttributes attributes,
                                                   std::span<const Descriptor<Address>> descriptors,
+                                                  const std::uint64_t* keys,
                                                   std::uint64_t first_packet_id, bool is_step) {
   std::uint32_t& batch_index =
-      find_or_add_ingress(ingress_index).open_batches[kIsIpv6<Address> ? 1 : 0];
+      find_or_add_ingress(attributes.ingress_index).open_batches[kIsIpv6<Address> ? 1 : 0];
   if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity ||
-      pool_.get_batch(batch_index).device_path_index != device_path_index) {
-    batch_index = open_batch(ingress_index, device_path_index, kIsIpv6<Address>);
+      pool_.get_batch(batch_index).device_path_index != attributes.device_path_index ||
+      pool_.get_batch(batch_index).is_single_attempt != attributes.is_single_attempt) {
+    batch_index = open_batch(attributes, kIsIpv6<Address>);
   }
 
   PacketBatch& batch = pool_.get_batch(batch_index);
@@ -85,6 +86,7 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
       1 + std::min<std::size_t>(descriptors.size() - 1, PacketBatch::kCapacity - 1 - offset);
   std::memcpy(batch.storage.get() + offset * sizeof descriptors[0], descriptors.data(),
               count * sizeof descriptors[0]);
+  std::copy_n(keys, count, &packet_keys_[batch_index][offset]);
   batch.append_packets(first_packet_id, count);
   batch.step_mask |= static_cast<std::uint64_t>(is_step) << offset;
   return count;
@@ -95,6 +97,7 @@ inline std::size_t ClientCore::append_descriptors(std::size_t ingress_index,
 template <typename Address>
 inline std::size_t ClientCore::route_descriptors(std::size_t ingress_index,
                                                  std::span<const Descriptor<Address>> descriptors,
+                                                 const std::uint64_t* keys,
                                                  std::uint64_t first_packet_id) {
   Ingress& ingress = find_or_add_ingress(ingress_index);
   if (ingress.is_active || !ingress.can_send_to(embedded_card_.get()) ||
@@ -102,17 +105,56 @@ inline std::size_t ClientCore::route_descriptors(std::size_t ingress_index,
     return 0;
   }
   const std::uint32_t batch_index =
-      allocate_batch(ingress_index, selected_path_index_, kIsIpv6<Address>);
+      allocate_batch({ingress_index, selected_path_index_}, kIsIpv6<Address>);
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.has_descriptors = false;
   batch.append_packets(first_packet_id,
                        std::min<std::size_t>(descriptors.size(), PacketBatch::kCapacity));
+  std::copy_n(keys, batch.count, packet_keys_[batch_index].begin());
   embedded_card_->route_batch(batch_index, batch, descriptors.data());
   pool_.compact_if_sparse(batch);
   ingress.session = embedded_card_.get();
   ++ingress.sent_batch_count;
   has_routed_packets_ = true;
   return batch.count;
+}
+
+/// Takes all `descriptors`, which are at most one batch. If `can_route`, it tries
+/// route_descriptors() first.
+template <typename Address>
+inline void ClientCore::submit_descriptors(std::size_t ingress_index,
+                                           std::span<const Descriptor<Address>> descriptors,
+                                           std::uint64_t first_packet_id, bool can_route) {
+  std::array<StoredRequest<Address>, PacketBatch::kCapacity> requests;
+  hasher_.make_requests(descriptors, requests.data());
+  PacketKeys keys;
+  std::size_t begin = 0;
+  const auto add_to_batches = [&](std::size_t end) {
+    while (begin < end) {
+      const std::span run = descriptors.subspan(begin, end - begin);
+      const std::uint64_t packet_id = first_packet_id + begin;
+      const std::size_t routed_count =
+          can_route ? route_descriptors(ingress_index, run, &keys[begin], packet_id) : 0;
+      begin += routed_count != 0 ? routed_count
+                                 : append_descriptors({ingress_index, selected_path_index_}, run,
+                                                      &keys[begin], packet_id, false);
+    }
+  };
+  for (std::size_t offset = 0; offset < descriptors.size(); ++offset) {
+    const Descriptor<Address>& descriptor = descriptors[offset];
+    const ConnectionSequencer::Access access = ConnectionSequencer::classify_request(
+        requests[offset], descriptor.protocol, is_pickup_enabled());
+    keys[offset] = access.key;
+    if (needs_state_lookup(descriptor) || !sequencer_.try_start_packet(access)) [[unlikely]] {
+      add_to_batches(offset);
+      ++begin;
+      start_steps({PacketSteps<Address>(descriptor),
+                   first_packet_id + offset,
+                   {ingress_index, selected_path_index_}},
+                  access);
+    }
+  }
+  add_to_batches(descriptors.size());
 }
 
 template <typename Address>
@@ -122,13 +164,10 @@ std::size_t ClientCore::submit(std::size_t ingress_index,
   const std::size_t count = std::min(descriptors.size(), max_pending_count_ - pending_count_);
   std::size_t offset = 0;
   while (offset < count && has_room()) {
-    const std::span remaining = descriptors.subspan(offset, count - offset);
-    const std::uint64_t packet_id = first_packet_id + offset;
-    const std::size_t routed_count =
-        is_steering_ ? route_descriptors(ingress_index, remaining, packet_id) : 0;
-    offset += routed_count != 0 ? routed_count
-                                : append_descriptors(ingress_index, selected_path_index_, remaining,
-                                                     packet_id, false);
+    const std::size_t part_size = std::min<std::size_t>(count - offset, PacketBatch::kCapacity);
+    submit_descriptors(ingress_index, descriptors.subspan(offset, part_size),
+                       first_packet_id + offset, is_steering_);
+    offset += part_size;
   }
   pending_count_ += offset;
   return offset;
@@ -146,25 +185,23 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
     const std::uint32_t input_group = directory_.get_device_path(selected_path_index_).input.group;
     fragments_.add_fragment({ingress_index, selected_path_index_, input_group}, steps, packet_id);
   } else if (steps.has_follow_up()) [[unlikely]] {
-    start_steps({steps, packet_id, ingress_index, selected_path_index_});
+    start_steps({steps, packet_id, {ingress_index, selected_path_index_}});
   } else {
-    append_descriptors(ingress_index, selected_path_index_, std::span(&steps.get_descriptor(), 1),
-                       packet_id, false);
+    submit_descriptors(ingress_index, std::span(&steps.get_descriptor(), 1), packet_id, false);
   }
 }
 
-[[gnu::noinline]] void ClientCore::start_steps(const MultiStepPacket& packet) {
-  const auto append_step = [&](const auto& steps) {
-    append_descriptors(packet.ingress_index, packet.device_path_index,
-                       std::span(&steps.get_descriptor(), 1), next_step_key_, true);
+void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& packet) {
+  const auto append_descriptor = [&](const auto& steps) {
+    append_descriptors(packet.attributes, std::span(&steps.get_descriptor(), 1), &step_key,
+                       packet.packet_id, true);
   };
-  std::visit(append_step, packet.steps);
-  multi_step_packets_.emplace(next_step_key_++, packet);
+  std::visit(append_descriptor, packet.steps);
 }
 
 void ClientCore::submit_fragment_request(const FragmentTracker::Origin& origin,
                                          const AnyPacketSteps& steps, std::uint64_t request_id) {
-  start_steps({steps, request_id, origin.ingress_index, origin.device_path_index, true});
+  start_steps({steps, request_id, {origin.ingress_index, origin.device_path_index}, true});
 }
 
 void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
@@ -187,10 +224,8 @@ void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
   return true;
 }
 
-[[gnu::noinline]] std::uint32_t ClientCore::open_batch(std::size_t ingress_index,
-                                                       std::uint16_t device_path_index,
-                                                       bool is_ipv6) {
-  const std::uint32_t batch_index = allocate_batch(ingress_index, device_path_index, is_ipv6);
+[[gnu::noinline]] std::uint32_t ClientCore::open_batch(BatchAttributes attributes, bool is_ipv6) {
+  const std::uint32_t batch_index = allocate_batch(attributes, is_ipv6);
   enqueue_batch(batch_index);
   return batch_index;
 }
@@ -235,7 +270,7 @@ TimePoint ClientCore::run_embedded_card(TimePoint now) {
   has_routed_packets_ = false;
   const TimePoint next_time = embedded_card_->process_timeouts(now);
   apply_embedded_verdicts();
-  if (step_results_.empty()) [[likely]] {
+  if (step_results_.empty() && !sequencer_.has_released_packets()) [[likely]] {
     return next_time;
   }
   advance_steps();
@@ -337,22 +372,27 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
   return true;
 }
 
-void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask, Verdict verdict) {
+void ClientCore::add_results(std::uint32_t batch_index, std::uint64_t packet_mask,
+                             Verdict verdict) {
+  const PacketBatch& batch = pool_.get_batch(batch_index);
   // Rule 14: the failed interface card may have delivered the earlier attempt.
   if (batch.is_resent && get_action(verdict) == Action::kRefused) [[unlikely]] {
     verdict = make_verdict(Action::kTimeout, get_reason(verdict));
   }
-  if (batch.packet_ids.empty() && batch.step_mask == 0) {
+  const PacketKeys& keys = packet_keys_[batch_index];
+  for (std::uint64_t mask = packet_mask & batch.step_mask; mask != 0; mask &= mask - 1) {
+    step_results_.push_back({keys[std::countr_zero(mask)], verdict});
+  }
+  packet_mask &= ~batch.step_mask;
+  for (std::uint64_t mask = packet_mask; mask != 0; mask &= mask - 1) {
+    sequencer_.finish_packet(keys[std::countr_zero(mask)], verdict);
+  }
+  if (batch.packet_ids.empty() && packet_mask != 0) {
     add_result_group({batch.first_packet_id, packet_mask, verdict});
     return;
   }
   for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
-    const std::uint32_t offset = std::countr_zero(packet_mask);
-    if ((batch.step_mask >> offset & 1U) != 0) [[unlikely]] {
-      step_results_.push_back({batch.get_packet_id(offset), verdict});
-    } else {
-      add_result_group({batch.get_packet_id(offset), 1, verdict});
-    }
+    add_result_group({batch.get_packet_id(std::countr_zero(packet_mask)), 1, verdict});
   }
 }
 
@@ -375,7 +415,7 @@ void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask
       continue;
     }
     PacketBatch& batch = batches[batch_index];
-    add_results(batch, group.packet_mask, group.verdict);
+    add_results(batch_index, group.packet_mask, group.verdict);
     batch.pending_mask ^= group.packet_mask;
     if (batch.pending_mask == 0) {
       --ingresses_[batch.ingress_index].sent_batch_count;
@@ -387,32 +427,6 @@ void ClientCore::add_results(const PacketBatch& batch, std::uint64_t packet_mask
   }
 }
 
-void ClientCore::advance_steps() {
-  for (const PacketResult& result : step_results_) {
-    MultiStepPacket& packet = multi_step_packets_.at(result.packet_id);
-    const auto advance_packet = [&](auto& steps) {
-      const std::optional<Verdict> verdict = steps.apply_verdict(result.verdict);
-      if (!verdict.has_value()) {
-        append_descriptors(packet.ingress_index, packet.device_path_index,
-                           std::span(&std::as_const(steps).get_descriptor(), 1), result.packet_id,
-                           true);
-      }
-      return verdict;
-    };
-    if (const auto verdict = std::visit(advance_packet, packet.steps)) {
-      const std::uint64_t packet_id = packet.packet_id;
-      const bool is_fragment_request = packet.is_fragment_request;
-      multi_step_packets_.erase(result.packet_id);
-      if (is_fragment_request) {
-        fragments_.handle_verdict(packet_id, *verdict);
-      } else {
-        add_result_group({packet_id, 1, *verdict});
-      }
-    }
-  }
-  step_results_.clear();
-}
-
 void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
   if (embedded_card_ != nullptr) {
     embedded_card_->handle_peer_event(event, now);
@@ -422,6 +436,7 @@ void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
     }
   }
   directory_.handle_peer_event(event, now);
+  advance_steps();
 }
 
 std::size_t ClientCore::take_results(std::span<PacketResult> results) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -8,11 +9,13 @@
 
 #include "base/fifo.h"
 #include "client/card_directory.h"
+#include "client/connection_sequencer.h"
 #include "client/embedded_card.h"
 #include "client/fragment_tracker.h"
 #include "client/packet_batch.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
+#include "packet/flow_hasher.h"
 #include "packet/packet_parser.h"
 #include "wire/state_machine.h"
 
@@ -26,7 +29,7 @@ struct ClientCoreConfig {
   std::string preferred_host{};
   /// If set, the client steers its own packets whenever it can.
   std::optional<EmbeddedCardConfig> embedded_card{};
-  /// See FragmentTracker.
+  /// See FragmentTracker. It also seeds the hash of connections.
   std::uint64_t nonce_seed = 0;
 };
 
@@ -100,37 +103,51 @@ class ClientCore final : public StateMachine,
     bool is_active = false;
   };
 
+  /// What the packets of a batch share, besides their address family.
+  struct BatchAttributes {
+    std::size_t ingress_index;
+    std::uint16_t device_path_index;
+    bool is_single_attempt = false;
+  };
+
+  /// Also a packet that waits in `sequencer_`.
   struct MultiStepPacket {
     AnyPacketSteps steps;
     std::uint64_t packet_id;
-    std::size_t ingress_index;
-    std::uint16_t device_path_index;
+    BatchAttributes attributes;
     /// `packet_id` is a request id of `fragments_`.
     bool is_fragment_request = false;
+    ConnectionSequencer::ConnectionKey connection_key = ConnectionSequencer::kNoConnection;
   };
+
+  /// By offset: for a step, its key of `multi_step_packets_`, and otherwise the ConnectionKey.
+  using PacketKeys = std::array<std::uint64_t, PacketBatch::kCapacity>;
 
   // client_core.cpp: submission and verdicts.
   bool has_room() const;
   template <typename Address>
   void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
-  void start_steps(const MultiStepPacket& packet);
+  template <typename Address>
+  void submit_descriptors(std::size_t ingress_index,
+                          std::span<const Descriptor<Address>> descriptors,
+                          std::uint64_t first_packet_id, bool can_route);
+  void append_step(std::uint64_t step_key, const MultiStepPacket& packet);
   void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                std::uint64_t request_id) override;
   void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override;
   template <typename Address>
-  std::size_t append_descriptors(std::size_t ingress_index, std::uint16_t device_path_index,
+  std::size_t append_descriptors(BatchAttributes attributes,
                                  std::span<const Descriptor<Address>> descriptors,
-                                 std::uint64_t first_packet_id, bool is_step);
+                                 const std::uint64_t* keys, std::uint64_t first_packet_id,
+                                 bool is_step);
   template <typename Address>
   std::size_t route_descriptors(std::size_t ingress_index,
                                 std::span<const Descriptor<Address>> descriptors,
-                                std::uint64_t first_packet_id);
+                                const std::uint64_t* keys, std::uint64_t first_packet_id);
   Ingress& find_or_add_ingress(std::size_t ingress_index);
-  std::uint32_t allocate_batch(std::size_t ingress_index, std::uint16_t device_path_index,
-                               bool is_ipv6);
-  std::uint32_t open_batch(std::size_t ingress_index, std::uint16_t device_path_index,
-                           bool is_ipv6);
+  std::uint32_t allocate_batch(BatchAttributes attributes, bool is_ipv6);
+  std::uint32_t open_batch(BatchAttributes attributes, bool is_ipv6);
   void enqueue_batch(std::uint32_t batch_index);
   IngressSession* get_route(std::size_t ingress_index) const;
   void send_queued_batches(TimePoint now);
@@ -139,8 +156,19 @@ class ClientCore final : public StateMachine,
   void apply_verdicts(IngressSession& session, std::span<const VerdictGroup> groups);
   void apply_embedded_verdicts();
   TimePoint run_embedded_card(TimePoint now);
-  void add_results(const PacketBatch& batch, std::uint64_t packet_mask, Verdict verdict);
-  void add_result_group(const ResultGroup& group);
+  void add_results(std::uint32_t batch_index, std::uint64_t packet_mask, Verdict verdict);
+  void add_result_group(const ResultGroup& group) {
+    results_.push_back(group);
+    result_count_ += std::popcount(group.packet_mask);
+  }
+
+  // client_core_steps.cpp: packets that wait for their connection, or take several steps.
+  void start_steps(const MultiStepPacket& packet);
+  void start_steps(const MultiStepPacket& packet, ConnectionSequencer::Access access);
+  void append_first_step(std::uint64_t step_key, MultiStepPacket& packet);
+  void finish_steps(std::uint64_t step_key, Verdict verdict);
+  void expire_waiting_packets();
+  /// Must follow add_results() before the next submit().
   void advance_steps();
 
   // client_core_failover.cpp: failed, late and leaving interface cards.
@@ -148,6 +176,7 @@ class ClientCore final : public StateMachine,
   void handle_fence(const SessionFence& fence, TimePoint now) override;
   void select_steering(TimePoint now);
   void abandon_embedded_card(TimePoint now);
+  void resend_batch(std::uint32_t batch_index);
   void requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence);
   void requeue_batch(std::uint32_t batch_index);
   void restore_queue_order();
@@ -160,6 +189,11 @@ class ClientCore final : public StateMachine,
   std::size_t pending_count_ = 0;
   std::uint16_t selected_path_index_ = 0;
   BatchPool<PacketBatch> pool_;
+  /// By batch index.
+  std::deque<PacketKeys> packet_keys_;
+  /// Gives the keys of `sequencer_`.
+  FlowHasher hasher_;
+  ConnectionSequencer sequencer_;
   CardDirectory directory_;
   std::optional<EmbeddedCardConfig> embedded_config_;
   /// Created once a standalone card has named the controllers.

@@ -59,9 +59,7 @@ void ClientCore::handle_fence(const SessionFence& fence, TimePoint now) {
 void ClientCore::handle_session_loss(const IngressSession& session) {
   for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
     if (pool_.get_batch(batch_index).session == &session) {
-      pool_.get_batch(batch_index).prepare_resend();
-      resent_count_ += pool_.get_batch(batch_index).count;
-      requeue_batch(batch_index);
+      resend_batch(batch_index);
     }
   }
   restore_queue_order();
@@ -70,6 +68,25 @@ void ClientCore::handle_session_loss(const IngressSession& session) {
       ingress.session = nullptr;
     }
   }
+}
+
+void ClientCore::resend_batch(std::uint32_t batch_index) {
+  PacketBatch& batch = pool_.get_batch(batch_index);
+  if (batch.is_single_attempt) {
+    add_results(batch_index, batch.pending_mask,
+                make_verdict(Action::kTimeout, Reason::kUnavailable));
+    --ingresses_[batch.ingress_index].sent_batch_count;
+    pool_.release_batch(batch_index);
+    return;
+  }
+  PacketKeys& keys = packet_keys_[batch_index];
+  std::size_t pending_count = 0;
+  for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
+    keys[pending_count++] = keys[std::countr_zero(mask)];
+  }
+  batch.prepare_resend();
+  resent_count_ += pending_count;
+  requeue_batch(batch_index);
 }
 
 void ClientCore::requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence) {
@@ -105,6 +122,9 @@ void ClientCore::process_tick(TimePoint now) {
       std::min(now - std::min(now, last_tick_time_), directory_.get_view().suspicion_timeout);
   last_tick_time_ = now;
   polling_time_ += elapsed;
+  if (sequencer_.has_waiting_packets()) {
+    expire_waiting_packets();
+  }
   directory_.process_tick(elapsed, is_steering_, now);
   for (const std::size_t ingress_index : active_indexes_) {
     expire_queued_batches(ingresses_[ingress_index]);
@@ -122,7 +142,8 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
     if (polling_time_ - batch.submission_time < directory_.get_view().max_hold) {
       return;
     }
-    add_results(batch, batch.pending_mask, make_verdict(Action::kRefused, Reason::kUnavailable));
+    add_results(batch_index, batch.pending_mask,
+                make_verdict(Action::kRefused, Reason::kUnavailable));
     pool_.release_batch(batch_index);
     ingress.queued_batches.pop_front(1);
   }

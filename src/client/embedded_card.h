@@ -59,6 +59,7 @@ class EmbeddedCard final : public IngressSession,
     batch.session = this;
     ++batch_count_;
     ClientHeader header;
+    header.header.flags = batch.get_header_flags();
     header.device_path_id = *device_path_ids_[batch.device_path_index];
     header.batch_id = batch_index;
     router_.route_packets(std::span(descriptors, batch.count), 0, header, get_router_time());

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "packet/batch_pool.h"
+#include "wire/client_messages.h"
 
 namespace flowring {
 
@@ -45,11 +46,19 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// Sets `packet_ids` to the ids of the pending packets.
   void list_pending_ids();
 
+  /// Returns the `flags` of its ClientHeader.
+  std::uint8_t get_header_flags() const {
+    return (is_ipv6() ? ClientHeader::kIpv6Flag : 0) |
+           (is_single_attempt ? ClientHeader::kSingleAttemptFlag : 0);
+  }
+
   bool is_resent = false;
+  /// See ClientHeader::kSingleAttemptFlag.
+  bool is_single_attempt = false;
   /// If false, `storage` is only reserved, and the embedded card has the packets.
   bool has_descriptors = true;
   std::uint16_t count = 0;
-  /// The steps of multi-step packets, whose packet id is a key of the client's step table.
+  /// The steps of multi-step packets.
   std::uint64_t step_mask = 0;
   /// The session that was sent the batch; nullptr while it is queued or unused.
   IngressSession* session = nullptr;

@@ -9,8 +9,18 @@
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
 #include "packet/fragment_header.h"
+#include "packet/ip_protocol.h"
+#include "packet/packet_kind.h"
 
 namespace flowring {
+
+/// Returns true for a FIN or an RST. Its record cannot tell a second attempt from the first attempt
+/// of a retransmission, so a client reads the record before it sends the packet (rule 17).
+template <typename Address>
+bool needs_state_lookup(const Descriptor<Address>& descriptor) {
+  return (descriptor.kind == PacketKind::kTcpFin || is_tcp_reset(descriptor.kind)) &&
+         descriptor.protocol == ip_protocol::kTcp;
+}
 
 /// The descriptors that decide one packet. The client submits get_descriptor() and passes its
 /// verdict to apply_verdict(), until that returns the packet's verdict.
@@ -18,6 +28,8 @@ namespace flowring {
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
 ///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
+///   FIN in a client         kTcpFinLookup, then kTcpFin or kTcpRepeatedFin
+///   RST in a client         kRelatedLookup, then the RST or kUnrelated
 ///   first fragment          the steps of its datagram
 ///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
 template <typename Address>
@@ -43,6 +55,13 @@ class PacketSteps {
     descriptors_.at(step_count_++) = descriptor;
   }
 
+  /// Requires one step, for which needs_state_lookup() holds.
+  void prepend_state_lookup() {
+    append_step(descriptors_[0]);
+    PacketKind& kind = descriptors_[0].kind;
+    kind = kind == PacketKind::kTcpFin ? PacketKind::kTcpFinLookup : PacketKind::kRelatedLookup;
+  }
+
   /// Returns the descriptor of the current step.
   const Descriptor<Address>& get_descriptor() const { return descriptors_[step_index_]; }
   Descriptor<Address>& get_descriptor() { return descriptors_[step_index_]; }
@@ -61,7 +80,9 @@ class PacketSteps {
       return verdict;
     }
     Descriptor<Address>& next_step = descriptors_[++step_index_];
-    if (action != Action::kAccept) {
+    if (next_step.kind == PacketKind::kTcpFin) {
+      next_step.kind = action == Action::kAccept ? PacketKind::kTcpRepeatedFin : next_step.kind;
+    } else if (action != Action::kAccept) {
       next_step.kind =
           get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
     }

@@ -57,6 +57,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   RequestBatch& batch = context_.pool.get_batch(first_packet);
   batch.session_index = session_index;
   batch.batch_id = header.batch_id;
+  batch.is_single_attempt = (header.header.flags & ClientHeader::kSingleAttemptFlag) != 0;
   batch.device_path_id = header.device_path_id;
   if (header.device_path_id != 0) {
     context_.request_flags |= RequestsHeader::kDevicePathsFlag;

@@ -113,6 +113,10 @@ bool PacketRouter::hand_off_packet(LinkIndex link_index, PendingPacket packet, b
 }
 
 void PacketRouter::withdraw_packet(PendingPacket packet, bool may_be_applied) {
+  if (may_be_applied && context_.pool.get_batch(packet).is_single_attempt) {
+    context_.pool.finish_packet(packet, make_verdict(Action::kTimeout, Reason::kUnavailable));
+    return;
+  }
   if (may_be_applied) {
     context_.pool.mark_resent(packet);
     ++resent_count_;

@@ -23,6 +23,8 @@ struct alignas(64) RequestBatch : StoredBatch {
   bool may_have_uncounted_packets = false;
   /// How many replies were deferred. It only affects when verdicts are flushed.
   std::uint8_t deferred_count = 0;
+  /// See ClientHeader::kSingleAttemptFlag.
+  bool is_single_attempt = false;
   DevicePathId device_path_id = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
   std::uint64_t decided_mask = 0;

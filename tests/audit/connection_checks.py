@@ -116,17 +116,14 @@ class ConnectionChecker:
             return
         stage = (TCP_STAGES[record["state"]] if record["protocol"] == "tcp"
                  else Stage.REPLIED if record["replied"] else Stage.OPENED)
-        # A FIN that acts once per attempt advances the state as the peer's FIN would.
-        cause = Stage.HALF_CLOSED if record.get("state") in ("LAST_ACK", "TIME_WAIT") else stage
         if stage < min_stage:
             yield Violation("record_rolled_back", detail)
-        elif self._possible_from_ns[cause] > end_ns:
+        elif self._possible_from_ns[stage] > end_ns:
             yield Violation("record_without_cause", detail)
 
     def _check_drop(self, drop: Packet) -> Iterator[Violation]:
         """`drop` found no record, which the verdicts received before it was sent permit."""
-        # A re-sent packet can be overtaken once it has waited for `max_hold_ms`.
-        max_wait_ns = min(self._min_timeout_ms, self._settings["max_hold_ms"]) * MIN_NS_PER_CARD_MS
+        max_wait_ns = self._min_timeout_ms * MIN_NS_PER_CARD_MS
         for packet in self._packets:
             if (packet.verdict == "accept" and packet.ingress == drop.ingress
                     and drop.receive_ns - max_wait_ns < packet.send_ns < drop.send_ns):

@@ -156,7 +156,7 @@ void Simulation::check_histories() {
   for (const Flow& flow : clients.get_flows()) {
     check_linearizability(
         flow, {settings.timeouts, settings.max_hold, monitor.get_partition_timeline(flow.partition),
-               monitor.get_policy_timeline(flow.port)});
+               monitor.get_policy_timeline(flow.port), settings.suspicion_timeout});
   }
 }
 

@@ -35,21 +35,32 @@ struct Packet {
   bool is_reset() const {
     return kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAtSegmentEnd;
   }
+  /// Returns true if a client may send a request of `step_kind` for this packet.
+  bool has_step(PacketKind step_kind) const {
+    using enum PacketKind;
+    return step_kind == kind ||
+           (kind == kTcpFin && (step_kind == kTcpFinLookup || step_kind == kTcpRepeatedFin)) ||
+           (is_reset() && (step_kind == kRelatedLookup || step_kind == kUnrelated));
+  }
 };
 
 /// One packet and its result, as its client saw them. Times are simulated, not local.
 struct Operation {
+  /// Ingress id `n` is ingress index `n % kIngressesPerClient` of client `n / kIngressesPerClient`.
+  static constexpr std::uint32_t kIngressesPerClient = 4;
+
   Packet packet;
   /// Equal for packets of the same client and ingress index.
   std::uint32_t ingress_id = 0;
   TimePoint start_time;
   TimePoint end_time = TimePoint::max();
   std::optional<Verdict> verdict = {};
-  /// An attempt marked as re-sent was seen on a link, so the packet may be applied repeatedly.
+  /// An attempt marked as re-sent was seen on a link.
   bool is_resent = false;
   /// It was given to a second interface card.
   bool is_resent_by_client = false;
 
+  std::uint32_t get_client_index() const { return ingress_id / kIngressesPerClient; }
   bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }
 };
 

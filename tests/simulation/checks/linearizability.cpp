@@ -48,6 +48,7 @@ struct Step : Operation {
   TimePoint activity_end_time = TimePoint::max();
   /// A policy load has ended every connection that an earlier packet can have opened.
   bool follows_denial = false;
+  bool may_act_repeatedly = false;
   std::uint64_t bit = 0;
 
   bool has_hidden_attempts() const { return is_resent || !is_decided(); }
@@ -65,6 +66,9 @@ class Checker {
     }
     for (Step& step : steps_) {
       step.effect_end_time = compute_effect_end(step);
+    }
+    for (Step& step : steps_) {
+      step.may_act_repeatedly = !step.is_decided() || (step.is_resent && !is_isolated(step));
     }
     compute_activity_ends();
     insert_candidate(candidates_, {});
@@ -106,6 +110,34 @@ class Checker {
       }
     }
     return TimePoint::max();
+  }
+
+  /// Returns true if the client may have had datagrams of both directions in flight with `step`.
+  bool may_mix_directions(const Step& step) const {
+    return flow_.type == FlowType::kUdp && std::ranges::any_of(steps_, [&](const Step& other) {
+             return other.get_client_index() == step.get_client_index() &&
+                    other.start_time <= step.end_time &&
+                    ((other.verdict == kAcceptEstablished && other.end_time < step.end_time) ||
+                     other.end_time - other.start_time >= context_.suspicion_timeout / 8);
+           });
+  }
+
+  /// Returns true if rule 17 applies: each attempt finds the record as the previous one left it, or
+  /// as that one found it. Deletions and fragment records have their own rules.
+  bool is_isolated(const Step& step) const {
+    const auto is_concurrent = [&](const Step& other) {
+      return other.packet.kind != PacketKind::kRelatedLookup && other.start_time <= step.end_time &&
+             other.effect_end_time >= step.start_time;
+    };
+    const auto can_intervene = [&](const Step& other) {
+      return is_concurrent(other) &&
+             (other.get_client_index() != step.get_client_index() || !other.is_decided() ||
+              (other.packet.is_from_server != step.packet.is_from_server &&
+               may_mix_directions(step)));
+    };
+    return flow_.type != FlowType::kFragment && step.packet.kind != PacketKind::kDeleteRecord &&
+           step.end_time - step.start_time < context_.max_hold &&  // No record expires sooner.
+           std::ranges::none_of(steps_, can_intervene);
   }
 
   void compute_activity_ends() {
@@ -230,7 +262,7 @@ class Checker {
       if (is_pending && (blocked_ingress_mask & ingress_bit) == 0) {
         apply_step(candidate, *step, true);
       }
-      if (step->has_hidden_attempts()) {
+      if (step->may_act_repeatedly) {
         if (is_pending || step->effect_end_time > step->end_time) {
           apply_step(candidate, *step, false);
         }
@@ -260,7 +292,10 @@ class Checker {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);
-    const int attempt_count = step.is_resent ? 2 : 1;
+    // A re-sent duplicate of a challenge ACK counts as its second attempt, which is a known issue.
+    const bool may_count_as_applied =
+        step.may_act_repeatedly || step.packet.kind == PacketKind::kData;
+    const int attempt_count = step.is_resent && may_count_as_applied ? 2 : 1;
     for (int attempt_index = 0; attempt_index < attempt_count &&
                                 context_.policy.denials.has_overlap(step.start_time, end_time);
          ++attempt_index) {

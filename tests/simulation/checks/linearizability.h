@@ -11,11 +11,14 @@ struct FlowContext {
   Duration max_hold;
   const PartitionTimeline& partition;
   const PolicyTimeline& policy;
+  /// A datagram waits for the opposite direction for two ticks, so for at least an eighth of it.
+  Duration suspicion_timeout;
 };
 
 /// Throws Violation unless one ConnectionModel explains all verdicts of `flow`, with each packet
 /// taking effect between its submission and its result. A refused packet must have no effect.
-/// A packet that timed out or was re-sent may also take effect any number of times.
+/// A packet that timed out may take effect any number of times. A re-sent one takes effect once and
+/// in order, unless something other than its client can have changed the record between attempts.
 void check_linearizability(const Flow& flow, const FlowContext& context);
 
 }  // namespace flowring::simulation

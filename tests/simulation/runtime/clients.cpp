@@ -168,7 +168,7 @@ void Clients::record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool 
   Flow& flow = flows_.at(flow_index);
   for (const std::uint32_t index : flow.pending_indexes) {
     Operation& operation = flow.operations[index];
-    if (operation.packet.kind == static_cast<PacketKind>(flags & Key::kKindMask)) {
+    if (operation.packet.has_step(static_cast<PacketKind>(flags & Key::kKindMask))) {
       operation.is_resent = true;
       operation.is_resent_by_client = operation.is_resent_by_client || is_from_client;
     }

@@ -11,8 +11,7 @@ class ClientProcess;
 /// Submits packets through the production ClientCore, and records the history of each flow.
 class Clients {
  public:
-  /// Ingress id `n` is ingress index `n % kIngressesPerClient` of client `n / kIngressesPerClient`.
-  static constexpr std::uint32_t kIngressesPerClient = 4;
+  static constexpr std::uint32_t kIngressesPerClient = Operation::kIngressesPerClient;
 
   explicit Clients(Cluster& cluster);
   ~Clients();

@@ -17,7 +17,8 @@ class LinearizabilityTest : public testing::Test {
 
   bool is_accepted() const {
     try {
-      check_linearizability(flow_, {settings_.timeouts, settings_.max_hold, partition_, policy_});
+      check_linearizability(flow_, {settings_.timeouts, settings_.max_hold, partition_, policy_,
+                                    settings_.suspicion_timeout});
       return true;
     } catch (const Violation&) {
       return false;
@@ -105,6 +106,30 @@ TEST_F(LinearizabilityTest, no_attempt_may_follow_its_verdict) {
   add_operation(kLookup, kAcceptEstablished, 30ms);
   EXPECT_FALSE(is_accepted());
   flow_.operations[0].is_resent_by_client = true;
+  EXPECT_FALSE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, resent_packet_does_not_act_after_a_later_one_of_its_client) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kSynAck, kAcceptEstablished, 20ms);
+  add_operation(kReset, kAcceptEstablished, 30ms, 20ms).is_resent = true;
+  add_operation(kSyn, kAcceptNew, 31ms);
+  EXPECT_TRUE(is_accepted());
+  flow_.operations[2].verdict = kAcceptNew;  // That of an RST which aborts the new connection.
+  EXPECT_FALSE(is_accepted());
+  flow_.operations[3].ingress_id = Operation::kIngressesPerClient;
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, resent_fin_counts_although_it_is_a_retransmission) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kSynAck, kAcceptEstablished, 20ms);
+  add_operation(kFin, kAcceptEstablished, 30ms);
+  add_operation(kFin, kAcceptEstablished, 40ms).is_resent = true;
+  add_operation(kData, kAcceptEstablished, 50ms);
+  Operation& syn = add_operation(kSyn, kAcceptNew, 60ms);
+  EXPECT_TRUE(is_accepted());
+  syn.verdict = kAcceptEstablished;
   EXPECT_FALSE(is_accepted());
 }
 

@@ -257,16 +257,18 @@ TEST_F(ProtocolRuleTest, rule_14_max_hold_covers_a_failover) {
 }
 
 TEST_F(ProtocolRuleTest, rule_14_overtaken_packet_of_a_late_batch_is_refused) {
+  // The packets share an interface card. One client would not have them in flight together.
+  constexpr std::uint32_t kOtherClientIngress = Clients::kIngressesPerClient;
   const auto reply_cut = cut_data(a_, interface_);
-  submit_packet(kLookup);  // A link's first batch is always sent again.
+  submit_packet(kLookup, kOtherClientIngress);  // A link's first batch is always sent again.
   environment_.run_for(cluster_.config.settings.max_hold * 9 / 10);
   const auto request_cut = cut_data(interface_, a_);
   const auto syn = submit_packet(kSyn);
   network_.remove_cut(reply_cut);
   environment_.run_for(2ms);
-  const auto syn_ack = submit_packet(kSynAck);
+  const auto lookup = submit_packet(kLookup, kOtherClientIngress);
   network_.remove_cut(request_cut);
-  EXPECT_EQ(wait_for_verdict(syn_ack), kDropUnknown);
+  EXPECT_EQ(wait_for_verdict(lookup), kDropUnknown);
   EXPECT_EQ(wait_for_verdict(syn), make_verdict(Action::kRefused, Reason::kUnavailable));
 }
 

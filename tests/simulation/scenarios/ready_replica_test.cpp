@@ -100,12 +100,13 @@ TEST_F(UnkeyedReplicaTest, record_is_not_steady_while_a_packet_waits_for_its_key
 
   const auto write_cut = cut_data(a_, b_);
   submit_packet(kData);
-  submit_packet({PacketKind::kData, true});
+  // The first client would send no reply before its packet has a verdict.
+  submit_packet({PacketKind::kData, true}, Clients::kIngressesPerClient);
   commit_step(StepKind::kTransfer, b_);
   const Process& second_interface = cluster_.get_member(kFirstInterfaceCardId + 1);
 
   cut_data(b_, second_interface);
-  submit_packet(kData, kSecondIngress);
+  submit_packet(kData, kFirstIngress + 1);
   network_.remove_cut(write_cut);
   environment_.run_for(10ms);
   ASSERT_EQ(get_record(b_).state, RecordState::kReplied);

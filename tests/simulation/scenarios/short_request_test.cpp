@@ -117,13 +117,14 @@ class PausedShortRequestTest : public ShortRequestTest {
 
 TEST_F(PausedShortRequestTest, late_request_is_not_overtaken_by_a_waiting_one) {
   const std::uint32_t first = submit_unkeyed_packet(client_);
-  const std::uint32_t reply = submit_packet(kReply);
+  const std::uint32_t second = submit_packet(kData);
   ASSERT_EQ(count_held_requests(), 2);
   pause_client();
   EXPECT_TRUE(environment_.run_until([&] { return count_held_requests() < 2; }, 3 * max_hold_));
+  EXPECT_EQ(count_held_requests(), 0) << "the second request must end with the first";
   client_.resume_process();
   EXPECT_EQ(wait_for_verdict(first), kAcceptNew);
-  EXPECT_EQ(wait_for_verdict(reply), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(second), kAcceptNew);
 }
 
 TEST_F(PausedShortRequestTest, pause_beyond_max_hold_causes_no_timeout) {

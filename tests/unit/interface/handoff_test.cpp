@@ -95,6 +95,17 @@ TEST_F(RouterTest, packet_that_cannot_be_resent_is_not_reported_as_refused) {
   EXPECT_EQ(get_action(verdicts.at(0)), Action::kTimeout);
 }
 
+TEST_F(RouterTest, single_attempt_packet_is_sent_again_only_if_it_had_no_effect) {
+  client_flags = ClientHeader::kSingleAttemptFlag;
+  submit_packet(0);
+  answer_all(receive_batch(kCardA), kRedirectReply);
+  EXPECT_THAT(receive_batch(kCardA).resent_flags, ElementsAre(false));
+  repair_partition(0, kCardB);
+  publish_assignments();
+  EXPECT_THAT(receive_batches(kCardB), IsEmpty());
+  EXPECT_EQ(get_action(verdicts.at(0)), Action::kTimeout);
+}
+
 TEST_F(RouterTest, link_reset_resends_and_ignores_earlier_replies) {
   submit_packet(0);
   const Batch old_batch = receive_batch(kCardA);

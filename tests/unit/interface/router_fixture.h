@@ -78,7 +78,8 @@ class RouterTest : public testing::Test {
            partition) {
       ++descriptor.source_port;
     }
-    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
+    const ClientHeader header{
+        {.flags = client_flags}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
     router.route_packets<Address>({&descriptor, 1},
                                   sessions.admit_batch(kClient, header, now).value(), header, now);
     return packet_count++;
@@ -157,6 +158,7 @@ class RouterTest : public testing::Test {
 
   TimePoint now{std::chrono::hours(1)};
   std::int64_t service_clock_ns = 777;
+  std::uint8_t client_flags = 0;
   RingVersion ring_version = 1;
   std::array<Assignment, kTestPartitionCount> assignments;
   std::uint32_t packet_count = 0;

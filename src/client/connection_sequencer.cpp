@@ -1,0 +1,128 @@
+#include "client/connection_sequencer.h"
+
+#include <algorithm>
+
+namespace flowring {
+namespace {
+
+bool is_payload_class(std::uint8_t packet_class) {
+  const auto kind = static_cast<PacketKind>(packet_class & FlowKey<Ipv4Address>::kKindMask);
+  return kind == PacketKind::kData || kind == PacketKind::kSctpPayload;
+}
+
+}  // namespace
+
+ConnectionSequencer::Access ConnectionSequencer::classify_control_packet(
+    ConnectionKey key, const ShortRequest& request) {
+  const PacketKind kind = request.get_kind();
+  // Fragment records recognize a repeated attempt by its nonce.
+  if (is_stateless(kind) || kind >= PacketKind::kLaterFragment) {
+    return {};
+  }
+  switch (kind) {
+    case PacketKind::kTcpSyn:
+    case PacketKind::kRelatedLookup:
+    case PacketKind::kSctpPayload:
+      return {key, request.flags};
+    case PacketKind::kSctpTagLookup:
+      return {key, kBarrierClass};
+    default:
+      return {key, kExclusiveClass};
+  }
+}
+
+bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
+                                         Duration submission_time) {
+  Queue& queue = queues_[access.key];
+  if (access.packet_class == kBarrierClass && queue.run_count > kMaxWaitingRunCount) {
+    return false;
+  }
+  const bool starts_run = queue.packets.empty() || access.packet_class >= kExclusiveClass ||
+                          access.packet_class != queue.packets.back().packet_class;
+  queue.packets.push_back({id, submission_time, access.packet_class, starts_run});
+  queue.run_count += starts_run ? 1 : 0;
+  connections_.at(access.key).has_queue = true;
+  return true;
+}
+
+void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& connection,
+                                             Verdict verdict) {
+  if (verdict == make_verdict(Action::kAccept, Reason::kEstablished) &&
+      is_payload_class(connection.packet_class)) {
+    connection.class_mask &= ~kDirectionFlag;
+  }
+  if (connection.has_queue) {
+    release_packets(key, connection);
+  }
+}
+
+void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connection) {
+  Queue& queue = queues_.at(key);
+  const bool changes_class = connection.in_flight_count == 0 &&
+                             !connection.can_add_packet(queue.packets.front().packet_class);
+  const bool is_single_attempt = changes_class && queue.run_count > kMaxWaitingRunCount;
+  if (changes_class) {
+    connection = {.packet_class =
+                      is_single_attempt ? kExclusiveClass : queue.packets.front().packet_class};
+  }
+  std::size_t released_count = 0;
+  for (const WaitingPacket& packet : queue.packets) {
+    if (connection.in_flight_count != 0 && !is_single_attempt &&
+        !connection.can_add_packet(packet.packet_class)) {
+      break;
+    }
+    released_packets_.push_back({packet.id, is_single_attempt});
+    ++connection.in_flight_count;
+    ++released_count;
+    if (packet.packet_class == kBarrierClass) {
+      break;
+    }
+  }
+  queue.remove_first_packets(released_count);
+  connection.has_queue = !queue.packets.empty();
+  if (!connection.has_queue) {
+    queues_.erase(key);
+  }
+}
+
+void ConnectionSequencer::release_overdue_payloads(Duration submission_time) {
+  std::vector<ConnectionKey> keys;
+  for (const auto& [key, queue] : queues_) {
+    if (queue.packets.front().submission_time <= submission_time) {
+      keys.push_back(key);
+    }
+  }
+  for (const ConnectionKey key : keys) {
+    if (Connection& connection = connections_.at(key); is_payload_class(connection.packet_class)) {
+      connection.class_mask &= ~kDirectionFlag;
+      release_packets(key, connection);
+    }
+  }
+}
+
+std::vector<std::uint64_t> ConnectionSequencer::take_expired_packets(Duration submission_time) {
+  std::vector<std::uint64_t> ids;
+  erase_if(queues_, [&](auto& item) {
+    Queue& queue = item.second;
+    std::size_t expired_count = 0;
+    for (; expired_count < queue.packets.size() &&
+           queue.packets[expired_count].submission_time <= submission_time;
+         ++expired_count) {
+      ids.push_back(queue.packets[expired_count].id);
+    }
+    queue.remove_first_packets(expired_count);
+    if (queue.packets.empty()) {
+      connections_.at(item.first).has_queue = false;
+    }
+    return queue.packets.empty();
+  });
+  return ids;
+}
+
+void ConnectionSequencer::Queue::remove_first_packets(std::size_t packet_count) {
+  const auto end = packets.begin() + static_cast<std::ptrdiff_t>(packet_count);
+  run_count -= std::ranges::count_if(packets.begin(), end, &WaitingPacket::starts_run);
+  packets.erase(packets.begin(), end);
+}
+
+}  // namespace flowring

@@ -1,0 +1,40 @@
+"""Packets that a client sends again after a pause of its interface card keep their verdicts."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, cycle
+from random import Random
+
+from fault_scenario import SETTINGS
+from random_flows import generate_lossy_tcp, generate_tcp_flags
+from replay_client import replay_packets
+from test_conformance import disable_expiry, generate_flows
+from test_devices import ESTABLISHED_RULE, load_rules
+
+REPLAY_COUNT = 8
+
+
+def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster):
+    settings = SETTINGS | {"suspicion_timeout_ms": 160, "lease_duration_ms": 128}
+    cluster = start_cluster("--service-cards", 4, "--interface-cards", 2, "--set",
+                            *(f"{name}={value}" for name, value in settings.items()))
+    load_rules(cluster, ESTABLISHED_RULE, "ct state new accept")
+    disable_expiry(cluster)
+    flows = generate_flows(Random(3), [generate_tcp_flags, generate_lossy_tcp] * 1500)
+    packets = list(chain(*flows))
+    expected_verdicts = replay_packets(cluster, packets)
+    pids = cycle(card["pid"] for card in cluster.get_status()["interface_cards"])
+    random = Random(1)
+    with ThreadPoolExecutor() as executor:
+        for zone in range(1, REPLAY_COUNT + 1):
+            replay = executor.submit(replay_packets, cluster, packets, "--zone", zone)
+            while not replay.done():
+                time.sleep(random.uniform(0.01, 0.05))
+                pid = next(pids)
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.25)
+                os.kill(pid, signal.SIGCONT)
+            pairs = enumerate(zip(expected_verdicts, replay.result(), strict=True))
+            assert not [(index, pair) for index, pair in pairs if pair[0] != pair[1]], zone

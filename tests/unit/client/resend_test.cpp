@@ -1,0 +1,324 @@
+// A second attempt changes no verdict and no record (rule 17).
+
+#include <random>
+
+#include "support/known_issue.h"
+#include "support/map_tracker.h"
+#include "unit/client/client_core_fixture.h"
+
+namespace flowring {
+namespace {
+
+using enum PacketKind;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Verdict kEstablished = make_verdict(Action::kAccept, Reason::kEstablished);
+
+/// Both interface cards decide packets with `cluster_`. `reference_` decides each packet once, when
+/// it is submitted.
+class ResendTest : public ClientCoreTest {
+ protected:
+  Ipv4Descriptor make_packet(PacketKind kind, bool is_reply, std::uint32_t sequence) const {
+    Ipv4Descriptor packet{{10}, {20}, client_port_, 443, 0, protocol_, kind, sequence, 0};
+    if (is_reply) {
+      std::swap(packet.source_address, packet.destination_address);
+      std::swap(packet.source_port, packet.destination_port);
+    }
+    return packet;
+  }
+
+  /// Returns the packet's id. The `sequence` of an INIT ACK is both of its tags.
+  std::uint64_t submit_frame(PacketKind kind, bool is_reply = false, std::uint32_t sequence = 1) {
+    Ipv4PacketSteps steps(make_packet(kind, is_reply, sequence));
+    if (kind == kSctpInitAck) {
+      steps.append_step(steps.get_descriptor());
+      steps.get_descriptor().kind = kSctpTagLookup;
+    }
+    EXPECT_TRUE(core.submit(0, ParsedPacket(steps), packet_count_));
+    std::optional<Verdict> verdict;
+    while (!verdict) {
+      verdict = steps.apply_verdict(reference_.apply_descriptor(steps.get_descriptor()).verdict);
+    }
+    expected_results_[packet_count_] = *verdict;
+    return packet_count_++;
+  }
+
+  void reset_link(NodeId card) { core.handle_peer_event({PeerEvent::Kind::kReset, card, {}}, now); }
+
+  /// A failing card applies a prefix of its packets, and returns any subset of their verdicts.
+  void serve_card(NodeId card, bool is_failing) {
+    std::vector<Ipv4Descriptor> packets = receive_packets(card);
+    packets.resize(is_failing ? random_() % (packets.size() + 1) : packets.size());
+    for (const Ipv4Descriptor& packet : packets) {
+      const Verdict verdict = cluster_.apply_descriptor(packet).verdict;
+      if (!is_failing || random_() % 2 == 0) {
+        answer_packets(card, {packet}, verdict);
+      }
+    }
+    if (is_failing) {
+      sink.take_messages(card);
+      reset_link(card);
+    }
+  }
+
+  /// Returns the number of round trips.
+  int decide_packets(bool has_failures) {
+    int round_count = 0;
+    for (; core.get_pending_count() != 0 && round_count < 10'000; ++round_count) {
+      serve_card(kCardA, has_failures && random_() % 2 == 0);
+      serve_card(kCardB, has_failures && random_() % 2 == 0);
+    }
+    return round_count;
+  }
+
+  static auto list_record_states(const MapTracker& tracker) {
+    std::vector<std::tuple<RecordState, int, std::array<std::uint32_t, 2>>> states;
+    states.reserve(tracker.records.size());
+    for (const auto& [key, value] : tracker.records) {
+      states.emplace_back(value.state, value.shared_flags & ~RecordValue::kExactAgeFlag,
+                          value.max_ack);
+    }
+    return states;
+  }
+
+  /// Acknowledgements advance, and a heartbeat has the known tag. The known issues below are the
+  /// other cases.
+  std::uint32_t draw_sequence(PacketKind kind, bool is_reply, std::uint32_t packet_index) {
+    if (protocol_ == ip_protocol::kTcp) {
+      return is_tcp_reset(kind) ? random_() % packet_index : packet_index;
+    }
+    if (kind == kSctpHeartbeatRequest) {
+      const Ipv4Descriptor lookup = make_packet(kSctpTagLookup, is_reply, 2);
+      return reference_.apply_descriptor(lookup).verdict == kEstablished ? 2 : 1;
+    }
+    return protocol_ == ip_protocol::kSctp ? 1 + random_() % 8 / 7 : 0;
+  }
+
+  void check_random_flows(const std::vector<PacketKind>& kinds) {
+    for (int flow_index = 0; flow_index < 20'000 && !HasFailure(); ++flow_index) {
+      testing::Message trace;
+      for (std::uint32_t index = 1, count = 1 + random_() % 14; index <= count; ++index) {
+        const PacketKind kind = kinds[random_() % kinds.size()];
+        const bool is_reply = random_() % 2 == 0;
+        const std::uint32_t sequence = draw_sequence(kind, is_reply, index);
+        submit_frame(kind, is_reply, sequence);
+        trace << "\nkind=" << int(kind) << " is_reply=" << is_reply << " sequence=" << sequence;
+      }
+      decide_packets(true);
+      EXPECT_EQ(std::exchange(results, {}), std::exchange(expected_results_, {})) << trace;
+      EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)) << trace;
+      cluster_.records.clear();
+      reference_.records.clear();
+    }
+  }
+
+  const std::string policy_ = make_chain_text(
+      "ct state established,related accept\nct state invalid drop\nth dport 443 accept");
+  MapTracker cluster_{policy_};
+  MapTracker reference_{policy_};
+  std::map<std::uint64_t, Verdict> expected_results_;
+  std::uint64_t packet_count_ = 0;
+  std::uint16_t client_port_ = 40000;
+  std::uint8_t protocol_ = ip_protocol::kTcp;
+  std::mt19937 random_{1};
+};
+
+TEST_F(ResendTest, resent_reset_does_not_end_the_next_connection) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  submit_frame(kData);
+  decide_packets(false);
+  submit_frame(kTcpRst);
+  submit_frame(kTcpSyn);
+  // The card returns every verdict but that of the RST, and then exits.
+  for (int round_index = 0; round_index < 3; ++round_index) {
+    for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
+      const Verdict verdict = cluster_.apply_descriptor(packet).verdict;
+      if (packet.kind != kTcpRst) {
+        answer_packets(kCardA, {packet}, verdict);
+      }
+    }
+  }
+  exit_card(kCardA);
+  const std::uint64_t syn_ack_id = submit_frame(kTcpSynAck, true);
+  decide_packets(false);
+  EXPECT_EQ(results.at(syn_ack_id), kEstablished);
+  EXPECT_EQ(results, expected_results_);
+}
+
+TEST_F(ResendTest, failures_change_no_tcp_verdict_or_record) {
+  check_random_flows({kData, kData, kData, kTcpSyn, kTcpSyn, kTcpSynAck, kTcpSynAck, kTcpFin,
+                      kTcpFin, kTcpRst, kTcpRstAck, kTcpRstAtSegmentEnd, kRelatedLookup});
+}
+
+TEST_F(ResendTest, failures_change_no_verdict_or_record_of_tcp_without_resets) {
+  check_random_flows({kData, kTcpSyn, kTcpSynAck, kTcpFin});
+}
+
+TEST_F(ResendTest, failures_change_no_verdict_or_record_during_pickup) {
+  view.is_pickup_enabled = cluster_.is_pickup_enabled = reference_.is_pickup_enabled = true;
+  send_view(kCardA);
+  check_random_flows({kData, kData, kData, kData, kTcpSyn, kTcpSynAck, kTcpFin, kTcpRst});
+}
+
+TEST_F(ResendTest, failures_change_no_udp_verdict_or_record) {
+  protocol_ = ip_protocol::kUdp;
+  check_random_flows({kData, kData, kData, kRelatedLookup});
+}
+
+TEST_F(ResendTest, failures_change_no_sctp_verdict_or_record) {
+  protocol_ = ip_protocol::kSctp;
+  check_random_flows({kSctpInit, kSctpInitAck, kSctpCookieEcho, kSctpCookieAck, kSctpPayload,
+                      kSctpPayload, kSctpError, kSctpShutdown, kSctpShutdownAck,
+                      kSctpShutdownComplete, kSctpAbort, kSctpHeartbeatRequest, kSctpHeartbeatAck});
+}
+
+TEST_F(ResendTest, no_packet_overtakes_an_init_ack) {
+  protocol_ = ip_protocol::kSctp;
+  submit_frame(kSctpInit);
+  submit_frame(kSctpInitAck, true);
+  submit_frame(kSctpCookieEcho);
+  submit_frame(kSctpCookieAck, true);
+  const std::uint64_t data_id = submit_frame(kSctpPayload);
+  decide_packets(false);
+  EXPECT_EQ(results.at(data_id), kEstablished);
+  EXPECT_EQ(results, expected_results_);
+}
+
+TEST_F(ResendTest, waiting_connection_delays_no_other) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  ++client_port_;
+  submit_frame(kTcpSyn);
+  const auto packets = receive_packets(kCardA);
+  ASSERT_THAT(packets, SizeIs(2));
+  EXPECT_EQ(packets[1].source_port, client_port_);
+}
+
+TEST_F(ResendTest, both_directions_of_a_replied_flow_are_in_flight_together) {
+  protocol_ = ip_protocol::kUdp;
+  submit_frame(kData, false, 0);
+  submit_frame(kData, true, 0);
+  decide_packets(false);
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(kData, index % 2 == 0, 0);
+  }
+  serve_card(kCardA, false);
+  EXPECT_THAT(receive_packets(kCardA), SizeIs(999));
+  exit_card(kCardA);
+  decide_packets(false);
+  EXPECT_EQ(results, expected_results_);
+}
+
+TEST_F(ResendTest, flood_on_one_tuple_takes_few_round_trips) {
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(index % 2 == 0 ? kTcpSyn : kTcpRst);
+  }
+  EXPECT_EQ(decide_packets(false), 2);
+  EXPECT_EQ(results, expected_results_);
+}
+
+TEST_F(ResendTest, packets_that_were_released_together_time_out_in_a_failure) {
+  for (int index = 0; index < 100; ++index) {
+    submit_frame(index % 2 == 0 ? kTcpSyn : kTcpRst);
+  }
+  serve_card(kCardA, false);
+  EXPECT_THAT(receive_packets(kCardA), SizeIs(99));
+  submit_frame(kTcpSyn);
+  exit_card(kCardA);
+  EXPECT_THAT(receive_packets(kCardB), SizeIs(1));
+  for (std::uint64_t packet_id = 1; packet_id < 100; ++packet_id) {
+    EXPECT_EQ(get_action(results.at(packet_id)), Action::kTimeout);
+  }
+}
+
+TEST_F(ResendTest, flood_of_init_acks_on_one_tuple_is_refused) {
+  protocol_ = ip_protocol::kSctp;
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(kSctpInitAck, true);
+  }
+  EXPECT_LT(decide_packets(false), 100);
+  EXPECT_EQ(results.at(999), make_verdict(Action::kRefused, Reason::kOverload));
+}
+
+TEST_F(ResendTest, waiting_packet_is_refused_after_max_hold) {
+  submit_frame(kTcpSyn);
+  const std::uint64_t waiting_id = submit_frame(kTcpRst);
+  const auto packets = receive_packets(kCardA);
+  send_keep_alives(kCardA, view.max_hold + 10ms);
+  EXPECT_EQ(results.at(waiting_id), make_verdict(Action::kRefused, Reason::kUnavailable));
+  answer_packets(kCardA, packets, kAccept);
+  EXPECT_THAT(receive_packets(kCardA), IsEmpty());
+}
+
+/// The cases in which a record cannot tell a second attempt from another packet.
+class ResendKnownIssueTest : public ResendTest {
+ protected:
+  /// The card applies its packets, and exits without returning a verdict.
+  void lose_verdicts() {
+    for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
+      cluster_.apply_descriptor(packet);
+    }
+    exit_card(kCardA);
+  }
+
+  Verdict decide_for_other_client(PacketKind kind) {
+    reference_.apply_descriptor(make_packet(kind, false, 0));
+    return cluster_.apply_descriptor(make_packet(kind, false, 0)).verdict;
+  }
+};
+
+TEST_F(ResendKnownIssueTest, resent_reset_does_not_end_the_next_connection_of_another_client) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  submit_frame(kData);
+  decide_packets(false);
+  submit_frame(kTcpRst);
+  serve_card(kCardA, false);  // Its lookup.
+  lose_verdicts();
+  ASSERT_EQ(decide_for_other_client(kTcpSyn), kAccept);
+  const std::uint64_t syn_ack_id = submit_frame(kTcpSynAck, true);
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results.at(syn_ack_id), kEstablished));
+}
+
+TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_if_its_card_is_slow_and_then_fails) {
+  protocol_ = ip_protocol::kUdp;
+  submit_frame(kData, true, 0);
+  submit_frame(kData, false, 0);
+  cluster_.apply_descriptor(receive_packets(kCardA).at(0));
+  send_keep_alives(kCardA, 2 * view.suspicion_timeout);
+  lose_verdicts();
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+}
+
+TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  submit_frame(kTcpFin);
+  submit_frame(kTcpFin, true);
+  submit_frame(kTcpSyn);
+  submit_frame(kData, true);
+  decide_packets(false);
+  submit_frame(kData, true);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
+}
+
+TEST_F(ResendKnownIssueTest, resent_heartbeat_that_supplied_a_tag_keeps_an_earlier_mismatch) {
+  protocol_ = ip_protocol::kSctp;
+  submit_frame(kSctpHeartbeatRequest, false, 1);
+  submit_frame(kSctpHeartbeatRequest, false, 2);
+  decide_packets(false);
+  submit_frame(kSctpHeartbeatRequest, true);
+  lose_verdicts();
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
+}
+
+}  // namespace
+}  // namespace flowring
