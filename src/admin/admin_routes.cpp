@@ -107,7 +107,8 @@ json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
   return {{"members", members}, {"removed_ids", removed_ids}};
 }
 
-json get_settings(AdminBackend& backend, const HttpRequest& /*request*/) {
+json get_settings(AdminBackend& backend, const HttpRequest& request) {
+  run_read_barrier(backend, request);
   const Settings settings =
       read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
   json values = json::object();
@@ -221,6 +222,21 @@ AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
     throw HttpError(is_refused ? kHttpConflict : kHttpUnavailable, result->error_message);
   }
   return std::move(*result);
+}
+
+void run_read_barrier(AdminBackend& backend, const HttpRequest& request) {
+  const std::string value = request.get_parameter("linearizable", "false");
+  if (value == "false") return;
+  if (value != "true")
+    throw std::invalid_argument(fmt::format("linearizable={} must be true or false", value));
+  try {
+    run_admin_command(backend, request, ReadBarrierCommand{});
+  } catch (const HttpError& error) {
+    if (error.get_status() != kHttpTimeout) throw;
+    throw HttpError(kHttpTimeout,
+                    "the metadata store did not confirm that this controller still leads, so its "
+                    "values may be outdated; see `flowring status`");
+  }
 }
 
 void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {

@@ -18,6 +18,9 @@ Duration get_timeout(const HttpRequest& request);
 AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
                               AdminCommand command);
 
+/// Runs a ReadBarrierCommand if the request has `linearizable=true`.
+void run_read_barrier(AdminBackend& backend, const HttpRequest& request);
+
 HttpResponse make_json_response(const nlohmann::json& content);
 
 }  // namespace flowring

@@ -82,7 +82,8 @@ std::optional<PolicySource> find_policy_source(AdminBackend& backend,
   return PolicySource{*policy.text, std::move(*sets)};
 }
 
-json get_policy(AdminBackend& backend, const HttpRequest& /*request*/) {
+json get_policy(AdminBackend& backend, const HttpRequest& request) {
+  run_read_barrier(backend, request);
   const VersionedPolicy policy = read_policy(backend, &ClusterState::get_active_policy);
   return {{"policy_version", policy.version},
           {"text", format_policy(get_policy_source(backend, policy))}};

@@ -68,7 +68,8 @@ void register_policy_command(CLI::App& app, GlobalOptions& options) {
   register_element_command(*policy, "delete", "Delete elements from a named set", options);
 
   policy->add_subcommand("show", "Print the active policy")->callback([&options] {
-    const nlohmann::json reply = ClusterDirectory(options.directory).connect().get("/v1/policy");
+    const nlohmann::json reply =
+        ClusterDirectory(options.directory).connect().get("/v1/policy?linearizable=true");
     const auto& text = reply.at("text").get_ref<const std::string&>();
     fmt::print("{}", text);
     if (text.find("packets ") != std::string::npos && text.find(" bytes ") != std::string::npos) {

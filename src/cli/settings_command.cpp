@@ -8,7 +8,7 @@ namespace flowring {
 namespace {
 
 void show_settings(const ClusterDirectory& directory, bool prints_json) {
-  const nlohmann::json values = directory.connect().get("/v1/settings");
+  const nlohmann::json values = directory.connect().get("/v1/settings?linearizable=true");
   if (prints_json) {
     fmt::print("{}\n", values.dump(2));
     return;
@@ -31,7 +31,7 @@ void load_settings(const ClusterDirectory& directory, const std::string& path) {
   SettingValues values = read_settings_file(path);
   const std::size_t setting_count = values.size();
   AdminClient client = directory.connect();
-  const nlohmann::json current_values = client.get("/v1/settings");
+  const nlohmann::json current_values = client.get("/v1/settings?linearizable=true");
   const SettingValues default_values = get_setting_values({});
   for (const auto& [name, value] : current_values.items()) {
     if (!default_values.contains(name))

@@ -14,7 +14,7 @@
 #include "policy/stored_set.h"
 
 // The commands that an operator gives a controller, and their results. `policy show` and
-// `settings show` need no command: they read Controller::get_state().
+// `settings show` read Controller::get_state() after a ReadBarrierCommand.
 //
 // A command with a `token` takes effect at most once, however often and wherever it is submitted,
 // and never after a command that began later. One without begins when it is submitted.
@@ -26,6 +26,10 @@ inline constexpr std::uint32_t kMinServiceCardCount = 3;
 
 /// Polls every reachable member. Completes within `status_timeout`, with AdminResult::status.
 struct GetStatusCommand {};
+
+/// Completes when the store has confirmed that the state has every earlier change. A leader that is
+/// cut off does not learn otherwise that it was replaced.
+struct ReadBarrierCommand {};
 
 /// Completes when no card can answer under an older policy. The caller has compiled it.
 struct LoadPolicyCommand {
@@ -88,9 +92,10 @@ struct AllocateCardIdsCommand {
   std::uint32_t count = 0;
 };
 
-using AdminCommand = std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand,
-                                  RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand,
-                                  WaitUntilBalancedCommand, AllocateCardIdsCommand>;
+using AdminCommand =
+    std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand, RemoveCardsCommand,
+                 ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
+                 AllocateCardIdsCommand, ReadBarrierCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;

@@ -440,6 +440,21 @@ class AllocateCardIdsOperation : public OperationBase<AllocateCardIdsCommand> {
   CardId first_id_ = 0;
 };
 
+class ReadBarrierOperation : public OperationBase<ReadBarrierCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return std::nullopt; }
+  bool add_changes(EntryBuilder& /*builder*/, TimePoint /*now*/) override { return true; }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return complete_if(context_.store.is_confirmed(request_number_));
+  }
+
+ private:
+  const std::uint64_t request_number_ = context_.store.request_confirmation();
+};
+
 struct OperationFactory {
   using Result = std::unique_ptr<AdminOperation>;
 
@@ -463,6 +478,9 @@ struct OperationFactory {
   }
   Result operator()(AllocateCardIdsCommand command) const {
     return std::make_unique<AllocateCardIdsOperation>(command, context);
+  }
+  Result operator()(ReadBarrierCommand command) const {
+    return std::make_unique<ReadBarrierOperation>(command, context);
   }
   Result operator()(WaitUntilBalancedCommand command) const {
     return std::make_unique<WaitUntilBalancedOperation>(std::move(command), context);

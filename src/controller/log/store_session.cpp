@@ -41,6 +41,7 @@ void StoreSession::start_request(StoreRequest request, TimePoint now) {
       request.kind == StoreRequest::Kind::kRead && !needs_read_ && event_history_.has_gap();
   request_version_ = state_.get_version() + 1;
   request.version = is_reading_whole_log_ ? 1 : *request_version_;
+  ++last_request_number_;
   request_time_ = now;
   unanswered_time_ = unanswered_time_.value_or(now);
   listener_.start_store_request(std::move(request));
@@ -114,6 +115,9 @@ void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
     is_store_behind_ = false;
     replicator_.apply_entry(std::exchange(appended_entry_, {}), now);
   }
+  if (!needs_read_) {
+    confirmed_request_number_ = last_request_number_;
+  }
   if (state_.get_version() != old_version && is_leader()) {
     replicator_.publish_last_entry(now);
   }
@@ -182,7 +186,8 @@ TimePoint StoreSession::process_timeouts(TimePoint now) {
     save_snapshot(now);
   }
   // The periodic read finds entries whose author died before it published them.
-  if (!request_version_ && now >= read_time_) {
+  if ((!request_version_ && now >= read_time_) ||
+      (is_ready() && !is_confirmed(required_request_number_))) {
     start_request({StoreRequest::Kind::kRead, 0, {}}, now);
   }
   return request_version_ ? TimePoint::max() : read_time_;

@@ -44,6 +44,15 @@ class StoreSession {
   /// Saves the state, unless a save is outstanding or recent. This restores a store that is behind.
   void save_snapshot(TimePoint now);
 
+  /// Makes sure that a read or append follows, and returns its number.
+  std::uint64_t request_confirmation() {
+    return required_request_number_ = last_request_number_ + 1;
+  }
+  /// Returns whether the state has every entry that was committed before that request started.
+  bool is_confirmed(std::uint64_t request_number) const {
+    return confirmed_request_number_ >= request_number;
+  }
+
   void handle_result(const StoreResult& result, TimePoint now);
   TimePoint process_timeouts(TimePoint now);
 
@@ -65,6 +74,9 @@ class StoreSession {
 
   /// The version of the outstanding read or append.
   std::optional<RingVersion> request_version_;
+  std::uint64_t last_request_number_ = 0;
+  std::uint64_t required_request_number_ = 0;
+  std::uint64_t confirmed_request_number_ = 0;
   std::string appended_entry_;
   bool needs_read_ = true;
   bool has_read_store_ = false;
