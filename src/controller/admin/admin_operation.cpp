@@ -108,7 +108,9 @@ class OperationBase : public AdminOperation {
   /// `nodes`, the command's cards, is empty, it does not wait for the failovers of other cards.
   Completion poll_balance(RingVersion first_version, const std::set<NodeId>& nodes) {
     const Rebalancer& rebalancer = context_.rebalancer;
-    if (!move_end_version_ && !nodes.empty() && rebalancer.has_only_failover_moves(nodes)) {
+    if (nodes.empty() || !rebalancer.has_only_failover_moves(nodes)) {
+      move_end_version_.reset();
+    } else if (!move_end_version_) {
       move_end_version_ = state_.get_version();
     }
     const std::optional<RingVersion> version =
