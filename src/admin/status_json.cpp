@@ -38,6 +38,7 @@ void to_json(json& output, const Member& member) {
                  {"pid", member.pid},
                  {"role", to_string(member.role)},
                  {"reachable", member.is_reachable()},
+                 {"dead", member.state == MemberState::kDead},
                  {"leaving", member.is_leaving},
                  {"draining", member.state == MemberState::kDraining}});
   if (member.role == MemberRole::kServiceCard) {
