@@ -44,31 +44,28 @@ void AddressSketch::scale_counts(double factor) {
   mean_counter_ = scale_counter(mean_counter_);
 }
 
-void AddressSketch::run_decay_steps(DecayPolicy policy, TimePoint now) {
+void AddressSketch::run_decay_steps(bool is_slow, TimePoint now) {
   if (next_decay_time_ < now - kMaxIdleDuration) {
     counters_.assign(kRowCount * kRowSize, 0);
     next_decay_time_ = now + kDecayInterval;
   }
-  // Each connection is in every row twice: for its source and for its destination.
   const std::int64_t row_sum = std::transform_reduce(
       counters_.begin(), counters_.begin() + kRowSize, std::int64_t{0}, std::plus(),
       [](std::int64_t counter) { return std::max<std::int64_t>(counter, 0); });
-  const bool is_decaying = row_sum >= 2 * policy.retained_count * kCountUnit;
-  const int shift = policy.is_slow ? kSlowDecayShift : kDecayShift;
+  const int shift = is_slow ? kSlowDecayShift : kDecayShift;
   mean_counter_ = static_cast<std::int32_t>(row_sum / kRowSize);
   for (; next_decay_time_ <= now; next_decay_time_ += kDecayInterval) {
-    if (is_decaying) {
-      for (std::int32_t& counter : counters_) {
-        counter -= (counter + (1 << shift) - 1) >> shift;
-      }
+    for (std::int32_t& counter : counters_) {
+      counter -= (counter + (1 << shift) - 1) >> shift;
     }
   }
 }
 
-void AddressSketch::add_to_counters(const CounterIndexes& indexes, int count, bool is_signed) {
+void AddressSketch::add_to_counters(const CounterIndexes& indexes, double count, bool is_signed) {
   const std::int32_t min_counter = is_signed ? -kMaxCounter : 0;
+  const auto change = static_cast<std::int32_t>(count * kCountUnit);
   for (const std::uint16_t index : indexes) {
-    counters_[index] = std::clamp(counters_[index] + count * kCountUnit, min_counter, kMaxCounter);
+    counters_[index] = std::clamp(counters_[index] + change, min_counter, kMaxCounter);
   }
 }
 

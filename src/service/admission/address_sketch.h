@@ -44,13 +44,6 @@ class AddressSketch {
   /// The counter of one address in each row.
   using CounterIndexes = std::array<std::uint16_t, kRowCount>;
 
-  struct DecayPolicy {
-    /// Nothing decays while the sketch counts fewer connections.
-    std::int64_t retained_count = 0;
-    /// Selects kSlowTimeConstant.
-    bool is_slow = false;
-  };
-
   explicit AddressSketch(const HashKey& hash_key);
 
   CounterIndexes hash_key(SketchKey key) const;
@@ -59,10 +52,10 @@ class AddressSketch {
   void scale_counts(double factor);
 
   /// Applies the decay up to `now`. The first call allocates the counters (64 KiB), and must
-  /// precede any call of the methods below.
-  void decay_counts(DecayPolicy policy, TimePoint now) {
+  /// precede any call of the methods below. `is_slow` selects kSlowTimeConstant.
+  void decay_counts(bool is_slow, TimePoint now) {
     if (now >= next_decay_time_) [[unlikely]] {
-      run_decay_steps(policy, now);
+      run_decay_steps(is_slow, now);
     }
   }
 
@@ -77,7 +70,7 @@ class AddressSketch {
   /// Adds `count`, which may be negative, to both addresses. A counter saturates at 0, unless
   /// `is_signed`.
   template <typename Address>
-  void add_count(const FlowKey<Address>& key, bool is_reversed, int count, bool is_signed) {
+  void add_count(const FlowKey<Address>& key, bool is_reversed, double count, bool is_signed) {
     add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count, is_signed);
     add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count, is_signed);
   }
@@ -97,8 +90,8 @@ class AddressSketch {
   /// The fixed-point value of one connection.
   static constexpr std::int32_t kCountUnit = 64;
 
-  void run_decay_steps(DecayPolicy policy, TimePoint now);
-  void add_to_counters(const CounterIndexes& indexes, int count, bool is_signed);
+  void run_decay_steps(bool is_slow, TimePoint now);
+  void add_to_counters(const CounterIndexes& indexes, double count, bool is_signed);
 
   Aes128 cipher_;
   /// Fixed-point values, row by row.

@@ -4,8 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "service/maintenance/expiry_sweeper.h"
-
 namespace flowring {
 namespace {
 
@@ -19,6 +17,9 @@ constexpr double kMinQuota = 512;
 /// An address is heavy once its count reaches the room over this divisor. The threshold falls with
 /// the room, so any number of heavy addresses leave some of it to the others.
 constexpr std::int64_t kHeavyRoomDivisor = 16;
+/// The same for the attempts that it holds. Confirmations offset none of those, so it may have
+/// more.
+constexpr std::int64_t kAttemptRoomDivisor = 4;
 
 /// While the card is falling behind, an address is heavy from this count in the whole cluster. A
 /// flood is admitted up to it at once, so it must not grow with the number of cards.
@@ -98,7 +99,8 @@ std::int64_t AdmissionControl::get_quota(std::uint32_t partition_count) const {
 // A repair restarts the idle timers of a flood that repeats its tuples (rule 9), so the repaired
 // partitions come to hold more than their share of it. The card that they return to would refuse
 // every connection until they expire. So a change of ownership restores the reserved room, by at
-// most one quota, until the sweep has deleted the records of that time.
+// most one quota, and a reduction of the quota preserves it. compute_limit() takes both back as the
+// records are deleted, which no timeout bounds: a flood can keep its records alive.
 void AdmissionControl::update_quota_if_due(const Occupancy& occupancy, TimePoint now) {
   if (now < next_quota_update_time_ && occupancy.owned_partition_count == owned_partition_count_)
       [[likely]] {
@@ -107,18 +109,14 @@ void AdmissionControl::update_quota_if_due(const Occupancy& occupancy, TimePoint
   next_quota_update_time_ = now + kQuotaUpdateInterval;
   reduce_capacity(now);
   capacity_ = static_cast<std::int64_t>(compute_capacity(occupancy.owned_partition_count));
-  quota_ = get_quota(occupancy.owned_partition_count);
+  const std::int64_t previous_quota =
+      std::exchange(quota_, get_quota(occupancy.owned_partition_count));
   if (occupancy.owned_partition_count != owned_partition_count_) {
     owned_partition_count_ = occupancy.owned_partition_count;
-    inherited_count_ = quota_;
-    const Timeouts& timeouts = settings_.timeouts;
-    inheritance_end_time_ =
-        now + ExpirySweeper::kMaxPassDuration +
-        std::chrono::milliseconds(std::max(timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms));
+    inherited_count_ = std::max(inherited_count_, quota_);
+  } else {
+    inherited_count_ += std::max<std::int64_t>(previous_quota - quota_, 0);
   }
-  const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
-  inherited_count_ =
-      now < inheritance_end_time_ ? std::clamp<std::int64_t>(excess, 0, inherited_count_) : 0;
   update_overload_heavy_count(now);
 }
 
@@ -149,14 +147,34 @@ void AdmissionControl::update_overload_heavy_count(TimePoint now) {
       kMaxOverloadSamplePeriod * size_factor, 1.0, overload_heavy_count_ / kMinHeavyCount)));
 }
 
+double AdmissionControl::compute_failover_room(const Occupancy& occupancy) const {
+  return std::min(kRecordLimitHeadroom * static_cast<double>(capacity_) -
+                      static_cast<double>(occupancy.owned_record_count),
+                  static_cast<double>(get_table_room(occupancy)));
+}
+
+AdmissionControl::Limit AdmissionControl::compute_attempt_limit(const Occupancy& occupancy,
+                                                                bool is_resent) const {
+  Limit limit;
+  if (is_nearly_full(occupancy) && !is_resent) {
+    limit = {static_cast<std::int64_t>(
+                 std::max(compute_failover_room(occupancy) / kAttemptRoomDivisor, kMinHeavyCount)),
+             Reason::kTableFull};
+  }
+  const std::int64_t quota_room = get_quota_room(occupancy);
+  if (quota_room * kReservedRoomDivisor <= quota_ &&
+      quota_room / kAttemptRoomDivisor < limit.address_count &&
+      !(is_resent && has_room_for_resent_packets(occupancy))) {
+    limit = {quota_room / kAttemptRoomDivisor, Reason::kUnconfirmedQuota};
+  }
+  return limit;
+}
+
 bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,
                                           TimePoint now) {
   const auto record_count = static_cast<double>(occupancy.owned_record_count);
-  const double room_after_failover =
-      kRecordLimitHeadroom * static_cast<double>(capacity_) - record_count;
-  const double room = std::min(room_after_failover, static_cast<double>(get_table_room(occupancy)));
   return source_sample_.estimate_share(source, now) * record_count >=
-         std::max(room / kHeavyRoomDivisor, kMinHeavyCount);
+         std::max(compute_failover_room(occupancy) / kHeavyRoomDivisor, kMinHeavyCount);
 }
 
 bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occupancy& occupancy,
@@ -177,10 +195,11 @@ bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occu
 
 AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupancy, TimePoint now) {
   update_quota_if_due(occupancy, now);
+  const std::int64_t excess = occupancy.unconfirmed_count - quota_ + quota_ / kReservedRoomDivisor;
+  inherited_count_ = std::clamp<std::int64_t>(excess, 0, inherited_count_);
   backlog_.record_replica_backlog(occupancy.replica_backlog);
   Limit limit;
   sample_period_ = 0;
-  retained_count_ = 0;
   if (const OverloadLevel level = backlog_.get_level(); level != OverloadLevel::kNone) {
     const bool refuses_all =
         level == OverloadLevel::kRefuseAll || occupancy.replica_backlog >= kMaxReplicaBacklog;
@@ -198,8 +217,6 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   }
   sample_period_ = 1;
   if (room * kReservedRoomDivisor <= quota_) {
-    // Counts that decayed faster than their records expire would let a flood use up the room.
-    retained_count_ = occupancy.unconfirmed_count / 2;
     const std::int64_t room_share = (room + kHeavyRoomDivisor - 1) / kHeavyRoomDivisor;
     if (room_share < limit.address_count) {
       limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};

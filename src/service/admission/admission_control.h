@@ -27,7 +27,7 @@ struct Occupancy {
 };
 
 /// Decides which new connections an owner refuses when it is short of room or time: first those
-/// whose source or destination has many recent connections that were never confirmed, and those
+/// whose source or destination has many connections that were never confirmed, and those
 /// whose source holds much of a nearly full table. It evicts nothing, and uses neither the sketch
 /// nor the sample while room and time are ample. Not thread-safe. See docs/overload.md.
 class AdmissionControl {
@@ -55,18 +55,23 @@ class AdmissionControl {
       return Reason::kTableFull;
     }
     const int weight = get_sample_weight(request.id.get_hash());
-    if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_) [[likely]] {
+    if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_ &&
+        !is_nearly_full(occupancy)) [[likely]] {
       grant_unchecked_connections(occupancy, now);
       return std::nullopt;
     }
     decay_counts(now);
     if (check_heavy_addresses(request, limit, now) &&
-        !(request.is_resent() && get_quota_room(occupancy) > quota_ / kResentRoomDivisor)) {
+        !(request.is_resent() && has_room_for_resent_packets(occupancy))) {
       full_check_end_time_ = now + kFullCheckDuration;
       if (limit.reason == Reason::kOverload) {
         backlog_.record_refusal(now);
       }
       return limit.reason;
+    }
+    if (const Limit attempt_limit = compute_attempt_limit(occupancy, request.is_resent());
+        check_held_attempts(request, attempt_limit, occupancy, now)) {
+      return attempt_limit.reason;
     }
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
     // would keep a popular address heavy forever after one refusal.
@@ -143,9 +148,9 @@ class AdmissionControl {
   /// A table with less room than the capacity over this divisor is nearly full.
   static constexpr std::int64_t kNearlyFullDivisor = 16;
   static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
-  /// With ample room, this many confirmations offset one more connection. A popular server then
-  /// stays light through the burst that follows a stall of up to 0.5 s.
-  static constexpr int kCreditDivisor = 8;
+  /// This many confirmations offset one more connection. A popular server then stays light despite
+  /// packet loss and, with ample room, through the burst that follows a stall of up to 0.5 s.
+  static constexpr double kCreditDivisor = 8;
   /// Bounds the stream to a replica that answers but cannot keep up, at 8 MiB of creations.
   static constexpr std::uint32_t kMaxReplicaBacklog = 1U << 17U;
 
@@ -187,32 +192,59 @@ class AdmissionControl {
   bool count_fragment_record(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
-    sketch_.decay_counts({retained_count_, has_ample_room_ && now < full_check_end_time_}, now);
+    sketch_.decay_counts(has_ample_room_ && now < full_check_end_time_, now);
   }
   /// Returns how many connections the one with `hash` represents in the sketch.
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
   }
-  /// Returns true if an address has reached `limit`, and caches it. The destination comes first: in
-  /// a flood with spoofed sources, only its counters are in the CPU's cache.
-  template <typename Address>
-  bool check_heavy_addresses(const Request<Address>& request, Limit limit, TimePoint now) {
+  /// Returns true if an address satisfies `is_heavy`, and caches it. The destination comes first:
+  /// in a flood with spoofed sources, only its counters are in the CPU's cache.
+  template <typename Address, typename Predicate>
+  bool check_addresses(const Request<Address>& request, Reason reason, TimePoint now,
+                       Predicate is_heavy) {
     const auto check_address = [&](bool is_source) {
       const SketchKey address = make_sketch_key(request.key, request.is_reversed(), is_source);
-      const bool is_heavy =
-          sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
-      if (is_heavy) {
-        heavy_addresses_.add_address(address, limit.reason, now);
+      if (!is_heavy(address)) {
+        return false;
       }
-      return is_heavy;
+      heavy_addresses_.add_address(address, reason, now);
+      return true;
     };
-    return limit.address_count <= 0 || check_address(false) || check_address(true);
+    return check_address(false) || check_address(true);
+  }
+  /// Returns true if the recent unconfirmed connections of an address have reached `limit`.
+  template <typename Address>
+  bool check_heavy_addresses(const Request<Address>& request, Limit limit, TimePoint now) {
+    return limit.address_count <= 0 ||
+           check_addresses(request, limit.reason, now, [&](const SketchKey& address) {
+             return sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
+           });
+  }
+  /// As check_heavy_addresses(), for the records with SampledRecord::is_attempt, of any age. The
+  /// sketch reacts at once, but its counts decay long before some records expire.
+  template <typename Address>
+  bool check_held_attempts(const Request<Address>& request, Limit limit, const Occupancy& occupancy,
+                           TimePoint now) {
+    const auto record_count = static_cast<double>(occupancy.owned_record_count);
+    return limit.address_count != INT64_MAX &&
+           check_addresses(request, limit.reason, now, [&](const SketchKey& address) {
+             return source_sample_.estimate_attempt_share(address, now) * record_count >=
+                    std::max(static_cast<double>(limit.address_count), 1.0);
+           });
+  }
+  bool has_room_for_resent_packets(const Occupancy& occupancy) const {
+    return get_quota_room(occupancy) > quota_ / kResentRoomDivisor;
   }
   std::int64_t get_quota_room(const Occupancy& occupancy) const {
     return quota_ + inherited_count_ - occupancy.unconfirmed_count;
   }
-  /// Also sets `sample_period_`, `has_ample_room_` and `retained_count_`.
+  /// Also sets `sample_period_` and `has_ample_room_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
+  /// Returns the limit for check_held_attempts().
+  Limit compute_attempt_limit(const Occupancy& occupancy, bool is_resent) const;
+  /// Returns how many more connections fit, both now and after another card's failure.
+  double compute_failover_room(const Occupancy& occupancy) const;
   /// Returns this card's share of the cluster's capacity if it owns `partition_count` partitions.
   double compute_capacity(std::uint32_t partition_count) const;
   void reduce_capacity(TimePoint now);
@@ -227,8 +259,6 @@ class AdmissionControl {
   /// For admit_unchecked().
   std::int64_t unchecked_count_ = 0;
   TimePoint unchecked_time_;
-  /// See AddressSketch::DecayPolicy.
-  std::int64_t retained_count_ = 0;
   /// Shortly after a refusal, the connections outside the sample are checked too.
   TimePoint full_check_end_time_ = TimePoint::min();
   /// Connections per partition. After a card is removed it falls slowly to the target, so that the
@@ -249,10 +279,10 @@ class AdmissionControl {
   double rising_heavy_count_ = 0;
   std::uint32_t overload_sample_period_ = 1;
   TimePoint heavy_count_update_time_ = TimePoint::max();
-  /// Unconfirmed records that arrived with partitions, and do not count against the quota.
+  /// Unconfirmed records that arrived with partitions or under a higher quota, and do not count
+  /// against this one.
   std::int64_t inherited_count_ = 0;
   std::uint32_t owned_partition_count_ = 0;
-  TimePoint inheritance_end_time_ = TimePoint::min();
   AddressSketch sketch_;
   HeavyAddressCache heavy_addresses_;
   SourceSample source_sample_;

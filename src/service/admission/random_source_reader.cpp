@@ -1,6 +1,7 @@
 #include "service/admission/random_source_reader.h"
 
 #include "conntrack/record_summary.h"
+#include "conntrack/tracker.h"
 
 namespace flowring {
 namespace {
@@ -9,22 +10,25 @@ namespace {
 constexpr int kMaxSlotCount = 8;
 constexpr int kMaxPartitionCount = 1024;
 
-std::optional<SketchKey> read_source(const RecordTable& table, std::size_t slot_index) {
+std::optional<SampledRecord> read_record(const RecordTable& table, std::size_t slot_index) {
   const Slot& slot = table.get_slots()[slot_index];
   if (!is_connection(slot.value.state)) {
     return std::nullopt;
   }
   return table.read_entry(slot, [](const auto& entry) {
-    return make_sketch_key(entry.key, entry.value.is_origin_reversed(), true);
+    const RecordValue& value = entry.value;
+    return SampledRecord{make_sketch_key(entry.key, value.is_origin_reversed(), true),
+                         make_sketch_key(entry.key, value.is_origin_reversed(), false),
+                         is_unconfirmed(value.state) || value.state == RecordState::kClosed};
   });
 }
 
 }  // namespace
 
-std::optional<SketchKey> RandomSourceReader::operator()() {
-  std::optional<SketchKey> source;
+std::optional<SampledRecord> RandomSourceReader::operator()() {
+  std::optional<SampledRecord> record;
   for (int slot_count = 0, partition_count = 0;
-       !source && slot_count < kMaxSlotCount && partition_count < kMaxPartitionCount;
+       !record && slot_count < kMaxSlotCount && partition_count < kMaxPartitionCount;
        ++partition_count) {
     partition_id_ = (partition_id_ + 1) % store_.get_partition_count();
     const Partition* partition = store_.find_partition(partition_id_);
@@ -36,11 +40,11 @@ std::optional<SketchKey> RandomSourceReader::operator()() {
     const std::size_t ipv4_slot_count = ipv4.get_slots().size();
     if (partition->get_copy().counts.live_count != 0) {
       const std::size_t index = random_() % (ipv4_slot_count + ipv6.get_slots().size());
-      source = index < ipv4_slot_count ? read_source(ipv4, index)
-                                       : read_source(ipv6, index - ipv4_slot_count);
+      record = index < ipv4_slot_count ? read_record(ipv4, index)
+                                       : read_record(ipv6, index - ipv4_slot_count);
     }
   }
-  return source;
+  return record;
 }
 
 }  // namespace flowring

@@ -3,7 +3,7 @@
 #include <optional>
 #include <random>
 
-#include "service/admission/address_sketch.h"
+#include "service/admission/source_sample.h"
 #include "service/partition/partition_store.h"
 
 namespace flowring {
@@ -14,7 +14,7 @@ class RandomSourceReader {
   explicit RandomSourceReader(const PartitionStore& store) : store_(store) {}
 
   /// Reads one random slot in each of the next partitions, until one has a connection.
-  std::optional<SketchKey> operator()();
+  std::optional<SampledRecord> operator()();
 
  private:
   const PartitionStore& store_;

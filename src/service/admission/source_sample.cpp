@@ -7,7 +7,8 @@ namespace {
 
 /// Together these resolve a source with 0.1% of the records.
 constexpr std::size_t kSampleSize = 4096;
-constexpr std::uint32_t kMinSourceCount = 4;
+constexpr int kMinSourceCount = 4;
+constexpr int kAttemptWeight = 8;
 
 /// One record is read for each such interval since the last call.
 constexpr Duration kReadInterval = std::chrono::milliseconds(1);
@@ -24,27 +25,49 @@ double SourceSample::estimate_share(const SketchKey& source, TimePoint now) {
   const auto found = counts_.find(source);
   return found == counts_.end() || found->second < kMinSourceCount
              ? 0
-             : found->second / static_cast<double>(sources_.size());
+             : found->second / static_cast<double>(records_.size());
+}
+
+double SourceSample::estimate_attempt_share(const SketchKey& address, TimePoint now) {
+  renew_sample(now);
+  const auto found = attempt_counts_.find(address);
+  const int count = found == attempt_counts_.end() ? 0 : found->second / kAttemptWeight;
+  // The deduction keeps chance from raising the share while the sample is small.
+  return count <= kMinSourceCount
+             ? 0
+             : (count - kMinSourceCount) / static_cast<double>(records_.size());
+}
+
+void SourceSample::add_counts(const SampledRecord& record, int change) {
+  const auto add_count = [](AddressCounts& counts, const SketchKey& address, int count) {
+    counts[address] += count;
+    if (counts[address] == 0) {
+      counts.erase(address);
+    }
+  };
+  add_count(counts_, record.source, change);
+  const int attempt_change = record.is_attempt ? change * kAttemptWeight : -change;
+  add_count(attempt_counts_, record.source, attempt_change);
+  add_count(attempt_counts_, record.destination, attempt_change);
 }
 
 void SourceSample::renew_sample(TimePoint now) {
   if (now - renewal_time_ > kMaxIdleDuration) {
-    sources_.clear();
+    records_.clear();
     counts_.clear();
+    attempt_counts_.clear();
   }
-  const std::int64_t min_read_count = sources_.size() < kSampleSize ? kMinInitialReadCount : 0;
+  const std::int64_t min_read_count = records_.size() < kSampleSize ? kMinInitialReadCount : 0;
   for (auto read_count =
            std::clamp((now - renewal_time_) / kReadInterval, min_read_count, kMaxReadCount);
        read_count != 0; --read_count) {
     renewal_time_ = now;
-    if (const std::optional<SketchKey> source = read_random_source_()) {
-      ++counts_[sources_.emplace_back(*source)];
+    if (const std::optional<SampledRecord> record = read_random_source_()) {
+      add_counts(records_.emplace_back(*record), 1);
     }
   }
-  for (; sources_.size() > kSampleSize; sources_.pop_front()) {
-    if (--counts_[sources_.front()] == 0) {
-      counts_.erase(sources_.front());
-    }
+  for (; records_.size() > kSampleSize; records_.pop_front()) {
+    add_counts(records_.front(), -1);
   }
 }
 

@@ -11,13 +11,20 @@
 
 namespace flowring {
 
-/// Estimates how many of a card's records a source holds, from a sliding sample of the records. It
-/// needs no notice of a deletion, a move or a failover, and costs nothing between its calls.
-/// Not thread-safe. See journal/fair-table-room.md.
+struct SampledRecord {
+  SketchKey source;
+  SketchKey destination;
+  /// The connection is unconfirmed or was reset, so a flood with spoofed sources can create it.
+  bool is_attempt = false;
+};
+
+/// Estimates how many of a card's records an address holds, from a sliding sample of the records.
+/// It needs no notice of a deletion, a move or a failover, and costs nothing between its calls. Not
+/// thread-safe. See journal/fair-table-room.md.
 class SourceSample {
  public:
-  /// Returns the source of a random connection, owned or replicated. It may find none.
-  using SourceReader = std::function<std::optional<SketchKey>()>;
+  /// Returns a random connection, owned or replicated. It may find none.
+  using SourceReader = std::function<std::optional<SampledRecord>()>;
 
   explicit SourceSample(SourceReader read_random_source)
       : read_random_source_(std::move(read_random_source)) {}
@@ -26,13 +33,22 @@ class SourceSample {
   /// that is too few records to tell from chance.
   double estimate_share(const SketchKey& source, TimePoint now);
 
+  /// As estimate_share(), for the records with SampledRecord::is_attempt of a source or a
+  /// destination. Every popular address has some, so eight of its other records offset one.
+  double estimate_attempt_share(const SketchKey& address, TimePoint now);
+
  private:
+  using AddressCounts = boost::unordered_flat_map<SketchKey, int>;
+
+  void add_counts(const SampledRecord& record, int change);
   void renew_sample(TimePoint now);
 
   SourceReader read_random_source_;
   /// The oldest first.
-  std::deque<SketchKey> sources_;
-  boost::unordered_flat_map<SketchKey, std::uint32_t> counts_;
+  std::deque<SampledRecord> records_;
+  AddressCounts counts_;
+  /// In units of the offset of one record that is no attempt. May be negative.
+  AddressCounts attempt_counts_;
   TimePoint renewal_time_;
 };
 

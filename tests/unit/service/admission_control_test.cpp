@@ -16,6 +16,7 @@ constexpr std::uint64_t kRecordLimit = 200'000;
 /// Of one card: a quarter of what three hold.
 constexpr int kCapacity = static_cast<int>(kRecordLimit * 0.75 / (2 * kRecordLimitHeadroom));
 constexpr std::uint64_t kResolverPrefix = 53;
+constexpr std::uint64_t kScannerPrefix = 7;
 
 /// One of four equal cards, in simulated time. Each millisecond brings 5 legitimate connections,
 /// 2 of them to one resolver, which are confirmed after 20 ms.
@@ -55,7 +56,8 @@ class AdmissionControlTest : public testing::Test {
   }
 
   Occupancy get_occupancy() const {
-    const std::int64_t count = std::ssize(flood_expiry_times_) + std::ssize(handshakes_);
+    const std::int64_t count =
+        std::ssize(flood_expiry_times_) + std::ssize(handshakes_) + std::ssize(unanswered_queries_);
     return {owned_partition_count_, count, free_record_count_ - 2 * (count + held_sources_.size()),
             replica_backlog_, count + std::ssize(held_sources_)};
   }
@@ -75,10 +77,12 @@ class AdmissionControlTest : public testing::Test {
       backlog_.advance_time(now_);
       remove_due_records();
       for (int index = 0; index < flood_count_per_ms; ++index) {
-        if (const std::optional<Reason> reason = admit_connection(flood())) {
+        const Ipv6Request request = flood();
+        if (const std::optional<Reason> reason = admit_connection(request)) {
           ++flood_refusal_counts_[*reason];
         } else {
           flood_expiry_times_.push_back(now_ + flood_timeout_);
+          flood_requests_.push_back(request);
         }
       }
       for (int index = 0; index < legitimate_count_per_ms_; ++index) {
@@ -91,6 +95,8 @@ class AdmissionControlTest : public testing::Test {
     const Ipv6Request request = make_request(random_(), destination_prefix);
     if (admit_connection(request)) {
       ++legitimate_refusal_count_;
+    } else if (loss_percent_ != 0 && random_() % 100 < loss_percent_) {
+      unanswered_queries_.emplace_back(now_ + 10s, request);
     } else {
       handshakes_.emplace_back(now_ + 20ms, request);
     }
@@ -99,6 +105,12 @@ class AdmissionControlTest : public testing::Test {
   void remove_due_records() {
     while (!flood_expiry_times_.empty() && flood_expiry_times_.front() <= now_) {
       flood_expiry_times_.pop_front();
+    }
+    while (flood_requests_.size() > flood_expiry_times_.size()) {
+      flood_requests_.pop_front();
+    }
+    while (!unanswered_queries_.empty() && unanswered_queries_.front().first <= now_) {
+      unanswered_queries_.pop_front();
     }
     for (; !handshakes_.empty() && handshakes_.front().first <= now_; handshakes_.pop_front()) {
       const Ipv6Request& request = handshakes_.front().second;
@@ -122,16 +134,38 @@ class AdmissionControlTest : public testing::Test {
     return static_cast<int>(held_sources_.size() - initial_count);
   }
 
-  std::optional<SketchKey> read_random_source() {
+  /// Finds none of the records that a test has added to `flood_expiry_times_` itself.
+  std::optional<SampledRecord> read_random_source() {
     ++source_read_count_;
-    return held_sources_.empty() ? std::nullopt
-                                 : std::optional(held_sources_[random_() % held_sources_.size()]);
+    const auto make_attempt = [](const Ipv6Request& request) {
+      return SampledRecord{make_sketch_key(request.key, request.is_reversed(), true),
+                           make_sketch_key(request.key, request.is_reversed(), false), true};
+    };
+    std::size_t index = random_() % std::max<std::uint64_t>(get_occupancy().owned_record_count, 1);
+    if (index < held_sources_.size()) {
+      return SampledRecord{held_sources_[index], held_destination_, false};
+    }
+    index -= held_sources_.size();
+    for (const auto* queue : {&handshakes_, &unanswered_queries_}) {
+      if (index < queue->size()) {
+        return make_attempt((*queue)[index].second);
+      }
+      index -= queue->size();
+    }
+    return index < flood_requests_.size() ? std::optional(make_attempt(flood_requests_[index]))
+                                          : std::nullopt;
   }
 
   Flood make_spoofed_flood(std::uint64_t destination_count) {
     return [this, destination_count] {
       return make_request(random_(), 1000 + random_() % destination_count);
     };
+  }
+
+  /// The scanner's records do not expire.
+  void run_scan(Duration duration, int count_per_ms) {
+    flood_timeout_ = 1h;
+    run_traffic(duration, count_per_ms, [this] { return make_request(kScannerPrefix, random_()); });
   }
 
   void expect_fair_quota(const Flood& flood) {
@@ -160,8 +194,12 @@ class AdmissionControlTest : public testing::Test {
   std::uint32_t replica_backlog_ = 0;
   std::deque<TimePoint> flood_expiry_times_;
   std::deque<std::pair<TimePoint, Ipv6Request>> handshakes_;
+  std::deque<Ipv6Request> flood_requests_;
+  std::uint64_t loss_percent_ = 0;
+  std::deque<std::pair<TimePoint, Ipv6Request>> unanswered_queries_;
   std::map<Reason, int> flood_refusal_counts_;
   std::vector<SketchKey> held_sources_;
+  SketchKey held_destination_;
   int source_read_count_ = 0;
   int legitimate_refusal_count_ = 0;
   std::int64_t max_unconfirmed_count_ = 0;
@@ -324,15 +362,78 @@ TEST_F(AdmissionControlTest, inherited_flood_records_leave_room_for_other_connec
   EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
-TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_until_they_are_swept) {
+TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_until_they_are_deleted) {
   flood_expiry_times_.resize(2 * get_quota());
   EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
   flood_expiry_times_.resize(get_quota());
   EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
-  now_ += 39s;
+  now_ += 1h;
   EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
-  now_ += 1s;
+  flood_expiry_times_.resize(get_quota() * 3 / 4);
+  EXPECT_EQ(admit_connection(make_request(1, 2)), std::nullopt);
+  flood_expiry_times_.resize(get_quota());
   EXPECT_EQ(admit_connection(make_request(1, 2)), Reason::kUnconfirmedQuota);
+}
+
+TEST_F(AdmissionControlTest, scan_does_not_make_a_resolver_with_packet_loss_heavy) {
+  // The records of the answered queries last for 10 s, like those of the others.
+  const Ipv6Request query = make_request(1, kResolverPrefix);
+  held_destination_ = make_sketch_key(query.key, query.is_reversed(), false);
+  hold_connections(19'600, std::ref(random_));
+  loss_percent_ = 2;
+  run_scan(60s, 20);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, resolver_recovers_from_an_outage_during_a_scan) {
+  run_scan(5s, 20);
+  loss_percent_ = 50;
+  run_scan(500ms, 20);
+  loss_percent_ = 0;
+  run_scan(11s, 20);
+  legitimate_refusal_count_ = 0;
+  run_scan(5s, 20);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, scanner_gains_no_reserved_room_by_confirming_other_connections) {
+  for (int step = 0; step < 20'000; ++step) {
+    run_scan(1ms, 2);
+    handshakes_.insert(handshakes_.begin(), 2, {now_, make_request(kScannerPrefix, 1)});
+  }
+  EXPECT_LT(std::ssize(flood_expiry_times_), get_quota() * 9 / 10);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, scanner_gains_no_reserved_room_over_time) {
+  run_scan(5s, 20);
+  loss_percent_ = 1;
+  run_scan(10min, 1);
+  EXPECT_LT(std::ssize(flood_expiry_times_), get_quota() * 88 / 100);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, reserved_room_survives_a_card_removal_after_a_scan) {
+  run_scan(5s, 20);
+  members_.pop_back();
+  update_capacity();
+  run_scan(2min, 1);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+}
+
+TEST_F(AdmissionControlTest, lowered_quota_applies_as_the_records_of_a_flood_expire) {
+  run_traffic(5s, 20, make_spoofed_flood(1));
+  settings_.unconfirmed_quota_percent = 20;
+  run_traffic(11s, 20, make_spoofed_flood(1));
+  EXPECT_EQ(legitimate_refusal_count_, 0);
+  EXPECT_LE(get_occupancy().unconfirmed_count, get_quota());
+}
+
+TEST_F(AdmissionControlTest, flood_on_a_loaded_table_leaves_the_room_for_a_failover) {
+  hold_connections(kCapacity * 9 / 10, std::ref(random_));
+  run_traffic(8s, 20, make_spoofed_flood(1));
+  EXPECT_LT(get_occupancy().owned_record_count, 1.02 * kCapacity);
+  EXPECT_EQ(legitimate_refusal_count_, 0);
 }
 
 TEST_F(AdmissionControlTest, standing_queue_refuses_only_heavy_addresses) {
