@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <span>
 #include <system_error>
@@ -87,7 +88,11 @@ std::size_t Arena::get_used_size() const { return implementation_->used_size; }
 
 void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   Implementation& arena = *implementation_;
-  auto* start = static_cast<std::byte*>(arena.allocator.allocate_aligned(size, alignment));
+  auto* start =
+      static_cast<std::byte*>(arena.allocator.allocate_aligned(size, alignment, std::nothrow));
+  if (start == nullptr) [[unlikely]] {
+    return std::pmr::new_delete_resource()->allocate(size, alignment);
+  }
   const auto end_offset = static_cast<std::size_t>(start - arena.bytes.data()) + size;
   if (end_offset > arena.used_size) {
     arena.used_size = end_offset;
@@ -99,8 +104,14 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   return start;
 }
 
-void Arena::do_deallocate(void* pointer, std::size_t /*size*/, std::size_t /*alignment*/) {
-  implementation_->allocator.deallocate(pointer);
+void Arena::do_deallocate(void* pointer, std::size_t size, std::size_t alignment) {
+  Implementation& arena = *implementation_;
+  if (std::bit_cast<std::uintptr_t>(pointer) - std::bit_cast<std::uintptr_t>(arena.bytes.data()) <
+      arena.bytes.size()) [[likely]] {
+    arena.allocator.deallocate(pointer);
+  } else {
+    std::pmr::new_delete_resource()->deallocate(pointer, size, alignment);
+  }
 }
 
 }  // namespace flowring

@@ -14,7 +14,8 @@ inline constexpr double kMinHeadroomForCreation = 0.25;
 
 /// A best-fit allocator over one huge-page mapping, shared by all tables of a card. Background
 /// threads fault in the pages beyond the highest allocation, because the first touch of a huge
-/// page takes up to 8 ms in a virtual machine. Not thread-safe. Throws std::bad_alloc when full.
+/// page takes up to 8 ms in a virtual machine. What does not fit in the mapping comes from the
+/// heap, since a repair can give a card any multiple of its record limit. Not thread-safe.
 class Arena final : public std::pmr::memory_resource {
  public:
   /// Reserves `size` bytes of address space, which becomes resident as allocations approach it.
