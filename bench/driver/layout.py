@@ -8,8 +8,8 @@ from pathlib import Path
 REFERENCE_CORE_COUNT = 32
 # The chassis's interface cards start on six cores, and its generator has five.
 CHASSIS_INGRESS_CORE_COUNT = 11
-# Two IPv6 copies of 96 bytes, with room for one card's failure.
-BYTES_PER_CONNECTION = 220
+# With N service cards, `flowring up` requires up to N / (N - 1) times as much.
+BYTES_PER_CONNECTION = 312
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,11 @@ class Layout:
     @property
     def card_count(self) -> int:
         return self.service_card_count + self.interface_card_count
+
+    @property
+    def required_memory_bytes(self) -> float:
+        return (self.capacity * BYTES_PER_CONNECTION * self.service_card_count
+                / (self.service_card_count - 1))
 
     def scale_by(self, factor: float) -> "Layout":
         return Layout(
@@ -61,5 +66,7 @@ def list_embedded_cpus(layout: Layout, worker_count: int) -> list[int]:
 def get_scale_factor(layout: Layout) -> float:
     """Returns the fraction of `layout` that this machine's cores and available memory allow."""
     memory_kib = int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0])
-    return min(1.0, len(get_available_cpus()) / REFERENCE_CORE_COUNT,
-               memory_kib * 1024 / (layout.capacity * BYTES_PER_CONNECTION))
+    factor = min(1.0, len(get_available_cpus()) / REFERENCE_CORE_COUNT)
+    while layout.scale_by(factor).required_memory_bytes > memory_kib * 1024:
+        factor *= 0.98
+    return factor

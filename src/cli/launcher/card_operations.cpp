@@ -293,7 +293,7 @@ json replace_card(const ClusterDirectory& directory, CardId id, bool stays_drain
 json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
-  check_memory(inspect_machine(), counts, 0, kMinServiceCardCount);
+  check_memory(inspect_machine(), counts, scale_record_limit(state.record_limit, weight));
   const CardId first_id =
       client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
   Launch launch(directory, state);

@@ -11,7 +11,9 @@
 namespace flowring {
 namespace {
 
-constexpr std::uint64_t kBytesPerRecordCopy = 90;
+/// Per record of a card's limit: IPv6 tables, the gaps that the IPv4 tables before them have left,
+/// and the reserve for a failover. See journal/bug-memory-check-too-low.md.
+constexpr double kBytesPerRecordCopy = 135;
 constexpr double kBytesPerEmptyCard = 16e6;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 
@@ -47,8 +49,11 @@ CardCounts choose_card_counts(const Machine& machine) {
 }
 
 std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts) {
-  const std::uint64_t capacity = machine.available_memory_bytes / 4 / (2 * kBytesPerRecordCopy);
-  return std::min(kDefaultCapacityPerCard, capacity / std::max(counts.service, 1U));
+  const std::uint32_t card_count = std::max(counts.service, 2U);
+  const double record_limit =
+      static_cast<double>(machine.available_memory_bytes) / 4 / card_count / kBytesPerRecordCopy;
+  const double capacity = record_limit * (card_count - 1) / (2 * kRecordLimitHeadroom);
+  return std::min(kDefaultCapacityPerCard, static_cast<std::uint64_t>(capacity / card_count));
 }
 
 std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count) {
@@ -62,10 +67,9 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
 }
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
-                  std::uint32_t service_card_count) {
-  // The limit covers imbalance and one card's failure, which do not add to the cluster's total.
-  const double record_count = static_cast<double>(record_limit) / kRecordLimitHeadroom *
-                              std::min(counts.service, service_card_count - 1);
+                  std::uint32_t /*service_card_count*/) {
+  // From 5% of its limit on, a card sizes its tables for all of it.
+  const double record_count = static_cast<double>(record_limit) * counts.service;
   const double required_bytes =
       record_count * kBytesPerRecordCopy + counts.get_total() * kBytesPerEmptyCard;
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);

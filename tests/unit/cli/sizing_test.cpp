@@ -30,10 +30,27 @@ TEST(SizingTest, MemoryCheckAcceptsTheChassisOnlyWhereItFits) {
   for (const std::uint32_t card_count : {16, 48}) {
     const std::uint64_t limit = compute_record_limit(350'000'000, card_count);
     EXPECT_GE(limit * (card_count - 1), 784'000'000U);
-    EXPECT_NO_THROW(check_memory(make_machine(32), {card_count, 12}, limit, card_count));
-    EXPECT_THROW(
-        check_memory(make_machine(32, 60'000'000'000), {card_count, 12}, limit, card_count),
-        std::runtime_error);
+    EXPECT_NO_THROW(check_memory(make_machine(32), {card_count, 12}, limit));
+    EXPECT_THROW(check_memory(make_machine(32, 60'000'000'000), {card_count, 12}, limit),
+                 std::runtime_error);
+  }
+}
+
+TEST(SizingTest, memory_check_covers_the_tables_of_every_card_after_a_change_of_the_mix) {
+  // Four cards took 360 bytes per connection when 15% IPv4 connections preceded the IPv6 ones.
+  EXPECT_THROW(
+      check_memory(make_machine(32, 3'600'000'000), {4, 2}, compute_record_limit(10'000'000, 4)),
+      std::runtime_error);
+}
+
+TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) {
+  for (const std::uint32_t card_count : {2, 4, 16}) {
+    const CardCounts counts{card_count, 0};
+    const std::uint64_t capacity =
+        card_count * choose_capacity_per_card(make_machine(32, 4'000'000'000), counts);
+    const std::uint64_t process_bytes = card_count * std::uint64_t{17'000'000};
+    EXPECT_NO_THROW(check_memory(make_machine(32, 1'005'000'000 + process_bytes), counts,
+                                 compute_record_limit(capacity, card_count)));
   }
 }
 

@@ -1,6 +1,10 @@
 #include "service/maintenance/table_resizer.h"
 
+#include <thread>
+
 #include <gtest/gtest.h>
+
+#include "support/known_issue.h"
 
 namespace flowring {
 namespace {
@@ -11,8 +15,9 @@ constexpr std::uint32_t kCopyCount = 256;
 
 class TableResizerTest : public testing::Test {
  protected:
-  TableResizerTest() {
-    store_.set_partition_count(2 * kCopyCount);
+  explicit TableResizerTest(bool uses_arena = false, std::uint32_t copy_count = kCopyCount)
+      : store_(HashKey{1, 2, 3}, kRecordLimit, uses_arena) {
+    store_.set_partition_count(2 * copy_count);
     resizer_.handle_member_change(std::vector<Member>(4));
   }
 
@@ -41,11 +46,20 @@ class TableResizerTest : public testing::Test {
     }
   }
 
+  /// Makes the sizes independent of the speed of the arena's threads.
+  void wait_for_resident_memory() const {
+    while (store_.get_resident_headroom() < kMinHeadroomForResizing) {
+      std::this_thread::yield();
+    }
+  }
+
   void advance_time(Duration duration) {
     now_ += duration;
+    wait_for_resident_memory();
     if (resizer_.get_demand(now_).due_time <= now_) {
       resizer_.run_step(256, now_);
     }
+    wait_for_resident_memory();
   }
 
   void finish_resizing() {
@@ -62,7 +76,7 @@ class TableResizerTest : public testing::Test {
     return addresses;
   }
 
-  PartitionStore store_{HashKey{1, 2, 3}, kRecordLimit, false};
+  PartitionStore store_;
   const TableContext& context_ = store_.get_table_context();
   TableResizer resizer_{store_, 1};
   std::uint32_t key_index_ = 0;
@@ -115,6 +129,25 @@ TEST_F(TableResizerTest, memory_follows_the_mix_of_families) {
   add_records<Ipv4Address>(kRecordLimit * 4 / 5);
   finish_resizing();
   EXPECT_LE(context_.get_allocated_bytes(), kRecordLimit / 5 * 96 + kRecordLimit * 4 / 5 * 48);
+}
+
+class ArenaResizerTest : public TableResizerTest {
+ protected:
+  static constexpr std::uint32_t kSmallCopyCount = 4096;
+
+  ArenaResizerTest() : TableResizerTest(/*uses_arena=*/true, kSmallCopyCount) {}
+};
+
+TEST_F(ArenaResizerTest, change_of_the_mix_takes_at_most_a_quarter_more_memory) {
+  create_partitions(kSmallCopyCount);
+  add_records<Ipv4Address>(kRecordLimit * 5 / 100);
+  add_records<Ipv6Address>(kRecordLimit * 95 / 100);
+  // The reserve for a failover is resident too.
+  const std::size_t resident_size =
+      dynamic_cast<Arena&>(context_.get_memory()).get_used_size() * 13 / 12;
+  EXPECT_LE(resident_size / kRecordLimit, 135);
+  EXPECT_KNOWN_ISSUE(EXPECT_LE(resident_size / kRecordLimit, (0.05 * 48 + 0.95 * 84) * 1.25));
+  RecordProperty("bytes_per_record", static_cast<int>(resident_size / kRecordLimit));
 }
 
 }  // namespace
