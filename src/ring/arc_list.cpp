@@ -11,9 +11,13 @@ ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens, std::uint3
   link_arcs(tokens, partition_count);
   assign_ownerless_arcs();
   // Where the flag has no effect yet, set it, so that a single move can create a same-host replica.
+  // In a ring of one host, the first token of another would otherwise become every arc's replica.
+  const bool has_one_host = std::ranges::all_of(
+      arcs_, [&](const Arc& arc) { return cards_.is_same_host(arc.card, arcs_.front().card); });
   for (Arc& arc : arcs_) {
-    arc.allows_same_host_replica |= cards_[arc.card].is_on_dominant_host &&
-                                    !cards_.is_same_host(arc.card, arcs_[arc.next].card);
+    arc.allows_same_host_replica |=
+        cards_[arc.card].is_on_dominant_host &&
+        (has_one_host || !cards_.is_same_host(arc.card, arcs_[arc.next].card));
   }
   for (int pass = 0; pass < 2; ++pass) {
     for (ArcIndex index = size(); index-- > 0;) {

@@ -13,7 +13,10 @@ namespace {
 
 /// With host separation, a host of share s > 1/2 leaves half of all copies to the other hosts,
 /// whose cards then hold 0.5 / (1 - s) times their share. Separation is kept up to this ratio.
-constexpr double kMaxSeparationOverload = 1.1001;
+constexpr double kMaxSeparationOverload = 1.149;
+/// The limit on held load relative to a card's share, unless complete separation needs more. The
+/// rest of the promised 15% is for the variance of the records per partition.
+constexpr double kMaxHeldOverload = 1.13;
 
 /// Keeps the ratio between two weights within the range of the planner's arithmetic.
 constexpr double kMinWeight = 1e-6;
@@ -27,6 +30,15 @@ void validate_card(const RingCard& card) {
     throw std::invalid_argument(fmt::format("weight={} of card id={} must be between {:g} and {:g}",
                                             card.weight, card.id, kMinWeight, kMaxWeight));
   }
+}
+
+/// Returns the held load of the cards beside a dominant host, relative to their shares. Their extra
+/// replicas are promoted when a card of `card_share` on that host fails, which limits them too.
+double compute_minor_host_overload(double host_share, double card_share) {
+  constexpr double kMeanFailoverOverload = 1.07;
+  const double replica_factor =
+      (kMeanFailoverOverload / (1 - card_share) - 1) * host_share / card_share;
+  return std::clamp((1 + replica_factor) / 2, 1.0, kMaxHeldOverload);
 }
 
 }  // namespace
@@ -52,6 +64,7 @@ CardSet::CardSet(std::span<const RingCard> cards) {
          .host_index = host_indexes.try_emplace(card->host, host_indexes.size()).first->second,
          .owned_share = card->weight / total_weight});
   }
+  host_count_ = static_cast<std::uint32_t>(host_indexes.size());
   compute_held_shares();
 }
 
@@ -73,16 +86,23 @@ void CardSet::compute_held_shares() {
     card.successor_share =
         std::min(1 - card.excluded_share, std::max(max_excluded_share, 1 - max_excluded_share));
   }
+  const double max_host_share = cards_.empty() ? 0 : std::ranges::max(host_shares);
   // A card or a separated host holds at most one copy of each partition. If its share exceeds one
   // half, it holds one whole ring and the remaining cards divide the other.
   for (CardShare& card : cards_) {
-    if (max_excluded_share <= 0.5) {
-      card.held_share = 2 * card.owned_share;
+    const double fair_share = 2 * card.owned_share;
+    if (max_host_share <= 0.5) {
+      card.held_share = fair_share;
+    } else if (max_excluded_share <= 0.5) {
+      const double overload = compute_minor_host_overload(max_host_share, max_excluded_share);
+      const double remainder = (1 - overload * (1 - max_host_share)) / max_host_share;
+      card.held_share = fair_share * (card.is_on_dominant_host ? remainder : overload);
     } else if (card.excluded_share > 0.5) {
       card.held_share = card.owned_share / max_excluded_share;
     } else {
       card.held_share = card.owned_share / std::max(1 - max_excluded_share, card.owned_share);
     }
+    card.max_held_share = std::max(card.held_share, kMaxHeldOverload * fair_share);
   }
 }
 

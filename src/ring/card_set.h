@@ -22,6 +22,8 @@ struct CardShare {
   double owned_share = 0;
   /// Owned plus replicated. Twice `owned_share`, unless hosts or weights rule that out.
   double held_share = 0;
+  /// The limit on the held share, which only a card with most of the weight makes infeasible.
+  double max_held_share = 0;
   /// The sum of `owned_share` over the cards that cannot be this card's replica.
   double excluded_share = 0;
   /// The sum of `owned_share` over the cards that share this card's load when it fails.
@@ -37,6 +39,7 @@ class CardSet {
   explicit CardSet(std::span<const RingCard> cards);
 
   CardIndex size() const { return static_cast<CardIndex>(cards_.size()); }
+  std::uint32_t get_host_count() const { return host_count_; }
   const CardShare& operator[](CardIndex card) const { return cards_[card]; }
 
   /// Returns kNoCardIndex if `id` is absent.
@@ -53,6 +56,7 @@ class CardSet {
   void compute_held_shares();
 
   std::vector<CardShare> cards_;
+  std::uint32_t host_count_ = 0;
   boost::unordered_flat_map<CardId, CardIndex> indexes_;
 };
 

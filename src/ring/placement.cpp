@@ -6,17 +6,22 @@
 #include <iterator>
 #include <utility>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "ring/card_set.h"
+#include "ring/replica_correction.h"
 
 namespace flowring {
 namespace {
 
+using ring_internal::append_run;
 using ring_internal::CardIndex;
 using ring_internal::CardSet;
 using ring_internal::kNoCardIndex;
 using ring_internal::Successors;
 
-/// A card takes the copies of down cards until it holds this multiple of its new fair share.
+/// A card takes the copies of down cards until it holds this multiple of its new fair share,
+/// or more if host separation raises its CardShare::held_share.
 constexpr double kSubstituteLoadLimit = 1.10;
 
 /// How many tokens clockwise are searched for a substitute before the least loaded card is used.
@@ -41,14 +46,15 @@ std::vector<RingCard> add_token_cards(std::span<const RingCard> cards,
   return all_cards;
 }
 
-/// Extends `runs` to `end`, unless they already reach it.
-void append_run(PartitionId end, PartitionPlacement cards, std::vector<PlacementRun>& runs) {
-  const PartitionId begin = runs.empty() ? 0 : runs.back().end;
-  if (!runs.empty() && runs.back().cards == cards) {
-    runs.back().end = end;
-  } else if (begin < end) {
-    runs.push_back({begin, end, cards});
+/// Omits the cards without a token, such as drained ones, which have no share of the ring.
+std::vector<RingCard> select_token_cards(std::vector<RingCard> cards,
+                                         std::span<const Token> tokens) {
+  boost::unordered_flat_set<CardId> token_ids;
+  for (const Token& token : tokens) {
+    token_ids.insert(token.card_id);
   }
+  std::erase_if(cards, [&](const RingCard& card) { return !token_ids.contains(card.id); });
+  return cards;
 }
 
 /// Applies the owner and replica rules with every card up.
@@ -195,7 +201,8 @@ class SubstituteSelector {
   }
 
   bool has_capacity(CardIndex card) const {
-    return get_next_load_ratio(card) <= kSubstituteLoadLimit;
+    return get_next_load_ratio(card) <= kSubstituteLoadLimit ||
+           held_counts_[card] + 1 <= up_cards_[card].held_share * partition_count_;
   }
 
   const CardSet& up_cards_;
@@ -217,12 +224,20 @@ std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards
                [&](const RingCard& card) {
                  return std::count(down_card_ids.begin(), down_card_ids.end(), card.id) == 0;
                });
-  const CardSet all_cards(add_token_cards(cards, tokens));
+  const std::vector<RingCard> all_card_list = add_token_cards(cards, tokens);
+  const CardSet all_cards(all_card_list);
   const CardSet up_cards(up_card_list);
 
   std::vector<PlacementRun> runs = place_arcs(all_cards, tokens, partition_count);
-  if (up_cards.size() < all_cards.size() || runs.front().cards.replica == kNoCard) {
+  const bool has_replicas = runs.front().cards.replica != kNoCard;
+  if (has_replicas) {
+    const CardSet ring_cards(select_token_cards(all_card_list, tokens));
+    limit_held_load(ring_cards, runs);
+    separate_hosts(ring_cards, runs);
+  }
+  if (up_cards.size() < all_cards.size() || !has_replicas) {
     SubstituteSelector(up_cards, tokens, runs).replace_down_cards();
+    separate_hosts(up_cards, runs);
   }
   return runs;
 }

@@ -34,10 +34,13 @@ struct Placement {
 
 /// Derives the owner and the replica of each partition from the ring.
 ///
-/// Cards in `down_card_ids`, and cards of `tokens` that are absent from `cards`, hold nothing. Only
-/// their partitions differ from the placement with every card up: as in a repair, the surviving
-/// copy is the owner, and the new replica is the next card clockwise that has spare capacity,
-/// preferably on another host.
+/// Replicas deviate from the tokens where a card would exceed its limit on held load, or where two
+/// copies would share a host although that limit allows otherwise.
+///
+/// Cards in `down_card_ids`, and cards of `tokens` that are absent from `cards`, hold nothing. As
+/// in a repair, the surviving copy of their partitions is the owner, and the new replica is the
+/// next card clockwise that has spare capacity, preferably on another host. Other replicas change
+/// only to separate hosts.
 ///
 /// Pure and deterministic. Throws std::invalid_argument for the same inputs as plan_tokens().
 std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards,

@@ -72,6 +72,7 @@ std::vector<Token> RingOptimizer::rebalance_ring() {
     sample_count_ = std::max(sample_count_ / 4, kMinSampleCount);
   }
   insert_joining_cards(joining_cards);
+  select_replica_rules();
   redistribute_moved_arcs();
   sample_count_ = full_sample_count;
 
@@ -168,6 +169,19 @@ void RingOptimizer::redistribute_moved_arcs() {
         }
         return sampler_.draw_bool() ? draw_incoming_move(index)
                                     : draw_transfer(index, original_owner, draw_alignment());
+      });
+    }
+  }
+}
+
+// The flags date from earlier host sizes. Correcting them first balances held load without moving
+// an owner.
+void RingOptimizer::select_replica_rules() {
+  for (ArcIndex index = 0; index < arcs_.size(); ++index) {
+    const Arc arc = arcs_[index];
+    if (cards_[arc.card].is_on_dominant_host && arc.successors.other_host_card != kNoCardIndex) {
+      apply_best_move(1, -min_gain_, [&] {
+        return Move{index, arc.range, arc.card, !arc.allows_same_host_replica};
       });
     }
   }

@@ -50,11 +50,14 @@ TEST_F(ExampleRingTest, AbsentCardHoldsNothing) {
   }
 }
 
-/// Checks that `down_ids` leaves distinct holders that are up, and keeps every surviving copy.
+/// Checks that `down_ids` leaves distinct holders that are up, and keeps every surviving copy,
+/// except a replica that moves to a host without a copy of its partition.
 void check_placement(const RingScenario& scenario, const std::vector<CardId>& down_ids) {
   std::set<CardId> up_ids;
+  std::map<CardId, std::string> hosts;
   for (const RingCard& card : scenario.cards) {
     up_ids.insert(card.id);
+    hosts[card.id] = card.host;
   }
   for (const CardId id : down_ids) {
     up_ids.erase(id);
@@ -69,8 +72,12 @@ void check_placement(const RingScenario& scenario, const std::vector<CardId>& do
     ASSERT_TRUE(up_ids.size() < 2 ? replica == kNoCard
                                   : up_ids.contains(replica) && replica != owner);
     ASSERT_TRUE(!up_ids.contains(normal.owner) || owner == normal.owner);
-    ASSERT_TRUE(!up_ids.contains(normal.replica) ||
-                normal.replica == (owner == normal.owner ? replica : owner));
+    if (up_ids.contains(normal.replica) &&
+        normal.replica != (owner == normal.owner ? replica : owner)) {
+      ASSERT_EQ(owner, normal.owner);
+      ASSERT_NE(hosts[replica], hosts[owner]);
+      ASSERT_NE(hosts[replica], hosts[normal.replica]);
+    }
   }
 }
 
