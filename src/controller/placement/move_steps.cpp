@@ -86,7 +86,8 @@ class MovePlanner {
   }
 
  private:
-  /// Returns false if a limit on backfills has been reached.
+  /// Returns false if a pacing limit on backfills has been reached. A gain limit does not count:
+  /// later partitions of the target run may need its other card first.
   bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
     if (assignment.transfer_source != kNoNode || !state_.is_reachable(assignment.owner.holder)) {
       return true;
@@ -101,7 +102,7 @@ class MovePlanner {
         continue;
       }
       if (!reserve_capacity(step, assignment)) {
-        return step.kind != StepKind::kAddReplica;
+        return step.kind != StepKind::kAddReplica || is_at_gain_limit(step);
       }
       step.range = {partition, partition + 1};
       builder_.add_step(step);
@@ -146,10 +147,9 @@ class MovePlanner {
     CardUsage& receiver = summary_.usage_by_node[step.node];
     CardUsage& sender = summary_.usage_by_node.at(assignment.owner.holder);
     const bool is_transfer = step.kind == StepKind::kTransfer;
-    const GainLimits& limits = targets_.get_gain_limits(step.node);
     std::uint32_t& count = is_transfer ? receiver.owned_count : receiver.copy_count;
-    if (count >= gain_limit_factor_ * (is_transfer ? limits.owned_count : limits.copy_count) &&
-        !assignment.replicas.empty() && !std::exchange(allows_excess_, false)) {
+    if (is_at_gain_limit(step) && !assignment.replicas.empty() &&
+        !std::exchange(allows_excess_, false)) {
       has_deferred_gain_ = true;
       return false;
     }
@@ -160,6 +160,14 @@ class MovePlanner {
     }
     ++count;
     return true;
+  }
+
+  bool is_at_gain_limit(const PartitionStep& step) const {
+    const CardUsage& usage = summary_.usage_by_node.at(step.node);
+    const GainLimits& limits = targets_.get_gain_limits(step.node);
+    return step.kind == StepKind::kTransfer
+               ? usage.owned_count >= gain_limit_factor_ * limits.owned_count
+               : usage.copy_count >= gain_limit_factor_ * limits.copy_count;
   }
 
   bool reserve_transfer(CardUsage& sender, CardUsage& receiver, const Assignment& assignment) {

@@ -7,6 +7,13 @@
 #include "controller/placement/repair_steps.h"
 
 namespace flowring {
+namespace {
+
+/// Planned moves wait for repairs, unless those have made no progress for this long. A repair can
+/// wait for a card that never returns, or for memory that only a move releases.
+constexpr Duration kRepairStallTimeout = std::chrono::seconds(2);
+
+}  // namespace
 
 void Rebalancer::add_failover_steps(EntryBuilder& builder) {
   if (!builder.has_member_update() &&
@@ -29,9 +36,11 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, Tim
     return;
   }
   AssignmentSummary summary = get_summary();
-  uncommitted_moved_record_count_ = reports_.add_steps(builder, summary);
+  uncommitted_transfers_ = reports_.add_steps(builder, summary);
+  const bool is_repairing = is_degraded() && now - repair_progress_time_ < kRepairStallTimeout;
   // A member update can change the targets, and stale tokens would move partitions twice.
-  if (allows_moves && !builder.has_member_update() && !ring_manager_.has_stale_tokens()) {
+  if (allows_moves && !is_repairing && !builder.has_member_update() &&
+      !ring_manager_.has_stale_tokens()) {
     targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
                             state_.get_partition_count());
     promotion_pacer_.advance_time(now);
@@ -40,8 +49,11 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, Tim
 }
 
 void Rebalancer::handle_append_result(bool is_committed) {
-  const std::uint64_t record_count = std::exchange(uncommitted_moved_record_count_, 0);
-  moved_record_count_ += is_committed ? record_count : 0;
+  const TransferCounts transfers = std::exchange(uncommitted_transfers_, {});
+  if (is_committed) {
+    transfers_.partition_count += transfers.partition_count;
+    transfers_.record_count += transfers.record_count;
+  }
 }
 
 void Rebalancer::update_progress(TimePoint now) {
@@ -64,17 +76,17 @@ void Rebalancer::update_progress(TimePoint now) {
   progress_ = is_rebalancing_
                   ? RebalanceProgress{total_count, total_count - moving_partition_count_}
                   : RebalanceProgress{};
+  const RebalanceCheckpoint checkpoint{state_.get_version(), now, transfers_,
+                                       peers_.get_copied_record_count()};
+  const bool has_new_plan = std::exchange(plan_generation_, targets_.get_plan_generation()) !=
+                            targets_.get_plan_generation();
   if (was_rebalancing) {
-    end_time_ = now;
-    end_version_ = state_.get_version();
+    history_.extend_intervals(checkpoint);
   } else if (is_rebalancing_) {
-    start_time_ = end_time_ = now;
-    moved_record_count_ = 0;
-    initial_copied_record_count_ = peers_.get_copied_record_count();
-    initial_owners_.resize(state_.get_partition_count());
-    for (PartitionId partition = 0; partition < initial_owners_.size(); ++partition) {
-      initial_owners_[partition] = state_.get_assignment(partition).owner.holder;
-    }
+    history_.close_intervals(checkpoint.copied_record_count);
+  }
+  if (is_rebalancing_ && (has_new_plan || !was_rebalancing)) {
+    history_.start_interval(checkpoint);
   }
 }
 
@@ -83,34 +95,41 @@ bool Rebalancer::has_only_failover_moves(const std::set<NodeId>& nodes) const {
       ring_manager_.has_stale_tokens() || tracker_.get_replanned_partitions().any()) {
     return false;
   }
-  bool owns_shares = true;
+  bool has_copies = true;
   for (const TargetRun& target : targets_.get_runs()) {
-    if (nodes.contains(target.owner)) {
-      state_.get_assignments().visit_range(
-          target.range, [&](PartitionRange /*range*/, const Assignment& assignment) {
-            owns_shares = owns_shares && assignment.owner.holder == target.owner;
-          });
+    const bool is_owner = nodes.contains(target.owner);
+    const bool is_replica = nodes.contains(target.replica);
+    const auto check_run = [&](PartitionRange /*range*/, const Assignment& assignment) {
+      const Copy* replica = assignment.owner.holder == target.replica
+                                ? &assignment.owner
+                                : find_replica(assignment, target.replica);
+      has_copies &= !is_owner || (assignment.owner.holder == target.owner &&
+                                  assignment.transfer_source == kNoNode);
+      has_copies &= !is_replica || (replica != nullptr && replica->is_complete);
+    };
+    if (is_owner || is_replica) {
+      state_.get_assignments().visit_range(target.range, check_run);
     }
   }
-  return owns_shares;
+  return has_copies;
 }
 
 RebalanceSummary Rebalancer::summarize_rebalance(RingVersion first_version) const {
-  if (end_version_ == 0 || end_version_ < first_version) {
+  const RebalanceHistory::Interval* interval = history_.find_interval(first_version);
+  if (interval == nullptr) {
     return {};
   }
-  std::uint64_t moved_count = moved_record_count_;
+  const auto& [start, end, is_closed] = *interval;
+  std::uint64_t moved_count = end.transfers.record_count - start.transfers.record_count;
   std::uint64_t total_count = peers_.count_connections();
   if (total_count == 0) {
-    moved_count = 0;
-    total_count = initial_owners_.size();
-    for (PartitionId partition = 0; partition < initial_owners_.size(); ++partition) {
-      moved_count +=
-          initial_owners_[partition] != state_.get_assignment(partition).owner.holder ? 1 : 0;
-    }
+    moved_count = end.transfers.partition_count - start.transfers.partition_count;
+    total_count = state_.get_partition_count();
   }
+  const std::uint64_t copied_count =
+      is_closed ? end.copied_record_count : peers_.get_copied_record_count();
   return {static_cast<double>(moved_count) / static_cast<double>(total_count),
-          peers_.get_copied_record_count() - initial_copied_record_count_, end_time_ - start_time_};
+          copied_count - start.copied_record_count, end.time - start.time};
 }
 
 }  // namespace flowring

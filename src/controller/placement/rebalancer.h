@@ -5,6 +5,7 @@
 
 #include "controller/placement/assignment_tracker.h"
 #include "controller/placement/promotion_pacer.h"
+#include "controller/placement/rebalance_history.h"
 #include "controller/placement/report_queue.h"
 #include "controller/placement/ring_manager.h"
 #include "controller/placement/target_map.h"
@@ -42,10 +43,11 @@ class Rebalancer {
   TimePoint get_repair_progress_time() const { return repair_progress_time_; }
   bool is_degraded() const { return get_summary().degraded_partition_count != 0; }
   bool is_rebalancing() const { return is_rebalancing_; }
-  /// Returns true if `nodes` own their shares, and the rebalance continues only because other cards
-  /// were suspected. That can last for any time.
+  /// Returns true if `nodes` have all their copies, and the rebalance continues only because other
+  /// cards were suspected. That can last for any time.
   bool has_only_failover_moves(const std::set<NodeId>& nodes) const;
-  /// Describes the latest rebalance, or returns zeros if it ended before `first_version`.
+  /// Describes the moves from `first_version` to the end of that rebalance, or for 0 the latest
+  /// rebalance. Returns zeros if there was none.
   RebalanceSummary summarize_rebalance(RingVersion first_version) const;
 
  private:
@@ -65,14 +67,10 @@ class Rebalancer {
   RebalanceProgress progress_;
   TimePoint repair_progress_time_;
 
-  // The current or latest rebalance.
-  TimePoint start_time_;
-  TimePoint end_time_;
-  RingVersion end_version_ = 0;
-  std::uint64_t initial_copied_record_count_ = 0;
-  std::vector<NodeId> initial_owners_;
-  std::uint64_t moved_record_count_ = 0;
-  std::uint64_t uncommitted_moved_record_count_ = 0;
+  RebalanceHistory history_;
+  std::uint64_t plan_generation_ = 0;
+  TransferCounts transfers_;
+  TransferCounts uncommitted_transfers_;
 };
 
 }  // namespace flowring

@@ -23,15 +23,15 @@ void ReportQueue::add_report(NodeId sender, RingVersion ring_version,
   }
 }
 
-std::uint64_t ReportQueue::add_steps(EntryBuilder& builder, AssignmentSummary& summary) {
-  std::uint64_t moved_record_count = 0;
+TransferCounts ReportQueue::add_steps(EntryBuilder& builder, AssignmentSummary& summary) {
+  TransferCounts transfers;
   for (const QueuedReport& queued : std::exchange(reports_, {})) {
     add_completion_steps(queued, builder, summary);
-    moved_record_count += add_transfer_steps(queued, builder, summary);
+    add_transfer_steps(queued, builder, summary, transfers);
     add_loss_steps(queued, builder);
   }
   item_count_ = 0;
-  return moved_record_count;
+  return transfers;
 }
 
 const Assignment* ReportQueue::find_owned_assignment(NodeId sender, PartitionId partition,
@@ -60,9 +60,8 @@ void ReportQueue::add_completion_steps(const QueuedReport& queued, EntryBuilder&
   }
 }
 
-std::uint64_t ReportQueue::add_transfer_steps(const QueuedReport& queued, EntryBuilder& builder,
-                                              AssignmentSummary& summary) const {
-  std::uint64_t moved_record_count = 0;
+void ReportQueue::add_transfer_steps(const QueuedReport& queued, EntryBuilder& builder,
+                                     AssignmentSummary& summary, TransferCounts& transfers) const {
   for (const auto& item : queued.report.active_transfers()) {
     const Assignment* assignment = find_owned_assignment(queued.sender, item.partition(), builder);
     if (assignment != nullptr && assignment->term == item.term() &&
@@ -70,10 +69,10 @@ std::uint64_t ReportQueue::add_transfer_steps(const QueuedReport& queued, EntryB
       builder.add_step(make_step(StepKind::kFinishTransfer, item.partition()));
       --summary.usage_by_node[assignment->transfer_source].open_transfer_count;
       --summary.usage_by_node[queued.sender].incoming_transfer_count;
-      moved_record_count += item.record_count();
+      ++transfers.partition_count;
+      transfers.record_count += item.record_count();
     }
   }
-  return moved_record_count;
 }
 
 void ReportQueue::add_loss_steps(const QueuedReport& queued, EntryBuilder& builder) const {

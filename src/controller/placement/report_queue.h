@@ -5,6 +5,7 @@
 #include "cluster/entry_builder.h"
 #include "controller/membership/peer_record_table.h"
 #include "controller/placement/assignment_summary.h"
+#include "controller/placement/rebalance_history.h"
 
 namespace flowring {
 
@@ -21,8 +22,8 @@ class ReportQueue {
   void handle_member_change() { member_change_version_ = state_.get_version(); }
 
   /// Empties the queue into `builder`, and deducts the finished transfers and backfills from
-  /// `summary`. Returns the number of records in the finished transfers.
-  std::uint64_t add_steps(EntryBuilder& builder, AssignmentSummary& summary);
+  /// `summary`. Returns the finished transfers.
+  TransferCounts add_steps(EntryBuilder& builder, AssignmentSummary& summary);
 
  private:
   struct QueuedReport {
@@ -36,8 +37,8 @@ class ReportQueue {
                                           const EntryBuilder& builder) const;
   void add_completion_steps(const QueuedReport& queued, EntryBuilder& builder,
                             AssignmentSummary& summary) const;
-  std::uint64_t add_transfer_steps(const QueuedReport& queued, EntryBuilder& builder,
-                                   AssignmentSummary& summary) const;
+  void add_transfer_steps(const QueuedReport& queued, EntryBuilder& builder,
+                          AssignmentSummary& summary, TransferCounts& transfers) const;
   void add_loss_steps(const QueuedReport& queued, EntryBuilder& builder) const;
 
   const ClusterState& state_;

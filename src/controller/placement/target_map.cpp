@@ -6,6 +6,22 @@
 #include "ring/placement.h"
 
 namespace flowring {
+namespace {
+
+/// Cards that exchange partitions can move only as many at a time as their limits exceed their
+/// targets. So the limit follows `target_count`, within the promised bound if the target is.
+std::uint32_t compute_gain_limit(double target_count, double fair_count) {
+  constexpr double kMaxShareFactor = 1.1;
+  constexpr double kMinTargetFactor = 1.015;
+  constexpr double kPromisedShareFactor = 1.15;
+  const double promised_count = kPromisedShareFactor * fair_count;
+  return static_cast<std::uint32_t>(target_count > promised_count + 1
+                                        ? kMaxShareFactor * target_count
+                                        : std::clamp(kMinTargetFactor * target_count,
+                                                     kMaxShareFactor * fair_count, promised_count));
+}
+
+}  // namespace
 
 std::vector<Member> list_service_cards(const MemberTable& members) {
   std::vector<Member> cards;
@@ -55,7 +71,6 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
 
 /// A card above its target has partitions to lose, so it can wait for those moves.
 void TargetMap::update_gain_limits(std::uint32_t partition_count) {
-  constexpr double kMaxShareFactor = 1.1;
   gain_limits_.clear();
   for (const auto& [range, owner, replica] : runs_) {
     const std::uint32_t count = range.end - range.begin;
@@ -69,11 +84,11 @@ void TargetMap::update_gain_limits(std::uint32_t partition_count) {
   }
   for (const Member& card : service_cards_) {
     if (const auto entry = gain_limits_.find(card.node_id); entry != gain_limits_.end()) {
-      const auto max_count = static_cast<std::uint32_t>(kMaxShareFactor * partition_count *
-                                                        card.weight / total_weight);
+      const double fair_count = partition_count * card.weight / total_weight;
       GainLimits& limits = entry->second;
-      limits = {std::max(limits.owned_count + 1, max_count),
-                std::max(limits.copy_count + 2, 2 * max_count)};
+      limits = {
+          std::max(limits.owned_count + 1, compute_gain_limit(limits.owned_count, fair_count)),
+          std::max(limits.copy_count + 2, compute_gain_limit(limits.copy_count, 2 * fair_count))};
     }
   }
 }
