@@ -19,3 +19,7 @@ failover can be evicted. A reserved `sequence` marks the read.
 
 **Rejected and remaining.** Exempting the fragments that continue a datagram of this client would not help those whose first
 fragment reached another client.
+
+**Open.** An independent test of this fix measured that cost. With etcd, an orphan now waits 2.5 s, so 16,000 a second at one client fill its 32,768 waits, and a sixth of a saved connection's
+early fragments were refused. Version 0.2.0 refused none at that rate. The limit stays, because without it orphans displaced whole packets. Ending the oldest read in place of the newest is untried.
+`early_fragment_waits_for_its_first_among_many_orphans` is expected to fail.

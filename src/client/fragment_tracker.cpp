@@ -72,6 +72,9 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
   }
   if (header.extent.begin == 0 && !datagram.is_invalid && !datagram.is_first_undecided) {
     // It is submitted at once, to stay in order with the other packets of its connection.
+    if (datagram.first_descriptors.empty()) {
+      datagram.first_verdict = Datagram::kNoFirstVerdict;  // Any other is its predecessor's.
+    }
     datagram.first_descriptors.assign(descriptors.begin(), descriptors.end());
     datagram.record_offset = 0;
     datagram.is_first_undecided = true;
@@ -305,9 +308,10 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     run.step = step;
     last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
     const FragmentChange change{static_cast<std::uint32_t>(run.verdict), last_nonce_};
-    const std::uint32_t sequence = step == kRead && pending_count_ > kMaxWaitingCount
-                                       ? kNonBlockingFragmentRead
-                                       : std::bit_cast<std::uint32_t>(change);
+    const std::uint32_t sequence =
+        step == kRead && (run.follows_orphan || pending_count_ > kMaxWaitingCount)
+            ? kNonBlockingFragmentRead
+            : std::bit_cast<std::uint32_t>(change);
     requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
     listener_.submit_fragment_request({run.ingress_index, key.device_path_index, key.input_group},
                                       make_record_request(key, offset, kind, sequence),
@@ -325,7 +329,10 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     submit_step(kRead, PacketKind::kLaterFragment, begin);
   } else if (run.step == kRead || run.step == kFollow) {
     submit_step(kDelete, PacketKind::kDeleteFragmentRecord, begin);
-  } else if (run.step != kWrite && has_more_fragments) {
+  } else if (run.step != kWrite && has_more_fragments &&
+             // An orphan's write would replace the record that this client's next run is about to
+             // read.
+             !(run.verdict == kOrphanVerdict && datagram.runs.contains(end))) {
     if (begin <= datagram.record_offset) {
       datagram.record_offset = std::max(datagram.record_offset, end);
     }
@@ -343,14 +350,17 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
     add_result(packet_id, run.verdict);
   }
   pending_count_ -= run.packet_ids.size();
-  for (auto [next, end] = runs.equal_range(run.extent.end); next != end; ++next) {
+  const Verdict verdict = run.verdict;
+  const std::uint32_t end_offset = run.extent.end;
+  runs.erase(run_iterator);
+  for (auto [next, end] = runs.equal_range(end_offset); next != end; ++next) {
     if (next->second.step == Run::Step::kFollow) {
-      next->second.verdict = run.verdict;
-      next->second.has_verdict = true;
-      advance_run(iterator, next);  // Submits a deletion, so `next` stays valid.
+      next->second.verdict = verdict;
+      next->second.follows_orphan = verdict == kOrphanVerdict;
+      next->second.has_verdict = !next->second.follows_orphan;
+      advance_run(iterator, next);  // Submits a request or waits, so `next` stays valid.
     }
   }
-  runs.erase(run_iterator);
 }
 
 /// The ports hold the identifier, and the protocol field the direction, which keys ignore but
@@ -403,6 +413,8 @@ bool FragmentTracker::apply_step_verdict(Datagram& datagram, Run& run, Verdict v
     run.has_verdict = is_accepted;
     datagram.record_offset = is_accepted ? datagram.record_offset : 0;
   } else if (run.step == kRead) {
+    const bool lacks_record = verdict == make_verdict(Action::kRefused, Reason::kOverload);
+    verdict = run.follows_orphan && lacks_record ? kOrphanVerdict : verdict;
     run.verdict = verdict;
     // The run is no orphan if the fragments before it are here, but still wait for the cluster.
     run.has_verdict =

@@ -131,6 +131,9 @@ class FragmentTracker {
     bool has_verdict;
     Step step = Step::kStart;
     std::uint32_t probe_offset = 0;
+    /// The preceding run may have been a duplicate, so this one reads its own record, without a
+    /// second wait.
+    bool follows_orphan = false;
     /// Set by the first deletion that fails.
     TimePoint deletion_deadline = TimePoint::max();
   };
@@ -138,6 +141,8 @@ class FragmentTracker {
   using Runs = std::multimap<std::uint32_t, Run>;
 
   struct Datagram {
+    static constexpr Verdict kNoFirstVerdict = make_verdict(Action::kRefused, Reason::kUnavailable);
+
     bool is_idle() const { return held_fragments.empty() && runs.empty(); }
 
     FragmentSet fragments;
@@ -146,7 +151,7 @@ class FragmentTracker {
     Runs runs;
     /// The descriptors of the first fragment, which tell its duplicate from another datagram's.
     std::vector<std::byte> first_descriptors;
-    Verdict first_verdict = make_verdict(Action::kRefused, Reason::kUnavailable);
+    Verdict first_verdict = kNoFirstVerdict;
     /// The offset of the record to which this client alone has passed `first_verdict`, or 0. A
     /// datagram inherits these three values if it may be a late duplicate of its predecessor.
     std::uint32_t record_offset = 0;

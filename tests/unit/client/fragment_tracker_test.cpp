@@ -538,5 +538,51 @@ TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_o
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[1], kDenied));
 }
 
+TYPED_TEST(FragmentTrackerTest, refused_datagram_inherits_no_verdict_from_an_incomplete_one) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kMiddle);
+  this->advance_time(20ms);
+  this->clients_[0].refused_kind = PacketKind::kData;
+  for (const FragmentExtent extent : {kMiddle, kFirst, kLast}) {
+    this->submit_fragment(extent, kDenied);
+  }
+  const Verdict refusal = make_verdict(Action::kRefused, Reason::kTableFull);
+  EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kAccepted, refusal, refusal, refusal));
+}
+
+TYPED_TEST(FragmentTrackerTest, fragment_behind_an_orphaned_duplicate_reads_its_own_record) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kMiddle);
+  for (const FragmentExtent extent : {kMiddle, kLast}) {
+    this->advance_time(20ms);
+    this->submit_fragment(extent, kAccepted, 1);
+  }
+  EXPECT_EQ(this->take_verdicts().back(), kAccepted);
+}
+
+TYPED_TEST(FragmentTrackerTest, fragment_in_one_run_with_a_duplicate_reads_its_own_record) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kMiddle);
+  this->advance_time(20ms);
+  this->submit_fragment(kMiddle, kAccepted, 1);
+  this->submit_fragment(kLast, kAccepted, 1);
+  const Verdict verdict = this->take_verdicts().back();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAccepted));
+}
+
+TYPED_TEST(FragmentTrackerTest, early_fragment_waits_for_its_first_among_many_orphans) {
+  for (this->fields_.fragment_id = 1;
+       this->fields_.fragment_id <= FragmentTracker::kMaxWaitingCount;
+       ++this->fields_.fragment_id) {
+    this->submit_fragment(kRemainder);
+  }
+  this->submit_fragment(kRemainder);
+  this->advance_time(5ms);
+  this->submit_fragment(kFirst, kAccepted, 1);
+  this->advance_time(10ms);
+  const Verdict verdict = this->clients_[0].results.at(FragmentTracker::kMaxWaitingCount);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAccepted));
+}
+
 }  // namespace
 }  // namespace flowring::test_packets
