@@ -9,7 +9,7 @@
 `policy show` merges elements, which moves a set below the first.
 
 **Fix.** A policy that exceeds a limit is compiled once more with the other choice: nothing inlined, and every set of 16 values stored. Both depend only on the text, so all cards agree.
-An element change is refused if the shown policy would have too many values. A marker in the shown text was rejected, because it would not repair existing backups.
+An element change is refused if the shown policy would have too many values or, as an independent test of this fix found with IPv6 ranges, too many bytes. A marker in the shown text was rejected, because it would not repair existing backups.
 
 **Tests.** `SetSizeTest`.
 

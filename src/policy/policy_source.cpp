@@ -266,8 +266,8 @@ CheckedPolicy check_text(std::string_view text, std::size_t min_value_count) {
   return {std::move(source.value()), std::move(compiled_policy)};
 }
 
-/// Throws if the result of format_policy() would have more values than a file may.
-void check_formatted_value_count(const PolicySource& source) {
+/// Throws if the result of format_policy() would have more values or bytes than a file may.
+void check_formatted_size(const PolicySource& source) {
   ErrorList errors;
   std::size_t value_count = std::ranges::count_if(
       parse_script(source.text, errors).expressions,
@@ -276,7 +276,9 @@ void check_formatted_value_count(const PolicySource& source) {
   for (const StoredSet& set : source.sets) {
     interval_count += count_intervals(set);
   }
-  if (value_count + 2 * interval_count <= kMaxLiteralCount) {
+  constexpr std::size_t kMaxLineBytes = 82;  // Of an IPv6 range.
+  if (value_count + 2 * interval_count <= kMaxLiteralCount &&
+      2 * source.text.size() + kMaxLineBytes * interval_count <= kMaxPolicyFileBytes) {
     return;
   }
   for (const StoredSet& set : source.sets) {
@@ -287,6 +289,7 @@ void check_formatted_value_count(const PolicySource& source) {
     }
   }
   check_limit({"policy"}, "value_count", value_count, kMaxLiteralCount);
+  check_limit({"policy"}, "byte_count", format_policy(source).size(), kMaxPolicyFileBytes);
 }
 
 }  // namespace
@@ -352,7 +355,7 @@ PolicySource change_set_elements(const PolicySource& source, std::string_view se
   });
   set = update_stored_set(set, values, operation == ElementOperation::kAdd);
   policy::check_set_bytes(result.sets);
-  policy::check_formatted_value_count(result);
+  policy::check_formatted_size(result);
   policy::compile_source(result, false);
   return result;
 }

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 
 #include "policy/policy_source.h"
+#include "policy/set_codec.h"
 #include "unit/policy/synthetic_policy.h"
 
 namespace flowring::policy {
@@ -73,6 +74,20 @@ TEST(SetSizeTest, addition_is_refused_if_the_shown_policy_would_not_load) {
   const PolicySource source =
       add_ranges(check_policy(make_policy_text("accept") + make_set(0, 1)).source, 1);
   EXPECT_THROW(add_ranges(source, 32), PolicyError);
+}
+
+TEST(SetSizeTest, addition_is_refused_if_the_shown_policy_would_be_too_long) {
+  PolicySource source = change_set_elements(
+      check_policy(make_policy_text("accept") + "set inet t s { type ipv6_addr; }").source, "s",
+      ElementOperation::kAdd, "::1");
+  Intervals intervals;
+  for (std::uint64_t index = 1'700'000; index > 0; --index) {
+    const FieldValue first = ~FieldValue{} - FieldValue{4} * index;
+    intervals.push_back({first, first + 1});
+  }
+  source.sets[0] = update_stored_set(source.sets[0], IntervalSet(std::move(intervals)), true);
+  EXPECT_THAT([&] { change_set_elements(source, "s", ElementOperation::kAdd, "::3"); },
+              testing::ThrowsMessage<PolicyError>(testing::HasSubstr("byte_count")));
 }
 
 }  // namespace
