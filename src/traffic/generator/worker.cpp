@@ -196,6 +196,7 @@ class Worker {
     const TimePoint previous_time = std::exchange(now_, environment_.get_time());
     if (now_ - previous_time > kMaxPause) [[unlikely]] {
       checker_.record_pause(now_);
+      next_stall_check_ = now_ + kStallTimeout;
       for (const auto& stream : streams_) {
         stream->get_workload().abandon_queued_steps();
       }

@@ -94,6 +94,14 @@ TEST_F(GeneratorTest, OwnPauseLosesNoConnection) {
   EXPECT_EQ(totals[Counters::kLostConnection], 0U);
 }
 
+TEST_F(GeneratorTest, OwnPauseIsNoStallOfTheCluster) {
+  cluster.draw_delay = [&, count = 0]() mutable -> Duration {
+    cluster.now += ++count == 500 ? 17s : 0s;
+    return 2ms;
+  };
+  EXPECT_EQ(run_workers(), 0) << cluster.messages;
+}
+
 TEST_F(GeneratorTest, OwnPauseExcusesNoLossOfAnOpenConnection) {
   replace_one_result([&](PacketResult result) {
     cluster.results.push_back(result);
