@@ -8,6 +8,9 @@
 
 **Fix.** Only a probe's `accept` or `drop` counts.
 
-**Test.** `refused_probe_is_no_answer`.
+An independent test of that fix then saw false outages under a partial overload: an idle thread needed only seven refused probes in a row.
+Each check now sends 32 probes, to different partitions.
+
+**Test.** `refused_probe_is_no_answer`, `test_idle_bridge_has_no_outage_while_a_service_card_answers`.
 
 **Cost.** An overload that accepts no frame of a thread and refuses all its probes for 2 s also takes the links down.

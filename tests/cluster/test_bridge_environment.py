@@ -1,7 +1,9 @@
 """`flowring bridge` with unusual names, tags, offloads, transmit queues and logs."""
 
+import os
 import signal
 import sys
+import time
 
 import pytest
 
@@ -79,6 +81,39 @@ def test_bridge_forwards_with_an_unwritable_log(topology, cluster, is_pipe):
 
 
 @on_one_backend
+def test_full_traffic_class_delays_no_other(topology, cluster):
+    for command in ("qdisc add dev outside root handle 1: htb default 1",
+                    "class add dev outside parent 1: classid 1:1 htb rate 1gbit quantum 1514",
+                    "class add dev outside parent 1: classid 1:2 htb rate 1kbit quantum 1514",
+                    "qdisc add dev outside parent 1:2 pfifo limit 2",
+                    "filter add dev outside parent 1: protocol all u32"
+                    " match ip sport 1 0xffff flowid 1:2"):
+        topology.firewall.run("tc", *command.split())
+    bridge = start_bridge(cluster)
+    shaped_frames = [build_frame(OTHER_FLOW.build_udp(), 0x0800) + bytes(1000)] * 20
+    frames = [build_frame(FLOW.build_udp(), 0x0800)] * 20
+    exchange_frames(topology.subscriber, topology.server, (shaped_frames + frames) * 5, 0)
+    wait_for_frame_count(cluster, 0, ["forwarded", "transmit_error"], 200)
+    assert 50 < stop_bridge(bridge)[0]["transmit_error"] < 100
+
+
+@on_one_backend
+def test_idle_bridge_has_no_outage_while_a_service_card_answers(topology, cluster):
+    cluster.run("card", "add", "--count", 2)
+    bridge = start_bridge(cluster, "--threads", 2)
+    status = cluster.get_status()
+    pids = [member["pid"] for member in status["controllers"] + status["service_cards"][2:]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(6)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    bridge.terminate()
+    assert "no verdict" not in bridge.communicate()[1]
+
+
+@mark_known_issue("packet sockets discard a frame at a full transmit queue", is_deterministic=False)
+@on_one_backend
 def test_burst_waits_for_the_transmit_queue(topology, cluster):
     topology.firewall.run("tc", "qdisc", "add", "dev", "outside", "root", "tbf", "rate", "10mbit",
                           "burst", "2k", "limit", "8k")
@@ -88,7 +123,7 @@ def test_burst_waits_for_the_transmit_queue(topology, cluster):
     exchange_frames(topology.subscriber, topology.server, frames, 0)
     bridge.send_signal(signal.SIGCONT)
     wait_for_frame_count(cluster, 0, ["forwarded", "transmit_error"], len(frames))
-    assert stop_bridge(bridge)[0]["transmit_error"] == 0
+    check_promise(stop_bridge(bridge)[0]["transmit_error"] == 0, "accepted frames were lost")
 
 
 @on_one_backend

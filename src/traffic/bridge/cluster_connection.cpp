@@ -1,5 +1,6 @@
 #include "traffic/bridge/cluster_connection.h"
 
+#include <array>
 #include <utility>
 
 #include <fmt/core.h>
@@ -12,6 +13,7 @@ namespace {
 constexpr std::chrono::milliseconds kCheckInterval(250);
 constexpr std::chrono::seconds kOutageTimeout(2);
 constexpr std::chrono::seconds kReconnectTimeout(1);
+constexpr std::size_t kProbeCount = 32;
 
 }  // namespace
 
@@ -39,12 +41,14 @@ bool ClusterConnection::run_check(TimePoint now) {
     set_outage_reason({});
     return false;
   }
-  // A lookup changes no record. Its port varies, so that no single partition decides the result.
-  Ipv4Descriptor probe{};
-  probe.source_port = ++probe_port_;
-  probe.protocol = ip_protocol::kUdp;
-  probe.kind = PacketKind::kRelatedLookup;
-  client_.submit(0, std::span(&std::as_const(probe), 1), kProbeId);
+  // A lookup changes no record. These reach many cards, so a partial overload refuses only some.
+  std::array<Ipv4Descriptor, kProbeCount> probes{};
+  for (Ipv4Descriptor& probe : probes) {
+    probe.source_port = ++probe_port_;
+    probe.protocol = ip_protocol::kUdp;
+    probe.kind = PacketKind::kRelatedLookup;
+  }
+  client_.submit(0, std::span<const Ipv4Descriptor>(probes), kProbeId);
   if (++silent_check_count_ < kOutageTimeout / kCheckInterval) {
     return false;
   }

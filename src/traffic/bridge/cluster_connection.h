@@ -15,7 +15,7 @@ namespace flowring::bridge {
 /// cluster's addresses or key change. Only get_outage_reason() is thread-safe.
 class ClusterConnection {
  public:
-  /// The packet id of the lookups that test an otherwise silent cluster.
+  /// The first packet id of the lookups that test an otherwise silent cluster.
   static constexpr std::uint64_t kProbeId = std::uint64_t{1} << 63U;
 
   /// `configure_client` prepares each new Client. Throws as it and the constructor of Client do.
@@ -29,7 +29,7 @@ class ClusterConnection {
   static bool is_service_card_answer(const ResultGroup& group) {
     const Action action = get_action(group.verdict);
     return action == Action::kAccept ||
-           (action == Action::kDrop && group.first_packet_id == kProbeId);
+           (action == Action::kDrop && group.first_packet_id >= kProbeId);
   }
 
   /// Takes every result.

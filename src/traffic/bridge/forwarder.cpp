@@ -216,7 +216,7 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
       timeout == Duration::zero() ? client.poll(results_) : client.wait(results_, timeout);
   for (const ResultGroup& group : std::span(results_).first(result_count)) {
     connection_.record_result(group);
-    if (group.first_packet_id != ClusterConnection::kProbeId) {
+    if (group.first_packet_id < ClusterConnection::kProbeId) {
       const Outcome outcome = get_outcome(group.verdict);
       packet_ids_.remove_packets(group,
                                  [&](PendingFrames::FrameId id) { set_outcome(id, outcome); });

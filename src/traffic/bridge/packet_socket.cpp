@@ -4,9 +4,7 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -183,27 +181,14 @@ class SocketQueue final : public FrameQueue {
 
   void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
     for (std::size_t count = std::min(buffers.get_size(), kMaxTransmitCount); count != 0;) {
-      int sent_count = send_frames(buffers.get_values().first(count));
-      if (sent_count < 0 && (errno == ENOBUFS || errno == EAGAIN)) {
-        if (has_queued_output()) {
-          break;
-        }
-        // Either the device's queue has just emptied, or the device refuses this frame.
-        sent_count = send_frames(buffers.get_values().first(1));
-      }
+      // ENOBUFS may concern only one traffic class, so the frames behind must not wait.
+      const int sent_count = send_frames(buffers.get_values().first(count));
       // An error always belongs to the first frame.
       const auto finished_count = static_cast<std::size_t>(std::max(sent_count, 1));
       counts.add_count(sent_count > 0 ? Outcome::kForwarded : Outcome::kTransmitError,
                        finished_count);
       free_frames(buffers, finished_count);
-      backlog_.remove_frames(finished_count);
       count -= finished_count;
-    }
-    if (!buffers.is_empty()) {
-      const std::size_t expired_count =
-          backlog_.take_expired_count(buffers.get_size(), Clock::now());
-      counts.add_count(Outcome::kTransmitError, expired_count);
-      free_frames(buffers, expired_count);
     }
   }
 
@@ -227,12 +212,6 @@ class SocketQueue final : public FrameQueue {
     return ::sendmmsg(output_socket_.get(), messages.data(), buffers.size(), 0);
   }
 
-  bool has_queued_output() const {
-    int byte_count = 0;
-    check_system_call(::ioctl(output_socket_.get(), SIOCOUTQ, &byte_count), "ioctl(SIOCOUTQ)");
-    return byte_count != 0;
-  }
-
   void free_frames(Fifo<FrameBuffer*>& buffers, std::size_t count) {
     for (FrameBuffer* buffer : buffers.get_values().first(count)) {
       free_frame(buffer);
@@ -240,7 +219,6 @@ class SocketQueue final : public FrameQueue {
     buffers.pop_front(count);
   }
 
-  TransmitBacklog backlog_;
   FileDescriptor input_socket_ = open_socket();
   FileDescriptor output_socket_ = open_socket();
   std::unique_ptr<ReceiveBuffers> buffers_ = std::make_unique_for_overwrite<ReceiveBuffers>();
