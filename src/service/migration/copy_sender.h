@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <vector>
@@ -18,10 +19,13 @@ class CopySender final : public BackgroundTask {
              const TrackerRules& rules, ProgressReporter& reporter)
       : state_(state), store_(store), peers_(peers), rules_(rules), reporter_(reporter) {}
 
-  /// `item` is a kBackfillRequest or a kMergeRequest.
+  /// `item` is a kBackfillRequest or a kMergeRequest. Merges and repairs go ahead of all planned
+  /// backfills, including one that has started.
   void add_request(NodeId requester, const ItemHeader& item) {
-    requests_.push_back({requester, item});
-    has_merge_request_ |= item.type == ItemType::kMergeRequest;
+    const bool is_merge = item.type == ItemType::kMergeRequest;
+    const bool is_repair = state_.get_assignment(item.partition).replicas.size() < 2;
+    enqueue_request({requester, item, is_merge || is_repair});
+    has_merge_request_ |= is_merge;
   }
 
   /// Reports acknowledged backfills. Returns the latest time for the next call.
@@ -44,12 +48,18 @@ class CopySender final : public BackgroundTask {
   struct CopyRequest {
     NodeId requester;
     ItemHeader item;
+    /// A merge, or the backfill of a partition with one complete copy.
+    bool is_urgent;
     EntryCursor cursor{};
     TimePoint start_time{};
     /// The number of the end marker, once the backfill is in the stream.
     WriteNumber end_number = 0;
   };
 
+  void enqueue_request(const CopyRequest& request) {
+    const auto first_planned = std::ranges::partition_point(requests_, &CopyRequest::is_urgent);
+    requests_.insert(request.is_urgent ? first_planned : requests_.end(), request);
+  }
   TimePoint poll_acknowledgements(TimePoint now);
   /// Returns the copy that `request` asks for, or nullptr if the request is obsolete.
   const PartitionCopy* find_requested_copy(const CopyRequest& request) const;
@@ -66,6 +76,7 @@ class CopySender final : public BackgroundTask {
   PeerTable& peers_;
   const TrackerRules& rules_;
   ProgressReporter& reporter_;
+  /// The urgent requests come first.
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.
   std::vector<CopyRequest> blocked_requests_;
