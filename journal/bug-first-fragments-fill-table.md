@@ -7,6 +7,7 @@
 **Cause.** The fragment records of saved connections had no limit.
 
 **Fix.** In a nearly full table, a source may create fragment records for an eighth of the remaining room in each record timeout.
+That was [too little](bug-full-table-fails-saved-fragments.md), and is now two thirds of the room.
 
 **Test.** `fragment_records_of_one_saved_connection_do_not_fill_the_table`.
 

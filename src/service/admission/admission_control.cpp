@@ -179,14 +179,19 @@ bool AdmissionControl::check_held_records(const SketchKey& source, const Occupan
 
 bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occupancy& occupancy,
                                              TimePoint now) {
-  constexpr std::int64_t kFragmentRoomDivisor = 8;
+  // A source gets two thirds of the room that the others leave.
+  constexpr std::int64_t kFragmentRoomFactor = 2;
   if (now >= fragment_period_end_time_) {
-    fragment_record_counts_.clear();
+    // Many records of the last period still exist.
+    for (auto& [address, previous_count] : fragment_record_counts_) {
+      previous_count /= 2;
+    }
+    erase_if(fragment_record_counts_, [](const auto& entry) { return entry.second == 0; });
     fragment_period_end_time_ =
         now + std::chrono::milliseconds(settings_.timeouts.fragment_record_ms);
   }
   std::int64_t& count = fragment_record_counts_[source];
-  if (count * kFragmentRoomDivisor >= get_table_room(occupancy)) {
+  if (count >= kFragmentRoomFactor * get_table_room(occupancy)) {
     return false;
   }
   ++count;

@@ -286,7 +286,7 @@ class AdmissionControl {
   AddressSketch sketch_;
   HeavyAddressCache heavy_addresses_;
   SourceSample source_sample_;
-  /// The fragment records that each source has created in a nearly full table, during the current
+  /// The fragment records that each source has created in a nearly full table, halved after each
   /// period of one record timeout. They expire too soon for `source_sample_`.
   boost::unordered_flat_map<SketchKey, std::int64_t> fragment_record_counts_;
   TimePoint fragment_period_end_time_ = TimePoint::min();

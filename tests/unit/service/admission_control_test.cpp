@@ -282,10 +282,15 @@ TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fil
   while (get_occupancy().free_record_count > 1 && !admit_fragment(1)) {
     free_record_count_ -= 2;
   }
-  EXPECT_GT(get_occupancy().free_record_count, initial_free_count * 3 / 4);
+  // Saved packets precede new connections, so they get most of the room.
+  EXPECT_NEAR(get_occupancy().free_record_count, initial_free_count / 3.0, 4);
   EXPECT_EQ(admit_fragment(2), std::nullopt);
   now_ += 2s;
   EXPECT_EQ(admit_fragment(1), std::nullopt);
+  while (get_occupancy().free_record_count > 1 && !admit_fragment(1)) {
+    free_record_count_ -= 2;
+  }
+  EXPECT_GT(get_occupancy().free_record_count, initial_free_count / 5);
 }
 
 TEST_F(AdmissionControlTest, empty_table_of_a_survivor_of_many_failures_is_not_nearly_full) {
