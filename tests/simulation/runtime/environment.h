@@ -80,7 +80,7 @@ class Environment {
 
   Random random;
   /// 1 prints faults, log entries and packets; 2 also prints messages.
-  const int trace_level;
+  int trace_level;
   ProbeCounts probe_counts;
 
  private:

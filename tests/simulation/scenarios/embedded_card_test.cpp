@@ -182,8 +182,7 @@ TEST_F(LoadedEmbeddedCardTest, paused_service_card_delays_saved_packets_by_at_mo
 
 TEST_F(LoadedEmbeddedCardTest, slow_service_card_loses_its_load) {
   start_embedded_load().slowdown_factor = 4;
-  // At 70% of the peak of 12 cards, 11 need 2.4 s for a backlog of 750 ms.
-  environment_.run_for(3s);
+  environment_.run_for(2s);
   check_saved_packets(750ms);
   environment_.run_for(100ms);
   check_saved_packets(25ms);

@@ -21,11 +21,32 @@ class LoadedScenario : public testing::Test {
     return loaded_->cluster;
   }
 
+  /// Runs `scenario`, which starts its own load, with each of `seed_count` seeds until it returns
+  /// false. An expected failure must not depend on one schedule.
+  bool holds_for_seeds(int seed_count, const std::function<bool()>& scenario) {
+    for (int index = 0; index < seed_count; ++index) {
+      loaded_.reset();
+      environment_ =
+          Environment(GTEST_FLAG_GET(random_seed) * seed_count + index, environment_.trace_level);
+      if (!scenario()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Prints and returns the results since the last call, without those of `excluded_host`.
+  LoadReport take_report(const std::string& excluded_host = {}) {
+    const LoadReport report = loaded_->take_report(excluded_host);
+    fmt::print("max_saved_delay={} ms, failed_saved_packet_count={}, suspicion_count={}\n",
+               report.max_saved_delay / 1ms, report.failed_saved_packet_count,
+               get_suspected_ids().size());
+    return report;
+  }
+
   /// Expects that no saved packet has failed since the last call, except on `excluded_host`.
   LoadReport check_saved_packets(Duration max_delay, const std::string& excluded_host = {}) {
-    const LoadReport report = loaded_->take_report(excluded_host);
-    fmt::print("max_saved_delay={} ms, suspicion_count={}\n", report.max_saved_delay / 1ms,
-               get_suspected_ids().size());
+    const LoadReport report = take_report(excluded_host);
     EXPECT_EQ(report.failed_saved_packet_count, 0);
     EXPECT_LE(report.max_saved_delay, max_delay);
     return report;

@@ -157,16 +157,24 @@ TEST_F(SlowPartTest, slow_new_card_is_failed_over_without_its_host) {
   EXPECT_THAT(get_suspected_ids(), ElementsAre(card.get_config().card_id));
 }
 
-TEST_F(SlowPartTest, card_that_stays_slow_returns_after_doubling_delays) {
+/// The parameters are `slow_rejoin_delay_ms` and the fraction of the peak rate.
+class SlowRejoinTest : public SlowPartTest,
+                       public testing::WithParamInterface<std::pair<int, double>> {};
+
+TEST_P(SlowRejoinTest, card_that_stays_slow_returns_after_doubling_delays) {
+  const auto [delay_ms, load_fraction] = GetParam();
   ClusterConfig config = LoadedCluster::make_config(6);
-  config.settings.slow_rejoin_delay = 1500ms;
-  start_load(config, 0.2).get_member(2).slowdown_factor = 10;
-  for (const Duration expected_delay : {1500ms, 3000ms}) {
+  config.settings.slow_rejoin_delay = delay_ms * 1ms;
+  start_load(config, load_fraction).get_member(2).slowdown_factor = 10;
+  for (const Duration expected_delay : {delay_ms * 1ms, delay_ms * 2ms}) {
     wait_for_suspicion(2, true, 10s);
     EXPECT_NEAR(to_seconds(wait_for_suspicion(2, false, 5s)), to_seconds(expected_delay), 0.2);
   }
   check_saved_packets(500ms);
 }
+
+INSTANTIATE_TEST_SUITE_P(Delays, SlowRejoinTest,
+                         testing::Values(std::pair(1500, 0.2), std::pair(700, 0.3)));
 
 TEST_F(SlowPartTest, only_one_of_two_slow_cards_is_failed_over) {
   Cluster& cluster = start_load(LoadedCluster::make_config(6));
@@ -306,8 +314,24 @@ TEST_F(SlowPartTest, overload_of_the_network_fails_over_no_card) {
   EXPECT_THAT(get_suspected_ids(), IsEmpty());
 }
 
-TEST_F(SlowPartTest, overload_of_the_network_makes_no_card_slow) {
+TEST_F(SlowPartTest, uninterrupted_overload_of_a_faster_network_fails_over_no_card) {
   ClusterConfig config = LoadedCluster::make_config(6);
+  config.network.host_bytes_per_second = 2e6;
+  peak_rate_ = loaded_.emplace(environment_, config).measure_peak_rate();
+  loaded_->set_packet_rate(3 * peak_rate_);
+  environment_.run_for(2s);
+  EXPECT_THAT(get_suspected_ids(), IsEmpty());
+}
+
+/// The parameter is `record_scale`.
+class NetworkOverloadTest : public SlowPartTest,
+                            public testing::WithParamInterface<std::uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Scales, NetworkOverloadTest, testing::Values(1, LoadedCluster::kScale));
+
+TEST_P(NetworkOverloadTest, overload_of_the_network_makes_no_card_slow) {
+  ClusterConfig config = LoadedCluster::make_config(6);
+  config.cpu_costs.record_scale = GetParam();
   config.network.host_bytes_per_second = 1e6;
   // So short a timeout causes wrong suspicions for silence, whose repairs add to the load.
   config.settings.suspicion_timeout = 60ms;

@@ -1,6 +1,7 @@
 // Six hosts of which some are somewhat slow, as guests with steal time or crowded cores are.
 
 #include "simulation/scenarios/loaded_scenario.h"
+#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -34,6 +35,14 @@ class UnevenHostTest : public LoadedScenario {
     }
   }
 
+  void stall_host(const Host& host, Duration duration) {
+    for (Process* card : loaded_->cluster.list_live_members()) {
+      if (&card->host == &host) {
+        card->stall_process(duration);
+      }
+    }
+  }
+
   /// Causes a severe backlog: the card's leases expire, and held packets cost more.
   void run_long_stall(Process& card) {
     card.stall_process(220ms);
@@ -48,11 +57,7 @@ class UnevenHostTest : public LoadedScenario {
     Cluster& cluster = loaded_->cluster;
     const Duration duration = random.draw_duration(60ms, 200ms);
     if (weakness == Weakness::kStalls) {
-      for (Process* card : cluster.list_live_members()) {
-        if (&card->host == &host) {
-          card->stall_process(duration);
-        }
-      }
+      stall_host(host, duration);
     } else {
       // Its links to two other hosts await a retransmission.
       const CardId peer_id = kWeakCardId + random.draw_integer(1, 4);
@@ -90,6 +95,22 @@ TEST_F(UnevenHostTest, saturation_of_another_card_delays_no_failover_of_a_capped
   environment_.run_for(1500ms);
   check_saved_packets(1s, card.address.host);
   check_suspected_host(card.address.host);
+}
+
+// See journal/bug-slow-host-fails-other-hosts-packets.md.
+TEST_F(UnevenHostTest, stalls_during_the_failover_of_a_capped_host_fail_no_saved_packet) {
+  const bool has_no_failure = holds_for_seeds(6, [&] {
+    Cluster& cluster = start_load(make_config(), 0.5);
+    Process& card = cluster.get_member(2);
+    cap_bandwidth(card);
+    environment_.run_for(550ms);  // Its lease ends about now.
+    for (int index = 0; index < 4; ++index) {
+      stall_host(cluster.get_member(kWeakCardId).host, 200ms);
+      environment_.run_for(500ms);
+    }
+    return take_report(card.address.host).failed_saved_packet_count == 0;
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_failure));
 }
 
 const auto kWeaknesses =

@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/interface/router_fixture.h"
 #include "wire/silence_timer.h"
 
@@ -277,6 +278,21 @@ TEST_F(LargeBufferRouterTest, growing_queue_refuses_no_syn_of_ordinary_traffic) 
   }
   run_duty_cycle();
   EXPECT_THAT(verdicts, IsEmpty());
+}
+
+// The router has no records, so it refuses such a SYN like one of the flood.
+TEST_F(LargeBufferRouterTest, growing_queue_refuses_no_repeated_syn_during_a_flood) {
+  submit_packet(0, PacketKind::kTcpSyn);
+  run_duty_cycle();
+  answer_all(receive_batch(kCardA), kAccept);
+  grow_queues();
+  for (int index = 0; index < 256; ++index) {
+    submit_packet(1, PacketKind::kTcpSyn);
+  }
+  const std::uint32_t syn_number = submit_packet(0, PacketKind::kTcpSyn);
+  run_duty_cycle();
+  EXPECT_KNOWN_ISSUE(
+      EXPECT_THAT(verdicts, testing::Not(testing::Contains(Pair(syn_number, kOverload)))));
 }
 
 TEST_F(LargeBufferRouterTest, flood_behind_the_backlog_of_a_stall_is_refused_before_other_packets) {

@@ -1,0 +1,14 @@
+# Cluster tests fail on a starved machine (open)
+
+**Found by** CI on busy machines. [fault-tests.md](fault-tests.md#on-a-starved-machine) lists the seven failures. The tests themselves were not rerun under contention; their symptoms were reproduced as follows.
+
+| Symptom | Reproduction | State |
+|---|---|---|
+| Timeouts behind delays of seconds | [Clients abandon stalled interface cards in turn](bug-cpu-contention-collapses-the-rate.md). It was not shown that those four tests had this cause | That cause is fixed. A stall beyond `max_hold_ms` still times packets out |
+| A needless failover for slowness | [Two stalls in a row](bug-healthy-card-is-failed-over.md) | Open |
+| A changed verdict | [A re-sent packet](bug-resent-packet-acts-twice.md) | See there |
+| Five of six service cards suspected | With stalls of up to 600 ms of every member, the simulator has 7 suspicions in 3 s at 1% of the peak, and 8,894 saved packets fail | Open |
+
+**Cause of the last.** A card that is runnable gets at most `max_stall_ms` more to answer a probe, so that one starved card is failed over before its packets expire. If all cards are starved, the failover helps nobody, but the detector does not tell the two apart. No fix was tried.
+
+**Test.** `cards_that_wait_long_for_a_cpu_are_not_suspected` is expected to fail.
