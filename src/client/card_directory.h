@@ -34,6 +34,9 @@ class CardDirectory {
   /// Returns whether an available card has yet to answer.
   bool has_missing_card() const { return has_missing_card_; }
   bool has_usable_card() const { return !needs_discovery_; }
+  void set_seed_addresses(const std::vector<NodeAddress>& addresses) {
+    seed_addresses_ = addresses;
+  }
 
   /// Returns nullptr if no card is open.
   CardSession* get_route(std::size_t ingress_index) const {

@@ -25,6 +25,9 @@ constexpr std::chrono::milliseconds kJoinTimeout(1000);
 /// After a longer gap between duty cycles, the input may say that an interface card is gone.
 constexpr Duration kMaxBusyInterval = std::chrono::microseconds(100);
 
+/// How often a client without a usable interface card reads client.toml again.
+constexpr Duration kConfigReloadInterval = std::chrono::milliseconds(100);
+
 /// Keeps a deadline from overflowing.
 constexpr std::chrono::hours kMaxTimeout(24 * 365 * 100);
 
@@ -48,9 +51,10 @@ TransportConfig make_transport_config(const std::filesystem::path& cluster_direc
 
 class Client::Implementation {
  public:
-  Implementation(const TransportConfig& transport_config, const ClientConfig& config,
-                 const ClientOptions& options, Steering steering)
-      : connect_timeout(options.connect_timeout),
+  Implementation(const std::filesystem::path& directory, const TransportConfig& transport_config,
+                 const ClientConfig& config, const ClientOptions& options, Steering steering)
+      : cluster_directory(std::filesystem::absolute(directory)),
+        connect_timeout(options.connect_timeout),
         transport(transport_config),
         core({config.interface_cards, options.max_pending_packet_count,
               options.prefers_local_cards ? config.host : "",
@@ -85,6 +89,20 @@ class Client::Implementation {
       }
     }
     duty_cycle.run_once();
+    reload_seed_addresses();
+  }
+
+  /// All cards that the client knows may have been replaced while it had no session.
+  void reload_seed_addresses() {
+    if (core.has_usable_card() || duty_cycle.get_time() < next_reload_time) [[likely]] {
+      return;
+    }
+    next_reload_time = duty_cycle.get_time() + kConfigReloadInterval;
+    try {
+      core.set_seed_addresses(load_client_config(cluster_directory).interface_cards);
+    } catch (const std::runtime_error&) {
+      return;  // The previous addresses may still answer.
+    }
   }
 
   /// Runs at least one duty cycle, then more until `is_done()` or `deadline`.
@@ -93,6 +111,7 @@ class Client::Implementation {
     run_duty_cycle();
     while (!is_done() && duty_cycle.get_time() < deadline) {
       duty_cycle.run_or_wait_until(deadline);
+      reload_seed_addresses();
     }
     return is_done();
   }
@@ -107,6 +126,8 @@ class Client::Implementation {
                : checksum_mode;
   }
 
+  std::filesystem::path cluster_directory;
+  TimePoint next_reload_time = TimePoint::min();
   std::chrono::milliseconds connect_timeout;
   Transport transport;
   ClientCore core;
@@ -125,7 +146,8 @@ Client::Client(const std::filesystem::path& cluster_directory, const ClientOptio
   }
   const ClientConfig config = load_client_config(cluster_directory);
   implementation_ = std::make_unique<Implementation>(
-      make_transport_config(cluster_directory, config, steering), config, options, steering);
+      cluster_directory, make_transport_config(cluster_directory, config, steering), config,
+      options, steering);
   const ClientCore& core = implementation_->core;
   if (!implementation_->wait_until(compute_deadline(options.connect_timeout),
                                    [&] { return core.is_connected(); })) {

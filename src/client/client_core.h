@@ -47,6 +47,10 @@ class ClientCore final : public StateMachine,
   bool is_connected() const { return directory_.has_view(); }
   /// Returns whether every available interface card has answered.
   bool is_fully_connected() const { return !directory_.has_missing_card(); }
+  bool has_usable_card() const { return directory_.has_usable_card(); }
+  void set_seed_addresses(const std::vector<NodeAddress>& addresses) {
+    directory_.set_seed_addresses(addresses);
+  }
   bool is_steering() const { return is_steering_; }
   bool is_pickup_enabled() const { return directory_.get_view().is_pickup_enabled; }
   std::size_t get_ingress_count() const { return directory_.get_ingress_count(); }

@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/client/client_core_fixture.h"
 
 namespace flowring {
@@ -262,6 +263,24 @@ TEST_F(ClientCoreTest, rejected_batches_are_sent_again_unmarked) {
   deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
   EXPECT_THAT(receive_packets(kCardA),
               ElementsAre(IsAttempt(1, false), IsAttempt(2, false), IsAttempt(3, false)));
+}
+
+TEST_F(ClientCoreTest, rarely_polling_client_meets_its_deadline_after_an_idle_period) {
+  now += 12s;
+  submit_packet(0, 0);
+  run_for(0s);
+  // The card has the client's clock and replies at once. The client reads that at its next poll.
+  bool is_admitted = false;
+  for (int poll_count = 0; poll_count < 25 && !is_admitted; ++poll_count) {
+    for (const MessageBytes& message : sink.take_messages(kCardA)) {
+      is_admitted |=
+          ByteReader(message).read_value<ClientHeader>()->deadline_ns >= to_clock_ns(now);
+    }
+    sessions[kCardA].clock_ns = to_clock_ns(now);
+    now += view.max_hold;
+    deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
+  }
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_admitted));
 }
 
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {

@@ -118,6 +118,23 @@ TEST_F(ClientTest, udp_client_that_polls_rarely_keeps_its_window) {
   EXPECT_LT(client.get_pending_count(), results.size() / 2);
 }
 
+TEST_F(ClientTest, client_without_a_usable_card_finds_the_cards_of_a_changed_config) {
+  std::optional<FakeInterfaceCard> old_card(key);
+  ClientConfig old_config = config;
+  old_config.interface_cards = {old_card->get_address()};
+  save_client_config(directory, old_config);
+  Client client(directory, {.connect_timeout = 1min});
+  old_card.reset();
+  std::ofstream(directory / kClientConfigFileName) << "malformed";
+  const Ipv4Descriptor descriptor{};
+  ASSERT_EQ(client.submit(0, std::span(&descriptor, 1), 0), 1);
+  PacketResult result{};
+  EXPECT_EQ(client.wait({&result, 1}, 50ms), 0);
+  save_client_config(directory, config);
+  ASSERT_EQ(client.wait({&result, 1}, 20s), 1);
+  EXPECT_EQ(get_action(result.verdict), Action::kDrop);
+}
+
 TEST_F(ClientTest, wrong_key_gives_an_error_that_names_the_key_file) {
   std::filesystem::remove(directory / "cluster.key");
   save_cluster_key(generate_cluster_key(), directory / "cluster.key");
