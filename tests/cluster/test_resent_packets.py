@@ -16,6 +16,20 @@ from test_devices import ESTABLISHED_RULE, load_rules
 REPLAY_COUNT = 8
 
 
+def signal_cards(cards, signal_number):
+    for card in cards:
+        os.kill(card["pid"], signal_number)
+
+
+def pause_with_unread_replies(interface_card, service_cards):
+    signal_cards(service_cards, signal.SIGSTOP)
+    time.sleep(0.02)
+    signal_cards([interface_card], signal.SIGSTOP)
+    signal_cards(service_cards, signal.SIGCONT)
+    time.sleep(0.25)
+    signal_cards([interface_card], signal.SIGCONT)
+
+
 def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster):
     settings = SETTINGS | {"suspicion_timeout_ms": 160, "lease_duration_ms": 128}
     cluster = start_cluster("--service-cards", 4, "--interface-cards", 2, "--set",
@@ -25,16 +39,14 @@ def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster):
     flows = generate_flows(Random(3), [generate_tcp_flags, generate_lossy_tcp] * 1500)
     packets = list(chain(*flows))
     expected_verdicts = replay_packets(cluster, packets)
-    pids = cycle(card["pid"] for card in cluster.get_status()["interface_cards"])
+    status = cluster.get_status()
+    interface_cards = cycle(status["interface_cards"])
     random = Random(1)
     with ThreadPoolExecutor() as executor:
         for zone in range(1, REPLAY_COUNT + 1):
             replay = executor.submit(replay_packets, cluster, packets, "--zone", zone)
             while not replay.done():
                 time.sleep(random.uniform(0.01, 0.05))
-                pid = next(pids)
-                os.kill(pid, signal.SIGSTOP)
-                time.sleep(0.25)
-                os.kill(pid, signal.SIGCONT)
+                pause_with_unread_replies(next(interface_cards), status["service_cards"])
             pairs = enumerate(zip(expected_verdicts, replay.result(), strict=True))
             assert not [(index, pair) for index, pair in pairs if pair[0] != pair[1]], zone

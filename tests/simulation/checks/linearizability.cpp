@@ -135,7 +135,11 @@ class Checker {
               (other.packet.is_from_server != step.packet.is_from_server &&
                may_mix_directions(step)));
     };
-    return flow_.type != FlowType::kFragment && step.packet.kind != PacketKind::kDeleteRecord &&
+    const bool has_policy_change =
+        context_.policy.denials.has_overlap(step.start_time, step.end_time) &&
+        context_.policy.permissions.has_overlap(step.start_time, step.end_time);
+    return !has_policy_change && flow_.type != FlowType::kFragment &&
+           step.packet.kind != PacketKind::kDeleteRecord &&
            step.end_time - step.start_time < context_.max_hold &&  // No record expires sooner.
            std::ranges::none_of(steps_, can_intervene);
   }
