@@ -13,3 +13,6 @@
 **Cost.** A TLS handshake per request. A command cannot reach a running loopback controller of an earlier release; `down --no-wait` still stops it. A script that chooses plain HTTP still exposes its token.
 
 **Rejected.** A challenge before the request leaves a race, because each request has its own connection. A signed request can be replayed, and its reply forged.
+
+**Regression.** A bridge whose directory had the key but no `tls/ca.pem` could then no longer report, which `test_changed_key_is_named_as_the_cause_and_then_reloaded` showed.
+`ClusterDirectory::connect` now derives a missing or outdated authority from the key.

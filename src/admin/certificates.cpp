@@ -103,10 +103,28 @@ bool has_certificate(const std::filesystem::path& path, const PrivateKey& key) {
   return is_match;
 }
 
+PrivateKey derive_authority_key(const ClusterKey& key) {
+  return derive_private_key(key, "tls authority");
+}
+
+Certificate issue_authority(const PrivateKey& authority_key) {
+  return issue_certificate(
+      kAuthorityName, authority_key.get(), nullptr, authority_key.get(),
+      {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}});
+}
+
 }  // namespace
 
+void write_authority_file(const ClusterKey& key, const std::filesystem::path& path) {
+  if (const PrivateKey authority_key = derive_authority_key(key);
+      !has_certificate(path, authority_key)) {
+    std::filesystem::create_directories(path.parent_path());
+    write_certificate(path, issue_authority(authority_key));
+  }
+}
+
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files) {
-  const PrivateKey authority_key = derive_private_key(key, "tls authority");
+  const PrivateKey authority_key = derive_authority_key(key);
   const PrivateKey host_key = derive_private_key(key, "tls host " + ip_address);
   // A controller must also restart on a full disk. The host's certificate is written last.
   if (has_certificate(files.authority, authority_key) &&
@@ -118,9 +136,7 @@ void write_tls_files(const ClusterKey& key, const std::string& ip_address, const
   write_pem_file(files.private_key, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, host_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  const Certificate authority = issue_certificate(
-      kAuthorityName, authority_key.get(), nullptr, authority_key.get(),
-      {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}});
+  const Certificate authority = issue_authority(authority_key);
   write_certificate(files.authority, authority);
   write_certificate(
       files.certificate,

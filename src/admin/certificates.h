@@ -25,6 +25,9 @@ struct TlsFiles {
 /// std::runtime_error.
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files);
 
+/// The same for the authority alone, which is all that a client needs.
+void write_authority_file(const ClusterKey& key, const std::filesystem::path& path);
+
 /// Returns whether the numeric `ip_address` is a loopback address, where HTTP needs no TLS.
 bool is_loopback_address(const std::string& ip_address);
 

@@ -189,8 +189,10 @@ AdminClient ClusterDirectory::connect() const {
     return {config.controllers, load_cluster_key(get_key_path()),
             TlsFiles(path_ / config.controller.data_directory / "tls").authority};
   }
-  return {load_host_state().controllers, load_cluster_key(get_key_path()),
-          get_tls_files().authority};
+  const HostState state = load_host_state();
+  const ClusterKey key = load_cluster_key(get_key_path());
+  write_authority_file(key, get_tls_files().authority);  // A bridge may have only the key.
+  return {state.controllers, key, get_tls_files().authority};
 }
 
 }  // namespace flowring
