@@ -56,7 +56,8 @@ struct RecordValue {
   static constexpr std::uint8_t kListedFlag = 0x04;
   /// kFixedAckFlag: each change of `max_ack` is a write.
   static constexpr std::uint8_t kFixedAckFlag = 0x10;
-  /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet.
+  /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet. Together with
+  /// kExactAgeFlag it has another meaning: see has_deadline().
   static constexpr std::uint8_t kRestartedTimerFlag = 0x20;
   /// kCarriedFlags: those that travel with the record to other cards.
   static constexpr std::uint8_t kCarriedFlags = 0x7F;
@@ -76,6 +77,9 @@ struct RecordValue {
   /// repair need not restart it (rule 9). Such a record never has kSteadyFlag. No Verdict of a
   /// fragment has this bit.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
+
+  /// The idle time at which a record with a deadline expires. It exceeds every idle timeout.
+  static constexpr std::uint32_t kDeadlineIdleMs = 1U << 31U;
 
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
   /// carries it, but most changes cause none: see get_ack_range_size().
@@ -102,9 +106,21 @@ struct RecordValue {
   }
 
   void mark_exact_age() {
+    local_flags &= ~(kSteadyFlag | (has_deadline() ? 0 : kRestartedTimerFlag));
     shared_flags |= kExactAgeFlag;
-    local_flags &= ~kSteadyFlag;
   }
+
+  /// Returns true if, until its next packet, the record expires at a time that no setting affects.
+  bool has_deadline() const {
+    return (shared_flags & kExactAgeFlag) != 0 && (local_flags & kRestartedTimerFlag) != 0;
+  }
+  void set_deadline(std::uint32_t deadline_ms) {
+    mark_exact_age();
+    local_flags |= kRestartedTimerFlag;
+    last_seen_ms = deadline_ms - kDeadlineIdleMs;
+  }
+  /// Makes the record count as expired even for a packet that has been waiting.
+  void mark_expired(std::uint32_t now_ms) { set_deadline(now_ms - kDeadlineIdleMs / 16); }
 
   /// Rule 9: allows for packets that a failed owner applied until `end_ms` without a write.
   void assume_lost_packets(std::uint32_t end_ms) {

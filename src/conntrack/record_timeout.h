@@ -10,10 +10,10 @@
 
 namespace flowring {
 
-/// Returns the idle timeout of a live record.
+/// Returns the idle timeout that a packet would give a live record.
 template <typename Address>
-inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
-                                    const Timeouts& timeouts) {
+inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
+                                          const Timeouts& timeouts) {
   const std::uint16_t port = value.is_origin_reversed() ? key.low_port : key.high_port;
   const auto apply_override = [&](std::uint32_t default_ms) {
     for (const PortTimeout& port_timeout : timeouts.port_overrides) {
@@ -53,17 +53,29 @@ inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordVal
   return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms : timeouts.other_ms;
 }
 
+/// Returns the idle time at which a live record expires.
+template <typename Address>
+inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
+                                    const Timeouts& timeouts) {
+  return value.has_deadline() ? RecordValue::kDeadlineIdleMs
+                              : get_state_timeout_ms(key, value, timeouts);
+}
+
 template <typename Address>
 inline std::uint32_t get_timeout_ms(const Entry<Address>& entry, const Timeouts& timeouts) {
   return get_timeout_ms(entry.key, entry.value, timeouts);
 }
 
-/// A `last_seen_ms` slightly ahead of `now_ms` counts as not idle.
+/// The result is negative if `last_seen_ms` is up to 12 days ahead of `time_ms`.
+inline std::int64_t compute_idle_ms(const RecordValue& value, std::uint32_t time_ms) {
+  constexpr std::uint32_t kMaxLeadMs = 1U << 30U;
+  return std::int64_t{time_ms - value.last_seen_ms + kMaxLeadMs} - kMaxLeadMs;
+}
+
 template <typename Address>
 inline bool is_expired(const FlowKey<Address>& key, const RecordValue& value,
                        const Timeouts& timeouts, std::uint32_t now_ms) {
-  const auto idle_ms = static_cast<std::int32_t>(now_ms - value.last_seen_ms);
-  return idle_ms >= std::int64_t{get_timeout_ms(key, value, timeouts)};
+  return compute_idle_ms(value, now_ms) >= get_timeout_ms(key, value, timeouts);
 }
 
 /// Returns a lower bound on the timeout of every record of `protocol` that has kSteadyFlag.

@@ -132,11 +132,12 @@ template <typename Address>
 class PacketDecider {
  public:
   PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
-                DevicePathId path_id, Decision& decision)
+                DevicePathId path_id, Decision& decision, std::uint32_t wait_ms = 0)
       : key_(request.key),
         event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
         rules_(rules),
         now_ms_(now_ms),
+        submission_ms_(now_ms - wait_ms),
         path_id_(path_id),
         decision_(decision) {}
 
@@ -154,9 +155,9 @@ class PacketDecider {
                                 : kNotFoundVerdict;
         break;
       case PacketKind::kTcpFinLookup:
-        decision_.verdict = load_record(existing) && has_seen_fin(decision_.value, event_)
-                                ? kFoundVerdict
-                                : kNotFoundVerdict;
+        if (load_record(existing)) {
+          look_up_fin();
+        }
         break;
       case PacketKind::kSctpTagLookup:
         if (load_record(existing)) {
@@ -215,12 +216,23 @@ class PacketDecider {
       return false;
     }
     decision_.value = *existing;
-    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts, now_ms_);
+    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts,
+                                       is_connection(existing->state) ? submission_ms_ : now_ms_);
     const bool is_usable =
         !decision_.has_expired &&
         revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
     decision_.change = is_usable ? RecordChange::kLocal : RecordChange::kDelete;
     return is_usable;
+  }
+
+  void look_up_fin() {
+    RecordValue& value = decision_.value;
+    decision_.verdict = has_seen_fin(value, event_) ? kFoundVerdict : kNotFoundVerdict;
+    // The FIN was submitted in time, but its second step has a later submission time.
+    if (is_expired(key_, value, *rules_.timeouts, now_ms_) && value.is_reply_seen() &&
+        value.state >= RecordState::kSynReceived) [[unlikely]] {
+      restart_idle_timer(value, now_ms_);
+    }
   }
 
   void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
@@ -386,6 +398,25 @@ class PacketDecider {
     }
   }
 
+  /// Lets the record expire after `listed_ms`, or after its timeout. A listing does not say how
+  /// long a connection has been idle, so no idle time is invented, which a lower timeout would
+  /// exceed.
+  void apply_listed_time(std::uint32_t listed_ms) {
+    RecordValue& value = decision_.value;
+    restart_idle_timer(value, now_ms_);
+    value.mark_exact_age();
+    if (listed_ms < get_timeout_ms(key_, value, *rules_.timeouts)) {
+      value.set_deadline(now_ms_ + listed_ms);
+    }
+  }
+
+  /// Returns by how much apply_listed_time() would prolong the record.
+  std::int64_t compute_extension_ms(std::uint32_t listed_ms) const {
+    const RecordValue& value = decision_.value;
+    return compute_idle_ms(value, now_ms_) - get_timeout_ms(key_, value, *rules_.timeouts) +
+           std::min(listed_ms, get_state_timeout_ms(key_, value, *rules_.timeouts));
+  }
+
   /// Creates a record, or replaces or prolongs the existing one.
   void store_loaded_record(const RecordValue* existing) {
     const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
@@ -395,10 +426,7 @@ class PacketDecider {
       decision_.verdict = make_verdict(Action::kDrop, loaded ? Reason::kPolicy : Reason::kInvalid);
       return;
     }
-    const std::uint32_t timeout_ms = get_timeout_ms(key_, *loaded, *rules_.timeouts);
-    const std::uint32_t remaining_ms =
-        std::min(std::max<std::uint32_t>(record.timeout_s, 1) * 1000, timeout_ms);
-    const std::uint32_t last_seen_ms = now_ms_ - (timeout_ms - remaining_ms);
+    const std::uint32_t listed_ms = std::max<std::uint32_t>(record.timeout_s, 1) * 1000;
 
     RecordValue& value = decision_.value;
     const bool may_update = record.is_exclusive == 0;
@@ -412,10 +440,9 @@ class PacketDecider {
       create_record(existing, loaded->state, loaded->shared_flags);
       decision_.device_path_id = path_id;
       value.local_flags |= loaded->local_flags;
-      value.last_seen_ms = last_seen_ms;
-    } else if (may_update && value.state == loaded->state &&
-               static_cast<std::int32_t>(last_seen_ms - value.last_seen_ms) > 0) {
-      value.last_seen_ms = last_seen_ms;
+      apply_listed_time(listed_ms);
+    } else if (may_update && value.state == loaded->state && compute_extension_ms(listed_ms) > 0) {
+      apply_listed_time(listed_ms);
       decision_.change = RecordChange::kWrite;
     }
     decision_.verdict =
@@ -465,6 +492,7 @@ class PacketDecider {
   const PacketEvent event_;
   const TrackerRules& rules_;
   const std::uint32_t now_ms_;
+  const std::uint32_t submission_ms_;
   /// Of the packet.
   const DevicePathId path_id_;
   Decision& decision_;
@@ -486,7 +514,7 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
   };
   if (is_unconfirmed(value.state) || is_closing() ||
       (value.state == RecordState::kReplied && has_dns_port(key))) {
-    value.shared_flags |= RecordValue::kExactAgeFlag;
+    value.mark_exact_age();
   }
 }
 
@@ -518,10 +546,11 @@ template <typename Address>
 [[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
                                                        const RecordValue* existing,
                                                        const TrackerRules& rules,
-                                                       std::uint32_t now_ms,
-                                                       DevicePathIds path_ids) {
+                                                       std::uint32_t now_ms, DevicePathIds path_ids,
+                                                       std::uint32_t wait_ms) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
-  PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision).decide_packet(existing);
+  PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision, wait_ms)
+      .decide_packet(existing);
   if (existing == nullptr || decision.change != RecordChange::kLocal) {
     mark_if_transient(request.key, decision.value);
   } else if (has_state_change(*existing, decision.value)) {
@@ -585,9 +614,9 @@ std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRule
 template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);
 template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const TrackerRules&);
 template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds);
+                                std::uint32_t, DevicePathIds, std::uint32_t);
 template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds);
+                                std::uint32_t, DevicePathIds, std::uint32_t);
 template Decision decide_without_record(const Ipv4Request&, const TrackerRules&, std::uint32_t,
                                         DevicePathId);
 template Decision decide_without_record(const Ipv6Request&, const TrackerRules&, std::uint32_t,

@@ -16,6 +16,7 @@
 namespace flowring {
 
 class Policy;
+class TimeoutHistory;
 
 struct TrackerRules {
   static constexpr std::uint16_t kNoGeneration = 256;
@@ -32,6 +33,8 @@ struct TrackerRules {
 
   const Policy* policy = nullptr;
   const Timeouts* timeouts = nullptr;
+  /// The caller of decide_packet() applies it.
+  const TimeoutHistory* timeout_history = nullptr;
   std::uint8_t policy_generation = 1;  ///< From 1 to 255.
   /// See PolicyChange. It applies to the records of `previous_policy_generation`.
   const Policy* retention_filter = nullptr;
@@ -82,11 +85,12 @@ struct Decision {
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
 /// the policy now denies counts as absent, and is deleted or replaced. `value` keeps the kDirtyFlag
-/// of `existing`. A kind that does not fit the protocol is invalid.
+/// of `existing`. A kind that does not fit the protocol is invalid. The packet was submitted
+/// `wait_ms` ago, and that time does not count as idle time of a connection.
 template <typename Address>
 Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
-                       const TrackerRules& rules, std::uint32_t now_ms,
-                       DevicePathIds path_ids = {});
+                       const TrackerRules& rules, std::uint32_t now_ms, DevicePathIds path_ids = {},
+                       std::uint32_t wait_ms = 0);
 
 /// As decide_packet(), with an `existing` of nullptr.
 template <typename Address>

@@ -271,7 +271,11 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (fences_.remove_ended_fences(now)) {
       executor_.schedule_retry();
     }
-    return std::min(executor_.retry_held_requests(now), fences_.get_next_expiry());
+    if (promotion_sweeper_.end_hold(now)) {
+      executor_.schedule_retry();
+    }
+    return std::min({executor_.retry_held_requests(now), fences_.get_next_expiry(),
+                     promotion_sweeper_.get_hold_end_time()});
   }
 
   TimePoint finish_cycle(TimePoint now) {
@@ -292,6 +296,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       dispatch_message({agent_.get_config().node_id, Channel::kData, bytes}, now);
     }
     replicator_.drop_acknowledged_tombstones();
+    policy_.drop_old_timeouts(now);
     TimePoint deadline = retry_held_requests(now);
     releaser_.poll_acknowledgements(now);
     deadline =
@@ -332,11 +337,17 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
                             output_commit_, replies_, policy_, admission_};
   FencedCards fenced_cards_{loopback_, state_};
-  BatchProcessor batch_processor_{
-      store_,       peers_,   executor_, replies_,
-      policy_,      backlog_, sampler_,  admission_.get_heavy_addresses(),
-      fenced_cards_};
-  ExpirySweeper sweeper_{state_, store_, replicator_, executor_};
+  BatchProcessor batch_processor_{state_.get_settings(),
+                                  store_,
+                                  peers_,
+                                  executor_,
+                                  replies_,
+                                  policy_,
+                                  backlog_,
+                                  sampler_,
+                                  admission_.get_heavy_addresses(),
+                                  fenced_cards_};
+  ExpirySweeper sweeper_{state_, store_, replicator_, executor_, policy_.get_rules()};
   PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_};
   ReplicaValidator replica_validator_{store_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};

@@ -84,6 +84,8 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                                 .ring_version = context.ring_version},
                      .batch_id = next_batch_id_,
                      .count = static_cast<std::uint16_t>(packet_count),
+                     .drift_margin_ms = static_cast<std::uint16_t>(
+                         clock_.get_drift_margin(process_time) / std::chrono::milliseconds(1)),
                      .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);

@@ -28,13 +28,18 @@ class PeerClock {
 
   bool has_reading(TimePoint now) const { return now <= reading_time_ + kMaxReadingAge; }
 
+  /// Returns what compute_deadline() subtracts to allow for the drift of the clocks.
+  Duration get_drift_margin(TimePoint now) const {
+    return has_reading(now) ? (now - reading_time_) / 100 : Duration();
+  }
+
   /// Converts `local_deadline` to the peer's clock.
   std::int64_t compute_deadline(TimePoint local_deadline, TimePoint now) const {
     if (!has_reading(now)) {
       return kExpiredDeadline;
     }
-    const Duration max_drift = (now - reading_time_) / 100;
-    return reading_ns_ + (local_deadline - reading_time_ - max_drift) / std::chrono::nanoseconds(1);
+    return reading_ns_ +
+           (local_deadline - reading_time_ - get_drift_margin(now)) / std::chrono::nanoseconds(1);
   }
 
  private:

@@ -35,8 +35,10 @@ struct RequestsHeader {
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
   std::uint16_t count = 0;
-  std::uint16_t reserved = 0;
-  /// On the service card's clock. A batch that arrives later gets kLateReply.
+  /// By how much `deadline_ns` is early to allow for the drift of the clocks.
+  std::uint16_t drift_margin_ms = 0;
+  /// `max_hold` after the submission of the oldest packet, on the service card's clock. A batch
+  /// that arrives later gets kLateReply.
   std::int64_t deadline_ns = 0;
 };
 

@@ -19,11 +19,17 @@ static_assert(kChunkSize + kMaxMessageSize / sizeof(FlowId) <= kMaxLookupCount);
   });
 }
 
-/// The results of get_min_steady_timeout_ms().
+/// The idle times below which no steady record has expired.
 struct SteadyTimeouts {
-  explicit SteadyTimeouts(const Timeouts& timeouts)
-      : tcp_ms(get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp)),
-        other_ms(get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp)) {}
+  SteadyTimeouts(const TrackerRules& rules, TimePoint now)
+      : tcp_ms(get_min_idle_ms(rules, ip_protocol::kTcp, now)),
+        other_ms(get_min_idle_ms(rules, ip_protocol::kUdp, now)) {}
+
+  static std::uint32_t get_min_idle_ms(const TrackerRules& rules, std::uint8_t protocol,
+                                       TimePoint now) {
+    return std::min(get_min_steady_timeout_ms(*rules.timeouts, protocol),
+                    rules.timeout_history->get_min_steady_idle_ms(protocol, to_tick_ms(now)));
+  }
 
   std::uint32_t tcp_ms;
   std::uint32_t other_ms;
@@ -77,6 +83,13 @@ bool awaits_revalidation(const Lookup& lookup) {
   return (lookup.slot->value.local_flags & RecordValue::kSteadyFlag) != 0;
 }
 
+/// Returns when a client submitted the oldest packet of a batch that is not late.
+TimePoint compute_submission_time(const RequestsHeader& header, Duration max_hold, TimePoint now) {
+  const TimePoint deadline =
+      std::clamp(TimePoint(std::chrono::nanoseconds(header.deadline_ns)), now, now + max_hold);
+  return std::min(now, deadline + std::chrono::milliseconds(header.drift_margin_ms) - max_hold);
+}
+
 }  // namespace
 
 bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
@@ -106,7 +119,11 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
             *requests,
             request_count_,
             request_count_ + header->count,
-            {{link, header->batch_id, 0, true}, header->header.ring_version, now},
+            {{link, header->batch_id, 0, true},
+             header->header.ring_version,
+             now,
+             0,
+             to_tick_ms(compute_submission_time(*header, settings_.max_hold, now))},
             device_path_ids};
   request_count_ += header->count;
   return true;
@@ -185,7 +202,7 @@ void BatchProcessor::run_lookups(const Batch& first_batch, TimePoint now) {
 void BatchProcessor::answer_steady_lookups(TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
   const std::size_t request_count = lookups_.get_request_count();
-  const SteadyTimeouts timeouts(*rules.timeouts);
+  const SteadyTimeouts timeouts(rules, now);
   const auto visit_hit = make_steady_visitor(rules, timeouts, store_, peers_, now);
   lookups_.run_lookups({store_.get_views(),
                         {peers_.get_renewal_deadlines(), now},

@@ -17,11 +17,12 @@ namespace flowring {
 /// journal/write-path.md.
 class BatchProcessor {
  public:
-  BatchProcessor(PartitionStore& store, PeerTable& peers, RequestExecutor& executor,
-                 ReplyWriter& replies, ActivePolicy& policy, BacklogMonitor& backlog,
-                 ConnectionSampler& sampler, const HeavyAddressCache& heavy_addresses,
-                 FencedCards& fenced_cards)
-      : store_(store),
+  BatchProcessor(const Settings& settings, PartitionStore& store, PeerTable& peers,
+                 RequestExecutor& executor, ReplyWriter& replies, ActivePolicy& policy,
+                 BacklogMonitor& backlog, ConnectionSampler& sampler,
+                 const HeavyAddressCache& heavy_addresses, FencedCards& fenced_cards)
+      : settings_(settings),
+        store_(store),
         peers_(peers),
         executor_(executor),
         replies_(replies),
@@ -86,6 +87,7 @@ class BatchProcessor {
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   }
 
+  const Settings& settings_;
   PartitionStore& store_;
   PeerTable& peers_;
   RequestExecutor& executor_;

@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "packet/fragment_change.h"
+#include "service/partition/record_expiry.h"
 
 namespace flowring {
 namespace {
@@ -26,21 +27,21 @@ bool has_same_bytes(const Value& left, const Value& right) {
 /// Answers for a partition without a replica: from existing records, and with no change of state.
 template <typename Address>
 [[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
-                                                 const Decision& decision, bool has_expired,
+                                                 const Decision& decision, TimePoint now,
                                                  DevicePathId path_id) {
-  if (has_expired && !slot.value.has_exact_age()) {
-    slot.value.shared_flags |= RecordValue::kExactAgeFlag;  // No later repair may revive it.
+  if (decision.has_expired && slot.value.state != RecordState::kFragment) {
+    slot.value.mark_expired(to_tick_ms(now));  // No later repair or setting may revive it.
   }
   const bool is_write = decision.change == RecordChange::kWrite;
   const bool changes_state = is_write && has_state_change(slot.value, decision.value);
   // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
-  const bool needs_write = decision.change == RecordChange::kCreate ||
-                           (is_write && (has_expired || decision.device_path_id != path_id)) ||
-                           ((is_write || decision.change == RecordChange::kLocal) &&
-                            is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
-                           request.get_kind() == PacketKind::kFragmentVerdict ||
-                           is_deletion(request.get_kind()) ||
-                           request.get_kind() == PacketKind::kLoadRecord;
+  const bool needs_write =
+      decision.change == RecordChange::kCreate ||
+      (is_write && (decision.has_expired || decision.device_path_id != path_id)) ||
+      ((is_write || decision.change == RecordChange::kLocal) &&
+       is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
+      request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
+      request.get_kind() == PacketKind::kLoadRecord;
   // The last replica may have failed before it saved the record of an earlier attempt.
   const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
                               (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
@@ -62,7 +63,8 @@ template <typename Address>
 
 bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
   // Leases are requested while awaiting a release too, which detects an old owner that has failed.
-  bool has_authority = partition.get_role() == PartitionRole::kOwner && !partition.is_fenced();
+  bool has_authority = partition.get_role() == PartitionRole::kOwner && !partition.is_fenced() &&
+                       !partition.is_being_promoted(now);
   for (const RemoteCopy& remote : partition.get_remote_copies()) {
     has_authority &= peers_.acquire_lease(remote.peer, now);
   }
@@ -149,9 +151,13 @@ void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint n
   staged.decided_value = slot.value;
   const DevicePathIds path_ids{staged.origin.device_path_id,
                                partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  const std::uint32_t submission_ms = staged.origin.submission_ms;
+  const RecordValue value =
+      apply_timeout_history(partition, staged.request.key, slot.value, rules, submission_ms);
   // A copy of the result would load its fields while their stores are pending.
-  ::new (&staged.decision) Decision(decide_packet(staged.request, is_live ? &slot.value : nullptr,
-                                                  rules, to_tick_ms(now), path_ids));
+  ::new (&staged.decision)
+      Decision(decide_packet(staged.request, is_live ? &value : nullptr, rules, to_tick_ms(now),
+                             path_ids, to_tick_ms(now) - submission_ms));
 }
 
 /// Returns the reply to a request that must not run now. Otherwise finds its slot and decides it.
@@ -278,7 +284,7 @@ template <typename Address>
     return decision.verdict;
   }
   if (!has_replica) [[unlikely]] {
-    return answer_without_replica(request, slot, decision, has_expired(staged, now),
+    return answer_without_replica(request, slot, decision, now,
                                   partition.get_table(kIsIpv6<Address>).get_device_path_id(slot));
   }
   return commit_decision(staged, now);

@@ -30,7 +30,11 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
   rules.device_paths = &device_paths;
 
   const bool is_live = entry.value.is_live();
-  const RecordValue value = is_live ? partition.get_current_value(entry.value, now) : RecordValue{};
+  const RecordValue value =
+      is_live ? apply_timeout_history(partition, entry.key,
+                                      partition.get_current_value(entry.value, now), rules,
+                                      to_tick_ms(now))
+              : RecordValue{};
   const Decision decision = decide_packet(request, is_live ? &value : nullptr, rules,
                                           to_tick_ms(now), {path_id, entry.device_path_id});
   PacketTrace trace{.rule = describe_rule(*rules.policy, decision.rule_index,
@@ -47,8 +51,7 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
   } else if (decision.change != RecordChange::kDelete) {
     const Entry<Address> next_entry{request.key, decision.value};
     trace.next_record = summarize_record(next_entry);
-    const std::uint32_t idle_ms = to_tick_ms(now) - decision.value.last_seen_ms;
-    trace.next_record.timeout_s = (get_timeout_ms(next_entry, *rules.timeouts) - idle_ms) / 1000;
+    trace.next_record.timeout_s = compute_time_to_expiry_ms(next_entry, rules, now) / 1000;
   }
   return trace;
 }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/prefetch.h"
+#include "service/partition/record_expiry.h"
 
 namespace flowring {
 namespace {
@@ -15,6 +16,7 @@ constexpr double kPreferredSlotsPerSecond = 500'000;
 constexpr std::int64_t kEntriesPerExpiredRecord = 8;
 constexpr std::int64_t kMaxExpiryExcess = 4096;
 constexpr std::size_t kGroupSlotCount = 64;
+constexpr std::size_t kMaxMarkedIdCount = 32768;
 /// An idle card wakes this late, and then runs many steps.
 constexpr Duration kWakeUpSlack = std::chrono::milliseconds(100);
 constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
@@ -65,13 +67,20 @@ std::uint64_t find_candidates(std::span<const Slot> slots, MinIdleTimes min_idle
   return mask;
 }
 
-/// Decrypts the key only if the timeout depends on it.
-std::uint32_t read_timeout_ms(const RecordTable& table, const Slot& slot,
-                              const Timeouts& timeouts) {
-  if (is_tcp_state(slot.value.state) && timeouts.port_overrides.empty()) {
-    return get_timeout_ms(FlowKey<Ipv4Address>{}, slot.value, timeouts);
+bool is_swept(const Partition* partition) {
+  return partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
+         !partition->get_remote_copies().empty();
+}
+
+/// Returns `visit(key)`. Decrypts the key only if the record's timeout depends on it.
+template <typename Visitor>
+auto visit_timeout_key(const RecordTable& table, const Slot& slot, const TrackerRules& rules,
+                       const Visitor& visit) {
+  if (is_tcp_state(slot.value.state) && rules.timeouts->port_overrides.empty() &&
+      rules.timeout_history->is_empty()) {
+    return visit(FlowKey<Ipv4Address>{});
   }
-  return table.read_entry(slot, [&](const auto& entry) { return get_timeout_ms(entry, timeouts); });
+  return table.read_entry(slot, [&](const auto& entry) { return visit(entry.key); });
 }
 
 }  // namespace
@@ -79,10 +88,16 @@ std::uint32_t read_timeout_ms(const RecordTable& table, const Slot& slot,
 StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   const std::uint32_t write_limit = 1 + entry_limit / 2;
   Budget budget{kStepSlotCount, write_limit};
+  delete_marked_records(budget, now);
+  // Dropping a tombstone moves the following entries back, and some of them behind the cursor.
+  if (!budget.is_exhausted() && deleted_record_count_ != deleted_count_at_table_start_ &&
+      slot_index_ > last_resume_index_) {
+    last_resume_index_ = slot_index_;
+    slot_index_ -= std::min<std::uint32_t>(slot_index_, kGroupSlotCount);
+  }
   while (!budget.is_exhausted()) {
     Partition* partition = store_.find_partition(table_index_ / 2);
-    if (partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
-        !partition->get_remote_copies().empty()) {
+    if (is_swept(partition)) {
       const bool is_finished =
           sweep_table(*partition, partition->get_copy().tables[table_index_ % 2], budget, now);
       // A replica that stays silent must not stop the expiry of the other partitions.
@@ -92,12 +107,54 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
       }
     }
     table_index_ = (table_index_ + 1) & (2 * store_.get_partition_count() - 1);
-    slot_index_ = 0;
+    slot_index_ = last_resume_index_ = 0;
+    deleted_count_at_table_start_ = deleted_record_count_;
     blocked_since_.reset();
     --budget.slot_count;
   }
   schedule_step(kStepSlotCount - budget.slot_count, now);
   return {static_cast<std::uint32_t>(write_limit - budget.write_count)};
+}
+
+void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, Slot& slot,
+                               const RecordValue& value, TimePoint now) {
+  if (!value.is_live()) {
+    ++deleted_record_count_;
+    expiry_excess_ += kEntriesPerExpiredRecord;
+  }
+  const bool saves_acks = has_saved_acks(value) && !has_saved_acks(slot.value);
+  replicator_.write_value(partition, table, slot, value, now);
+  if (saves_acks) {
+    partition.record_saved_acks_write();
+  }
+}
+
+/// Deletes the records of `marked_ids_` whose marks are acknowledged. Leaves those of a partition
+/// that cannot be written to the next pass.
+void ExpirySweeper::delete_marked_records(Budget& budget, TimePoint now) {
+  for (; !marked_ids_.is_empty() && !budget.is_exhausted(); marked_ids_.pop_front(1)) {
+    const auto [id, is_ipv6] = marked_ids_.get_values().front();
+    Partition* partition = store_.find_partition(store_.to_partition(id));
+    if (!is_swept(partition)) {
+      continue;
+    }
+    Slot& slot = store_.find_slot(id, is_ipv6);
+    if (!slot.value.is_live() || !slot.value.has_exact_age()) {
+      continue;
+    }
+    if (!replicator_.can_expire(*partition, slot) ||
+        !executor_.can_write_records(*partition, now)) {
+      if (marked_ids_.get_size() < kMaxMarkedIdCount / 2) {
+        return;
+      }
+      continue;
+    }
+    const RecordTable& table = partition->get_table(is_ipv6);
+    if (const std::optional<RecordValue> value = examine_slot(*partition, table, slot, now)) {
+      --budget.write_count;
+      write_slot(*partition, table, slot, *value, now);
+    }
+  }
 }
 
 void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now) {
@@ -108,10 +165,12 @@ void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now
   const auto compute_interval = [&](double slots_per_second) {
     return std::chrono::ceil<Duration>(std::chrono::seconds(scanned_slot_count) / slots_per_second);
   };
-  next_step_time_ =
-      std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
-      compute_interval(std::clamp(kPreferredSlotsPerSecond,
-                                  pass_slot_count / to_seconds(kMaxPassDuration), pass_slot_count));
+  const Duration max_pass_duration =
+      kMaxPassDuration - std::min<Duration>(state_.get_settings().max_hold, kMaxPassDuration / 2);
+  next_step_time_ = std::clamp(next_step_time_, now - 2 * kWakeUpSlack, now) +
+                    compute_interval(std::clamp(kPreferredSlotsPerSecond,
+                                                pass_slot_count / to_seconds(max_pass_duration),
+                                                pass_slot_count));
   early_step_time_ = expiry_excess_ > 0
                          ? std::min(next_step_time_, now + compute_interval(pass_slot_count))
                          : next_step_time_;
@@ -121,6 +180,8 @@ void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now
     // A step that awaits a lease must resume before that lease expires.
     early_step_time_ = now + Duration(1);
     wake_up_time_ = now + kBlockedRetryInterval;
+  } else if (!marked_ids_.is_empty()) {
+    wake_up_time_ = early_step_time_ = std::min(early_step_time_, now + kBlockedRetryInterval);
   }
 }
 
@@ -144,16 +205,8 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
           blocked_since_ = blocked_since_.value_or(now);
           return false;
         }
-        if (!value->is_live()) {
-          ++deleted_record_count_;
-          expiry_excess_ += kEntriesPerExpiredRecord;
-        }
         --budget.write_count;
-        const bool saves_acks = has_saved_acks(*value) && !has_saved_acks(slot.value);
-        replicator_.write_value(partition, table, slot, *value, now);
-        if (saves_acks) {
-          partition.record_saved_acks_write();
-        }
+        write_slot(partition, table, slot, *value, now);
       }
     }
     slot_index_ += group.size();
@@ -184,10 +237,28 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   }
   RecordValue value = partition.get_current_value(slot.value, now);
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-  const std::uint32_t timeout_ms = read_timeout_ms(table, slot, state_.get_settings().timeouts);
-  const bool has_expired = idle_ms >= timeout_ms;
+  // A packet that was submitted before the expiry may wait for up to `max_hold`.
+  const std::uint32_t time_ms = to_tick_ms(
+      value.state == RecordState::kFragment ? now : now - state_.get_settings().max_hold);
+  const auto [timeout_ms,
+              has_expired] = visit_timeout_key(table, slot, rules_, [&](const auto& key) {
+    return std::pair(get_state_timeout_ms(key, value, *rules_.timeouts),
+                     is_expired(key, apply_timeout_history(partition, key, value, rules_, time_ms),
+                                *rules_.timeouts, time_ms));
+  });
   if (has_expired && replicator_.can_expire(partition, slot)) {
     return PartitionStore::make_tombstone();
+  }
+  if (has_expired && !value.has_exact_age() && marked_ids_.get_size() < kMaxMarkedIdCount) {
+    marked_ids_.push_back({slot.id, table.is_ipv6()});
+  }
+  // Each transfer to another card rounds a deadline up.
+  constexpr std::uint32_t kDeadlineToleranceMs = 100;
+  if (value.has_deadline() &&
+      std::uint64_t{idle_ms} + timeout_ms + kDeadlineToleranceMs < RecordValue::kDeadlineIdleMs &&
+      !partition.is_repairing()) {
+    value.set_deadline(to_tick_ms(now) + timeout_ms);  // The timeout has been lowered.
+    return value;
   }
   if (value.has_exact_age()) {
     replicator_.mark_clean_if_acknowledged(partition, slot);

@@ -3,13 +3,14 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/fifo.h"
 #include "service/datapath/request_executor.h"
 #include "service/scheduling/background_task.h"
 
 namespace flowring {
 
-/// Scans the owned tables from a cursor, and deletes records that have expired. It only reclaims
-/// memory: a packet that finds such a record treats it as absent.
+/// Scans the owned tables from a cursor, and deletes records that expired at least `max_hold` ago.
+/// It only reclaims memory: a packet that finds such a record treats it as absent.
 /// It also replicates idle records, so that a failover neither prolongs them nor loses their
 /// acknowledgement numbers.
 ///
@@ -18,12 +19,12 @@ namespace flowring {
 /// it takes steps early. See journal/idle-timers.md.
 class ExpirySweeper final : public BackgroundTask {
  public:
-  /// A record is deleted up to this long after it has expired and has an exact age.
+  /// A record is deleted up to this long after it has expired, if `max_hold` is at most half of it.
   static constexpr std::chrono::seconds kMaxPassDuration{10};
 
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,
-                RequestExecutor& executor)
-      : state_(state), store_(store), replicator_(replicator), executor_(executor) {}
+                RequestExecutor& executor, const TrackerRules& rules)
+      : state_(state), store_(store), replicator_(replicator), executor_(executor), rules_(rules) {}
 
   TaskDemand get_demand(TimePoint now) const override {
     if (store_.get_table_context().get_slot_count() == 0) {
@@ -46,6 +47,14 @@ class ExpirySweeper final : public BackgroundTask {
     bool is_exhausted() const { return slot_count <= 0 || write_count <= 0; }
   };
 
+  struct MarkedId {
+    FlowId id;
+    bool is_ipv6;
+  };
+
+  void write_slot(Partition& partition, const RecordTable& table, Slot& slot,
+                  const RecordValue& value, TimePoint now);
+  void delete_marked_records(Budget& budget, TimePoint now);
   void schedule_step(std::int64_t scanned_slot_count, TimePoint now);
   bool sweep_table(Partition& partition, const RecordTable& table, Budget& budget, TimePoint now);
   std::optional<RecordValue> examine_slot(Partition& partition, const RecordTable& table,
@@ -55,10 +64,17 @@ class ExpirySweeper final : public BackgroundTask {
   PartitionStore& store_;
   Replicator& replicator_;
   RequestExecutor& executor_;
+  const TrackerRules& rules_;
+
+  /// Expired records that lacked an exact age. They are deleted once the replicas have it.
+  Fifo<MarkedId> marked_ids_;
 
   /// Twice the partition, plus 1 for its IPv6 table.
   std::uint32_t table_index_ = 0;
   std::uint32_t slot_index_ = 0;
+  /// The highest `slot_index_` from which a step has moved back.
+  std::uint32_t last_resume_index_ = 0;
+  std::uint64_t deleted_count_at_table_start_ = 0;
   /// Positive while the tables that were swept last held many expired records.
   std::int64_t expiry_excess_ = 0;
   /// When the pass requires the next step, and when it permits it.

@@ -1,5 +1,7 @@
 #include "service/migration/copy_sender.h"
 
+#include "service/partition/record_expiry.h"
+
 #include <algorithm>
 
 #include "service/migration/network_copy_pacer.h"
@@ -63,9 +65,18 @@ const PartitionCopy* CopySender::find_requested_copy(const CopyRequest& request)
 std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entry_limit,
                                         TimePoint now) {
   Partition& partition = *store_.find_partition(request.item.partition);
-  const std::uint32_t entry_count = send_entries(
-      request, partition.get_copy(), ItemType::kWrite, entry_limit, now,
-      [&](const RecordValue& value) { return partition.get_current_value(value, now); });
+  const std::uint32_t min_submission_ms = to_tick_ms(now - state_.get_settings().max_hold);
+  const auto get_value = [&](const RecordTable& table, const Slot& slot) {
+    const RecordValue value = partition.get_current_value(slot.value, now);
+    if (rules_.timeout_history->is_empty()) [[likely]] {
+      return value;
+    }
+    return table.read_entry(slot, [&](const auto& entry) {
+      return apply_timeout_history(partition, entry.key, value, rules_, min_submission_ms);
+    });
+  };
+  const std::uint32_t entry_count =
+      send_entries(request, partition.get_copy(), ItemType::kWrite, entry_limit, now, get_value);
   if (!request.cursor.is_at_end()) {
     return entry_count;
   }
@@ -87,7 +98,8 @@ std::uint32_t CopySender::send_retired_copy(CopyRequest& request, const Partitio
   const ItemHeader& item = request.item;
   // The last reachable card answered packets without the writes that clear kExactAgeFlag.
   const bool is_rolled_back = state_.get_assignment(item.partition).is_rolled_back;
-  const auto get_value = [&](RecordValue value) {
+  const auto get_value = [&](const RecordTable&, const Slot& slot) {
+    RecordValue value = slot.value;
     if (is_rolled_back) {
       value.assume_lost_writes(to_tick_ms(now));
     } else if (!value.has_exact_age()) {
@@ -125,7 +137,7 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   }
   const ItemHeader header = make_header(type, 0);
   const auto send_slot = [&](const RecordTable& table, const Slot& slot) {
-    send_entry(peers_, peer, header, table, slot, get_value(slot.value), rules_, true, now);
+    send_entry(peers_, peer, header, table, slot, get_value(table, slot), rules_, true, now);
   };
   return copy.visit_next_entries(request.cursor, entry_limit, send_slot, /*reads_keys=*/true);
 }

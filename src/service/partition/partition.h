@@ -250,6 +250,9 @@ class alignas(kCacheLineSize) Partition {
     return value;
   }
 
+  /// Returns true if may_lack_packets() would hold even for a record that a packet refreshes now.
+  bool is_being_promoted(TimePoint now) const { return get_promotion_age_ms(now) == 0; }
+
   void record_promotion(TimePoint now) {
     promoted_at_ = now;
     promotion_cursor_ = {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "service/partition/partition_store.h"
@@ -19,10 +21,20 @@ class PromotionSweeper final : public BackgroundTask {
     partition.record_promotion(now);
     store_.refresh_views(partition);
     promoted_partitions_.push_back(partition.get_id());
+    hold_end_time_ =
+        std::chrono::floor<std::chrono::milliseconds>(now) + std::chrono::milliseconds(1);
+  }
+
+  /// Returns when Partition::is_being_promoted() ends, or TimePoint::max() after end_hold().
+  TimePoint get_hold_end_time() const { return hold_end_time_.value_or(TimePoint::max()); }
+  /// Returns true, once, if that time has come.
+  bool end_hold(TimePoint now) {
+    return now >= get_hold_end_time() && std::exchange(hold_end_time_, std::nullopt).has_value();
   }
 
   TaskDemand get_demand(TimePoint now) const override {
-    return {promoted_partitions_.empty() ? TimePoint::max() : now, &cpu_shares::kPromotion};
+    return {promoted_partitions_.empty() ? TimePoint::max() : hold_end_time_.value_or(now),
+            &cpu_shares::kPromotion};
   }
 
   StepWork run_step(std::uint32_t entry_limit, TimePoint now) override {
@@ -42,6 +54,7 @@ class PromotionSweeper final : public BackgroundTask {
  private:
   PartitionStore& store_;
   std::vector<PartitionId> promoted_partitions_;
+  std::optional<TimePoint> hold_end_time_;
 };
 
 }  // namespace flowring

@@ -7,6 +7,7 @@
 
 #include "cluster/chunk_cache.h"
 #include "cluster/pickup_timer.h"
+#include "conntrack/timeout_history.h"
 #include "conntrack/tracker.h"
 #include "policy/policy.h"
 #include "service/partition/partition_store.h"
@@ -27,6 +28,8 @@ class ActivePolicy {
 
   /// Call after every change of the cluster state. Requires the active policy's chunks.
   void handle_state_change(TimePoint now);
+
+  void drop_old_timeouts(TimePoint now) { timeout_history_.drop_old_periods(to_tick_ms(now)); }
 
   /// Starts or ends mid-stream pickup. Returns the latest time for the next call.
   TimePoint poll_pickup(TimePoint now) {
@@ -91,6 +94,7 @@ class ActivePolicy {
   bool uses_background_threads_;
   TrackerRules rules_;
   PickupTimer pickup_timer_;
+  TimeoutHistory timeout_history_;
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;
   std::vector<std::uint64_t> rule_hit_counts_;

@@ -1,0 +1,130 @@
+// Neither the time that a packet waits nor a change of the timeouts moves a record's expiry.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class RecordExpiryTest : public Scenario {
+ protected:
+  RecordExpiryTest() : Scenario(make_long_hold_config()) {}
+
+  /// A packet can wait for longer than a pass of the expiry sweep.
+  static ClusterConfig make_long_hold_config() {
+    ClusterConfig config = make_config();
+    config.settings.timeouts = {.tcp_half_open_ms = 3000,
+                                .tcp_established_ms = kIdleTimeout.count(),
+                                .tcp_half_closed_ms = 3000,
+                                .tcp_closed_ms = 3000,
+                                .fragment_record_ms = 3000,
+                                .port_overrides = {}};
+    config.settings.max_hold = 2s;
+    return config;
+  }
+
+  void open_almost_expired_connection() {
+    open_connection();
+    environment_.run_for(kIdleTimeout - 100ms);
+  }
+
+  void set_idle_timeout(std::chrono::milliseconds timeout) {
+    Settings settings = cluster_.get_state().get_settings();
+    settings.timeouts.tcp_established_ms = timeout.count();
+    commit_entry([&](EntryBuilder& builder) { builder.set_settings(settings); });
+  }
+
+  void TearDown() override {
+    set_idle_timeout(kIdleTimeout);
+    Scenario::TearDown();
+  }
+
+  static constexpr std::chrono::milliseconds kIdleTimeout = 4s;
+};
+
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_new_owner) {
+  open_almost_expired_connection();
+  a_.pause_process();
+  const auto data = submit_packet(kData);
+  environment_.run_for(1500ms);
+  commit_repair(a_, c_);
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+  a_.resume_process();
+}
+
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_new_replica) {
+  open_almost_expired_connection();
+  b_.pause_process();
+  const auto data = submit_packet(kData);
+  environment_.run_for(1500ms);
+  commit_repair(b_, c_);
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+  b_.resume_process();
+}
+
+TEST_F(RecordExpiryTest, sweep_keeps_a_record_whose_packet_waits_in_an_interface_card) {
+  open_almost_expired_connection();
+  const auto cut = cut_data(interface_, a_);
+  const auto data = submit_packet(kData);
+  environment_.run_for(1500ms);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_fin_waits) {
+  open_almost_expired_connection();
+  a_.pause_process();
+  const auto fin = submit_packet(kFin);
+  environment_.run_for(500ms);
+  a_.resume_process();
+  EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, raised_timeout_revives_no_record) {
+  open_almost_expired_connection();
+  environment_.run_for(130ms);
+  set_idle_timeout(60s);
+  ASSERT_EQ(count_records(a_), 1);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_in_a_later_copy) {
+  open_almost_expired_connection();
+  commit_repair(b_, nullptr);  // Without a replica, the sweep deletes nothing.
+  environment_.run_for(3s);
+  set_idle_timeout(60s);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
+  });
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 50ms));
+  commit_step(StepKind::kMarkComplete, c_);
+  commit_repair(a_, d_);
+  ASSERT_EQ(count_records(c_), 1);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended) {
+  constexpr Duration kPassDuration = 360ms;  // Of a nearly empty card, with its wake-up slack.
+  for (Duration idle_time = 8s; idle_time < 9s; idle_time += 70ms) {
+    set_idle_timeout(120s);
+    open_connection();
+    environment_.run_for(idle_time);
+    set_idle_timeout(kIdleTimeout);
+    ASSERT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, kPassDuration));
+  }
+}
+
+TEST_F(RecordExpiryTest, new_owner_keeps_the_acknowledgements_of_its_first_millisecond) {
+  open_connection();
+  EXPECT_EQ(decide_packet({PacketKind::kData, true, kAckNumbers[1]}), kAcceptEstablished);
+  b_.pause_process();
+  crash_and_repair(a_, c_);
+  const auto data = submit_packet({PacketKind::kData, true, kAckNumbers[1]});
+  b_.resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+  environment_.run_for(50ms);
+  EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[1]}), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+}
+
+}  // namespace
+}  // namespace flowring::simulation
