@@ -7,7 +7,7 @@
 namespace flowring {
 
 std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
-                                             bool is_reversed) {
+                                             bool is_reversed, const Timeouts& timeouts) {
   using enum RecordState;
   RecordValue value{};
   value.state = static_cast<RecordState>(record.state);
@@ -19,6 +19,13 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
     // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.
     is_reply_seen |= value.state != kSynSent && value.state != kClosed;
     value.shared_flags = value.state == kSynSent2 ? tcp_flags::kSimultaneousOpen : 0;
+    // Only a connection that has survived an RST is listed as CLOSE with a longer time.
+    constexpr std::uint32_t kLinuxCloseTimeoutMs = 10'000;
+    if (value.state == kClosed && is_reply_seen &&
+        std::uint32_t{record.timeout_s} * 1000 >
+            std::max(timeouts.tcp_closed_ms, kLinuxCloseTimeoutMs)) {
+      value.shared_flags = tcp_flags::kUnverifiedReset;
+    }
   } else if (protocol == ip_protocol::kSctp) {
     const SctpState state = get_sctp_state(value.state);
     if (value.state != make_record_state(state)) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "conntrack/record_summary.h"
+#include "conntrack/timeouts.h"
 
 namespace flowring {
 
@@ -32,7 +33,7 @@ inline std::uint32_t encode_loaded_record(const RecordSummary& record) {
 
 /// Returns the state and flags of a loaded record, or nullopt if `protocol` has no such state.
 std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
-                                             bool is_reversed);
+                                             bool is_reversed, const Timeouts& timeouts);
 
 /// Returns true if `loaded` must replace `existing`. A later listing takes precedence over an
 /// earlier one, and packets over both, because the listed firewall may have stopped before them.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "conntrack/record.h"
+#include "conntrack/tcp_sequence.h"
 
 /// The state machines of the protocols. They know neither the policy nor the address family.
 namespace flowring {
@@ -59,7 +60,8 @@ constexpr bool is_closing_packet(PacketKind kind) {
 /// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
 /// it remains only to give a re-sent RST the same verdict (protocol rule 4).
 inline bool is_aborted(const RecordValue& value) {
-  return value.state == RecordState::kClosed && !value.is_reply_seen();
+  return (value.state == RecordState::kClosed && !value.is_reply_seen()) ||
+         is_aborted_pickup(value);
 }
 
 }  // namespace flowring

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "conntrack/record.h"
+#include "conntrack/tcp_sequence.h"
 #include "packet/ip_protocol.h"
 
 namespace flowring {
@@ -150,7 +151,7 @@ RecordSummary summarize_record(const Entry<Address>& entry) {
   if (is_sctp_state(value.state)) {
     summary.state = make_record_state(get_sctp_state(value.state));
   } else if (value.state == RecordState::kUnreplied && key.protocol == ip_protocol::kTcp) {
-    summary.state = RecordState::kEstablished;
+    summary.state = is_aborted_pickup(value) ? RecordState::kClosed : RecordState::kEstablished;
   }
   return summary;
 }

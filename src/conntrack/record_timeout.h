@@ -43,7 +43,8 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
     return timeouts.fragment_record_ms;
   }
   if (key.protocol == ip_protocol::kTcp) {
-    return timeouts.tcp_half_closed_ms;  // Picked up: only one side is known to send.
+    // Picked up: only one side is known to send.
+    return is_aborted_pickup(value) ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
   }
   if (key.protocol == ip_protocol::kUdp) {
     const std::uint32_t udp_ms =

@@ -30,6 +30,8 @@ inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 inline constexpr std::uint8_t kAckCurrentPair = 0x03;
 /// Only in kLastAck: the last packet was the answer to an ignored SYN.
 inline constexpr std::uint8_t kLastWasChallengeAck = 0x08;
+/// Only in kClosed: no FIN preceded the RST, so as in Linux, a SYN does not reuse the tuple.
+inline constexpr std::uint8_t kFinsFollowReset = 0x08;
 /// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
 /// current after a failover. The first advance is a write that clears the flag.
 inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
@@ -61,6 +63,12 @@ inline bool has_unverified_reset(const RecordValue& value) {
   return value.state == RecordState::kClosed &&
          (value.shared_flags & tcp_flags::kUnverifiedReset) != 0 &&
          (value.local_flags & tcp_flags::kProvisionalReset) == 0;
+}
+
+/// Returns true if the client has reset a picked-up connection before any reply.
+inline bool is_aborted_pickup(const RecordValue& value) {
+  return value.state == RecordState::kUnreplied &&
+         (value.shared_flags & tcp_flags::kLastWasOriginalReset) != 0;
 }
 
 /// Returns true after a credible RST, or after a FIN from each side. The state alone does not say

@@ -53,7 +53,9 @@ void undo_provisional_reset(RecordValue& value) {
 TransitionResult finish_transition(RecordValue& value, std::uint8_t last_packet_flag = 0) {
   value.shared_flags &= ~(tcp_flags::kLastWasIgnoredSyn | tcp_flags::kLastWasOriginalReset);
   value.shared_flags |= last_packet_flag;
-  value.local_flags &= ~tcp_flags::kLastWasChallengeAck;
+  if (value.state != RecordState::kClosed) {
+    value.local_flags &= ~tcp_flags::kLastWasChallengeAck;
+  }
   return TransitionResult::kValid;
 }
 
@@ -77,8 +79,10 @@ TransitionResult apply_syn(RecordValue& value, const PacketEvent& event) {
   if (is_reply(value, event)) {
     return TransitionResult::kInvalid;
   }
+  const bool has_fin_before_reset = has_shared_flag(value, tcp_flags::kFinSeenPair) &&
+                                    (value.local_flags & tcp_flags::kFinsFollowReset) == 0;
   if (value.state == RecordState::kClosed &&
-      has_shared_flag(value, tcp_flags::kFinSeenPair | tcp_flags::kLastWasOriginalReset)) {
+      (has_fin_before_reset || has_shared_flag(value, tcp_flags::kLastWasOriginalReset))) {
     return TransitionResult::kReopen;
   }
   // A duplicate, a forgery or a restarted client: the server's answer shows which.
@@ -120,9 +124,11 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   } else if (value.state < RecordState::kLastAck && !is_applied) {
     value.state = RecordState::kLastAck;
   }
-  // As in Linux, a first FIN after an RST does not let a SYN reuse the tuple.
   if (value.state != RecordState::kClosed || has_shared_flag(value, tcp_flags::kFinSeenPair)) {
     value.shared_flags |= fin_bit;
+  } else if (has_unverified_reset(value)) {
+    value.shared_flags |= fin_bit;
+    value.local_flags |= tcp_flags::kFinsFollowReset;
   }
   return finish_transition(value);
 }
@@ -240,7 +246,10 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
     value.shared_flags |= tcp_flags::kUnverifiedReset;
     value.local_flags |= tcp_flags::kProvisionalReset;
   }
-  value.state = RecordState::kClosed;
+  if (value.state != RecordState::kClosed) {
+    value.state = RecordState::kClosed;
+    value.local_flags &= ~tcp_flags::kFinsFollowReset;
+  }
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
 }
 
@@ -267,17 +276,28 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
 /// Only a reply confirms a record that was picked up, so a flood stays within the unconfirmed
 /// quota.
 TransitionResult apply_packet_after_pickup(RecordValue& value, const PacketEvent& event) {
+  if (is_aborted(value)) {
+    return is_reply(value, event) ? TransitionResult::kReopen
+                                  : apply_linux_transition(value, event, false);
+  }
   if (event.kind == PacketKind::kTcpSyn) {
     return is_reply(value, event) ? TransitionResult::kInvalid : TransitionResult::kReopen;
   }
   if (!is_reply(value, event)) {
-    if (event.kind == PacketKind::kData) {
+    if (is_tcp_reset(event.kind)) {
+      value.shared_flags |= tcp_flags::kLastWasOriginalReset;
+    } else if (event.kind != PacketKind::kTcpSynAck) {
       record_acknowledgement(value, event);  // Verifies the RST of a peer without the connection.
+      if (event.kind != PacketKind::kData) {
+        value.shared_flags |= select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed);
+      }
     }
     return TransitionResult::kValid;
   }
   RecordValue confirmed_value = value;
-  confirmed_value.state = RecordState::kEstablished;
+  confirmed_value.state = has_shared_flag(value, tcp_flags::kFinSeenPair)
+                              ? RecordState::kFinWait
+                              : RecordState::kEstablished;
   confirmed_value.shared_flags |= RecordValue::kReplySeenFlag;
   const TransitionResult result = apply_linux_transition(confirmed_value, event, true);
   value = result == TransitionResult::kInvalid ? value : confirmed_value;

@@ -301,10 +301,20 @@ class PacketDecider {
       return false;
     }
     value.local_flags ^= is_opposite ? sctp_flags::kOpenedByReplySide : 0;
-    value.policy_generation = rules_.policy_generation;
+    store_devices();
+    return true;
+  }
+
+  /// Returns true if the packet has devices, but the listing that created its record had none.
+  bool lacks_devices() const {
+    return decision_.value.is_listed() && decision_.device_path_id == 0 && path_id_ != 0;
+  }
+
+  /// Requires that the policy admits the packet as `ct state new`.
+  void store_devices() {
+    decision_.value.policy_generation = rules_.policy_generation;
     decision_.device_path_id = path_id_;
     decision_.change = RecordChange::kWrite;
-    return true;
   }
 
   /// Decides a packet from its record. Returns false if the record's connection is over.
@@ -344,6 +354,9 @@ class PacketDecider {
   void decide_valid_packet(bool is_reply) {
     RecordValue& value = decision_.value;
     value.local_flags &= ~RecordValue::kSteadyFlag;
+    if (lacks_devices() && !is_reply && find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+      store_devices();
+    }
     if (value.is_listed() && (is_handshake_packet(event_.kind) || is_closing_packet(event_.kind))) {
       value.local_flags &= ~RecordValue::kListedFlag;
     }
@@ -373,7 +386,7 @@ class PacketDecider {
             : value.state == RecordState::kEstablished &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
-    return is_stable && reaches_established_rule(*rules_.policy, key_);
+    return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
   }
 
   /// Two hosts that query each other share a key if each identifier equals the other query's
@@ -417,11 +430,21 @@ class PacketDecider {
            std::min(listed_ms, get_state_timeout_ms(key_, value, *rules_.timeouts));
   }
 
+  /// Returns true if the load is re-sent, and the record is as an earlier attempt would have left
+  /// it.
+  bool matches_earlier_attempt(const RecordValue& loaded, std::uint32_t listed_ms) const {
+    constexpr std::int64_t kToleranceMs = 1000;  // The resolution of a listing.
+    const RecordValue& value = decision_.value;
+    const std::int64_t age_ms = compute_extension_ms(listed_ms);
+    return event_.is_resent && !has_state_change(loaded, value) && age_ms > -kToleranceMs &&
+           age_ms < now_ms_ - submission_ms_ + kToleranceMs;
+  }
+
   /// Creates a record, or replaces or prolongs the existing one.
   void store_loaded_record(const RecordValue* existing) {
     const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
     const std::optional<RecordValue> loaded =
-        make_loaded_value(record, key_.protocol, event_.is_reversed);
+        make_loaded_value(record, key_.protocol, event_.is_reversed, *rules_.timeouts);
     if (!loaded || !find_rule(TrackingState::kNew).is_accepted) {
       decision_.verdict = make_verdict(Action::kDrop, loaded ? Reason::kPolicy : Reason::kInvalid);
       return;
@@ -432,10 +455,11 @@ class PacketDecider {
     const bool may_update = record.is_exclusive == 0;
     const bool has_record = load_record(existing);
     const bool is_new = !has_record || (may_update && supersedes_record(*loaded, value));
+    const bool is_repeated = has_record && matches_earlier_attempt(*loaded, listed_ms);
     if (is_new) {
       // A packet of the original direction has the real devices, and a listing has none.
-      const bool keeps_devices =
-          has_record && !value.is_listed() && value.is_origin_reversed() == event_.is_reversed;
+      const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
+                                 value.is_origin_reversed() == event_.is_reversed;
       const DevicePathId path_id = keeps_devices ? decision_.device_path_id : path_id_;
       create_record(existing, loaded->state, loaded->shared_flags);
       decision_.device_path_id = path_id;
@@ -445,8 +469,11 @@ class PacketDecider {
       apply_listed_time(listed_ms);
       decision_.change = RecordChange::kWrite;
     }
+    if (may_update && lacks_devices() && value.is_opener_reversed() == event_.is_reversed) {
+      store_devices();
+    }
     decision_.verdict =
-        is_new || event_.is_resent ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
+        is_new || is_repeated ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
   /// A verdict holds only for the device paths that the policy treats as it does the writer's.

@@ -60,10 +60,11 @@ std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
         next_submit_time = now + kRetryDelay;
       } else {
         // An attempt that timed out may have created the record that this one has found.
-        const bool is_own_record =
-            has_timed_out[index] && get_action(result.verdict) == Action::kAccept;
+        const bool is_indeterminate =
+            has_timed_out[index] &&
+            result.verdict == make_verdict(Action::kAccept, Reason::kEstablished);
         verdicts[index] =
-            is_own_record ? make_verdict(Action::kAccept, Reason::kNew) : result.verdict;
+            is_indeterminate ? make_verdict(Action::kAccept, Reason::kUnknown) : result.verdict;
         progress_timer.record_progress();
       }
     }

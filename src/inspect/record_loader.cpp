@@ -26,9 +26,12 @@ constexpr Verdict kCreatedVerdict = make_verdict(Action::kAccept, Reason::kNew);
 /// Returns an empty string if `record` is in the table as requested.
 std::string describe_rejection(const RecordSummary& record, Verdict verdict) {
   if (get_action(verdict) == Action::kAccept) {
-    return verdict != kCreatedVerdict && record.event == RecordEvent::kNew
-               ? "the record already exists"
-               : "";
+    if (verdict == kCreatedVerdict || record.event != RecordEvent::kNew) {
+      return "";
+    }
+    return get_reason(verdict) == Reason::kUnknown
+               ? "the record already exists; an attempt that timed out may have created it"
+               : "the record already exists";
   }
   return get_reason(verdict) == Reason::kPolicy
              ? "the policy denies the record's original direction"

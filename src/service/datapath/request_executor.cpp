@@ -1,6 +1,7 @@
 #include "service/datapath/request_executor.h"
 
 #include "base/prefetch.h"
+#include "conntrack/protocol_state.h"
 #include "packet/fragment_change.h"
 #include "service/partition/record_expiry.h"
 
@@ -37,7 +38,8 @@ template <typename Address>
   // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
   const bool needs_write =
       decision.change == RecordChange::kCreate ||
-      (is_write && (decision.has_expired || decision.device_path_id != path_id)) ||
+      (is_write && (decision.has_expired || (decision.device_path_id != path_id &&
+                                             is_handshake_packet(request.get_kind())))) ||
       ((is_write || decision.change == RecordChange::kLocal) &&
        is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
       request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||

@@ -15,7 +15,7 @@ std::uint64_t ConnectionModel::encode_state() const {
   }
   for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
                           follows_ignored_syn_, follows_reset_, has_challenge_ack_, is_restarted_,
-                          is_server_ack_current_, has_initial_acks_}) {
+                          is_server_ack_current_, has_initial_acks_, has_fin_before_reset_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -118,7 +118,8 @@ ConnectionModel::Outcome ConnectionModel::accept_packet(const Packet& packet) {
 
 bool ConnectionModel::is_reopened_by(const Packet& packet) const {
   return packet.kind == PacketKind::kTcpSyn &&
-         (phase_ == Phase::kTimeWait || (phase_ == Phase::kReset && (follows_reset_ || has_fin())));
+         (phase_ == Phase::kTimeWait ||
+          (phase_ == Phase::kReset && (follows_reset_ || has_fin_before_reset_)));
 }
 
 void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
@@ -158,6 +159,7 @@ void ConnectionModel::apply_reset(const Packet& packet) {
   if (is_open() || certainty == Certainty::kCertain) {
     reset_certainty_ = certainty;
   }
+  has_fin_before_reset_ = phase_ == Phase::kReset ? has_fin_before_reset_ : has_fin();
   phase_ = Phase::kReset;
 }
 
@@ -167,7 +169,7 @@ void ConnectionModel::apply_syn_ack(const Packet& packet) {
   }
   is_restarted_ = is_open();
   phase_ = is_restarted_ ? Phase::kEstablished : Phase::kSynReceived;
-  has_client_fin_ = has_server_fin_ = false;
+  has_client_fin_ = has_server_fin_ = has_fin_before_reset_ = false;
   reset_certainty_ = Certainty::kCertain;
   server_ack_index_ = client_ack_index_ = 0;
   apply_acknowledgement(packet);
@@ -181,7 +183,7 @@ void ConnectionModel::apply_fin(const Packet& packet, bool is_resent) {
   } else if (phase_ == Phase::kFinWait && !(is_resent && has_sender_fin)) {
     phase_ = Phase::kLastAck;
   }
-  has_sender_fin = has_fin() || phase_ != Phase::kReset;
+  has_sender_fin = has_fin() || phase_ != Phase::kReset || reset_certainty_ == Certainty::kNone;
 }
 
 void ConnectionModel::apply_data(const Packet& packet, bool is_resent) {

@@ -72,6 +72,7 @@ class ConnectionModel {
   bool has_reply_ = false;
   bool has_client_fin_ = false;
   bool has_server_fin_ = false;
+  bool has_fin_before_reset_ = false;
   bool follows_ignored_syn_ = false;
   bool follows_reset_ = false;
   /// Only in kLastAck: the server has answered an ignored SYN.

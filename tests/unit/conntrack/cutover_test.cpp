@@ -122,7 +122,7 @@ TEST_F(CutoverTest, pickup_takes_only_a_data_segment_that_the_policy_admits) {
 
 TEST_F(CutoverTest, one_side_alone_cannot_confirm_a_picked_up_connection) {
   tracker_.is_pickup_enabled = true;
-  for (const PacketKind kind : {kData, kData, kTcpFin, kTcpRst}) {
+  for (const PacketKind kind : {kData, kTcpRst, kData, kData, kTcpFin}) {
     EXPECT_EQ(send_from_client(kind), "accept new");
     EXPECT_TRUE(is_unconfirmed(get_record().state));
   }

@@ -1,0 +1,155 @@
+// Loaded, picked-up and reset records last as long as their connections, and no longer.
+
+#include "conntrack/loaded_record.h"
+#include "unit/conntrack/tracker_fixture.h"
+
+namespace flowring {
+namespace {
+
+using enum PacketKind;
+using enum RecordState;
+
+class RecordLifetimeTest : public TrackerFixture<Ipv4Address> {
+ protected:
+  std::string load_record(RecordState state, std::uint32_t timeout_s, PacketKind kind = kLoadRecord,
+                          RecordEvent event = RecordEvent::kNone) {
+    return send_from_client(kind, encode_loaded_record({.state = state,
+                                                        .timeout_s = timeout_s,
+                                                        .status = RecordSummary::kReplySeenFlag,
+                                                        .event = event}));
+  }
+
+  void select_input_device(std::string_view name) {
+    tracker_.device_path_id = static_cast<DevicePathId>(tracker_.device_paths.size());
+    tracker_.device_paths.push_back({make_device(name, kNoDeviceGroup), {}});
+  }
+
+  void send_wrong_reset() {
+    complete_handshake();
+    send_from_client(kTcpSyn);
+    send_from_server(kTcpRst, 999999);
+    EXPECT_EQ(get_record().state, kClosed);
+  }
+
+  bool has_record() { return send_from_client(kRelatedLookup) == "accept established"; }
+
+  void expect_expiry_after(std::uint32_t seconds) {
+    advance_time(seconds - 1);
+    EXPECT_TRUE(has_record()) << "seconds=" << seconds;
+    advance_time(1);
+    EXPECT_FALSE(has_record()) << "seconds=" << seconds;
+  }
+};
+
+TEST_F(RecordLifetimeTest, listed_time_outlasts_a_change_of_the_timeout) {
+  load_record(kEstablished, 3599);
+  tracker_.timeouts.tcp_established_ms = 3'600'000;
+  tracker_.fail_over();
+  expect_expiry_after(3599);
+  load_record(kEstablished, 300);
+  tracker_.timeouts.tcp_established_ms = 7'200'000;
+  expect_expiry_after(300);
+}
+
+TEST_F(RecordLifetimeTest, packet_replaces_the_listed_time) {
+  load_record(kEstablished, 5);
+  send_from_server();
+  tracker_.fail_over();
+  expect_expiry_after(7440);
+}
+
+TEST_F(RecordLifetimeTest, listed_time_that_was_cut_follows_a_raised_timeout) {
+  load_record(kEstablished, 400'000);
+  tracker_.timeouts.tcp_established_ms = 100'000'000;
+  expect_expiry_after(100'000);
+}
+
+TEST_F(RecordLifetimeTest, record_expires_under_the_largest_timeout) {
+  tracker_.timeouts.tcp_established_ms = INT32_MAX;
+  load_record(kEstablished, 2);
+  advance_time(3);
+  EXPECT_FALSE(has_record());
+  complete_handshake();
+  expect_expiry_after(INT32_MAX / 1000 + 1);
+}
+
+TEST_F(RecordLifetimeTest, connection_that_survived_a_wrong_reset_survives_a_load) {
+  load_record(kClosed, 7439);
+  send_from_client();
+  expect_expiry_after(7440);
+  load_record(kClosed, 9);
+  send_from_client();
+  expect_expiry_after(10);
+}
+
+TEST_F(RecordLifetimeTest, loaded_record_takes_the_devices_of_its_first_permitted_original_packet) {
+  load_stateful_policy("iifname outside drop\naccept");
+  load_record(kEstablished, 300);
+  select_input_device("outside");
+  send_from_server();
+  send_from_client();
+  EXPECT_EQ(get_record().local_flags & RecordValue::kSteadyFlag, 0);
+  select_input_device("inside");
+  send_from_client();
+  EXPECT_NE(get_record().local_flags & RecordValue::kSteadyFlag, 0);
+  tracker_.fail_over();
+  load_stateful_policy("iifname inside accept");
+  EXPECT_TRUE(has_record());
+  load_stateful_policy("iifname inside drop\naccept");
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
+  load_record(kEstablished, 300);
+  select_input_device("inside");
+  EXPECT_EQ(load_record(kEstablished, 300), "accept established");
+  load_stateful_policy("iifname inside accept");
+  EXPECT_TRUE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, resent_creation_claims_only_the_record_that_it_describes) {
+  const PacketKind resent_load = mark_resent(kLoadRecord);
+  EXPECT_EQ(load_record(kTimeWait, 60), "accept new");
+  tracker_.fail_over();
+  EXPECT_EQ(load_record(kEstablished, 60, resent_load, RecordEvent::kNew), "accept established");
+  EXPECT_EQ(load_record(kTimeWait, 30, resent_load, RecordEvent::kNew), "accept established");
+  EXPECT_EQ(load_record(kTimeWait, 60, resent_load, RecordEvent::kNew), "accept new");
+  advance_time(2);
+  EXPECT_EQ(load_record(kTimeWait, 60, resent_load, RecordEvent::kNew), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, fins_close_a_connection_that_survived_a_wrong_reset) {
+  send_wrong_reset();
+  send_from_client(kTcpFin);
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  expect_expiry_after(240);
+  send_wrong_reset();
+  send_from_client(kTcpFin);
+  send_from_server(kTcpFin);
+  send_from_client();
+  expect_expiry_after(10);
+}
+
+TEST_F(RecordLifetimeTest, client_reset_ends_an_unreplied_pickup) {
+  tracker_.is_pickup_enabled = true;
+  send_from_client();
+  EXPECT_EQ(send_from_client(kTcpRst), "accept new");
+  EXPECT_EQ(send_from_client(mark_resent(kTcpRst)), "accept new");
+  EXPECT_EQ(send_from_server(), "drop policy");
+  EXPECT_EQ(send_from_client(), "accept new");
+  EXPECT_EQ(send_from_server(), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, client_fin_counts_before_the_first_reply_of_a_pickup) {
+  tracker_.is_pickup_enabled = true;
+  send_from_client();
+  EXPECT_EQ(send_from_client(kTcpFin), "accept new");
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_server(kTcpFin), "accept established");
+  send_from_client();
+  EXPECT_EQ(get_record().state, kTimeWait);
+  expect_expiry_after(10);
+}
+
+}  // namespace
+}  // namespace flowring
