@@ -77,6 +77,7 @@ struct Descriptor {
   PacketKind kind;
   /// TCP: the sequence number of an RST, otherwise the acknowledgement number.
   /// SCTP: the verification tag.
+  /// kRelatedLookup of ICMP: 1 if the quoted packet is a reply, otherwise 0.
   std::uint32_t sequence;
   /// Ignored.
   std::uint32_t reserved;

@@ -10,9 +10,6 @@
 namespace flowring {
 namespace {
 
-/// The ICMP bit of `shared_flags`: the record also stands for a query in the opposite direction.
-constexpr std::uint8_t kOppositeQueryFlag = 0x04;
-
 constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
@@ -333,7 +330,8 @@ class PacketDecider {
       }
       result = apply_sctp_packet(decision_.value, event_);
     } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
-      decide_opposite_query();
+      // The opposite query has another FlowId, so the descriptor names no request's type.
+      reject_unknown_packet();
       return true;
     }
 
@@ -387,28 +385,6 @@ class PacketDecider {
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
     return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
-  }
-
-  /// Two hosts that query each other share a key if each identifier equals the other query's
-  /// make_icmp_port(). The second query must pass the policy on its own.
-  void decide_opposite_query() {
-    RecordValue& value = decision_.value;
-    const auto& [input, output] = rules_.get_device_path(path_id_);
-    const DevicePath request_path{output, input};
-    if (event_.kind == PacketKind::kIcmpRequest) {
-      if (apply_policy(TrackingState::kNew, Reason::kNew)) {
-        value.shared_flags |= kOppositeQueryFlag;
-        restart_idle_timer(value, now_ms_);
-      }
-    } else if ((value.shared_flags & kOppositeQueryFlag) != 0 &&
-               rules_.policy
-                   ->evaluate(
-                       make_query(key_, !event_.is_reversed, request_path, TrackingState::kNew))
-                   .is_accepted) {
-      apply_policy(TrackingState::kEstablished, Reason::kEstablished);
-    } else {
-      apply_policy(TrackingState::kInvalid, Reason::kUnknown);
-    }
   }
 
   /// Lets the record expire after `listed_ms`, or after its timeout. A listing does not say how

@@ -111,7 +111,7 @@ std::uint64_t list_records(const Query& query) {
 std::uint64_t show_record_details(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
   const FlowHash hash =
-      visit_descriptor(query.filter.value, PacketKind::kData, [&](const auto& descriptor) {
+      visit_descriptor(query.filter.value, PacketKind::kRelatedLookup, [&](const auto& descriptor) {
         return endpoint.hasher.make_request(descriptor).id.get_hash();
       });
   ScanRequest request{.range = get_position_range(hash), .filter = query.filter};

@@ -4,6 +4,7 @@
 
 #include "packet/ip_protocol.h"
 #include "packet/key_layout.h"
+#include "packet/transport_header.h"
 
 namespace flowring {
 namespace {
@@ -93,6 +94,31 @@ template <std::size_t... Indexes, typename Address>
   (std::memcpy(&output[Indexes].id, &keys[Indexes].first, sizeof(FlowId)), ...);
 }
 
+/// Two hosts that query each other have one key if each identifier equals the other query's
+/// make_icmp_port(). For the query of the high endpoint, kReversedFlag then is part of the id.
+template <typename Address>
+[[gnu::noinline]] void separate_opposite_queries(const Aes128& cipher,
+                                                 const Descriptor<Address>& descriptor,
+                                                 StoredRequest<Address>& request) {
+  using enum PacketKind;
+  const auto kind = static_cast<PacketKind>(request.flags & FlowKey<Address>::kKindMask);
+  const bool has_query_tuple = kind == kIcmpRequest || kind == kIcmpReply ||
+                               kind == kRelatedLookup || kind == kDeleteRecord ||
+                               kind == kLoadRecord;
+  if (!has_query_tuple || !is_icmp_request_port(descriptor.source_port, kIsIpv6<Address>) ||
+      !is_icmp_request_port(descriptor.destination_port, kIsIpv6<Address>)) {
+    return;
+  }
+  const bool is_reply = kind == kIcmpReply || (kind == kRelatedLookup && descriptor.sequence != 0);
+  if (is_reply != ((request.flags & FlowKey<Address>::kReversedFlag) != 0)) {
+    const __m128i flag =
+        kIsIpv6<Address> ? make_block(kTailReversedBit, 0) : make_block(0, kTailReversedBit);
+    const __m128i id =
+        cipher.encrypt_block(cipher.decrypt_block(load_value<__m128i>(&request.id)) ^ flag);
+    std::memcpy(&request.id, &id, sizeof(FlowId));
+  }
+}
+
 }  // namespace
 
 FlowHasher::FlowHasher(const HashKey& key)
@@ -108,6 +134,11 @@ void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
   }
   for (; index < descriptors.size(); ++index) {
     convert_descriptors<0>(cipher, &descriptors[index], output + index);
+  }
+  for (index = 0; index < descriptors.size(); ++index) {
+    if (descriptors[index].protocol == ip_protocol::kIcmpOf<Address>) [[unlikely]] {
+      separate_opposite_queries(cipher, descriptors[index], output[index]);
+    }
   }
 }
 

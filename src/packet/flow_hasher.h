@@ -21,6 +21,7 @@ using HashKey = std::array<std::uint8_t, 16>;
 /// the other 16 bytes, which decryption returns.
 ///
 /// Endpoints are ordered by their address as a little-endian integer, then by their port.
+/// Opposite ICMP queries have different ids even if their keys are equal.
 class FlowHasher {
  public:
   explicit FlowHasher(const HashKey& key);
@@ -64,6 +65,7 @@ class FlowHasher {
       block = ipv4_cipher_.decrypt_block(block);
       std::memcpy(&key, &block, sizeof key);
     }
+    key.flags &= FlowKey<Address>::kFragmentFlag;
     return key;
   }
 

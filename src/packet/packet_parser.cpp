@@ -104,7 +104,8 @@ bool is_quoting_redirect(const TransportSegment& segment, PacketView addresses,
 template <typename Address>
 PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quoted_packet) {
   auto header = read_ip_header<Address>(quoted_packet);
-  const std::optional<PortPair> ports = read_flow_ports(get_segment(header, quoted_packet));
+  const TransportSegment segment = get_segment(header, quoted_packet);
+  const std::optional<PortPair> ports = read_flow_ports(segment);
   // An error must travel to the sender of the quoted packet. Otherwise, quoting any known flow
   // would carry a payload to any host.
   if (!ports || header.fragment_offset != 0 || header.source_address != error.destination_address ||
@@ -112,8 +113,10 @@ PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quot
     error.kind = PacketKind::kInvalid;
     return PacketSteps<Address>(error);
   }
-  PacketSteps<Address> steps(
-      make_descriptor(header, {*ports, PacketKind::kRelatedLookup}, error.zone));
+  const bool is_icmp_reply = segment.protocol == ip_protocol::kIcmpOf<Address> &&
+                             parse_transport_header(segment).kind == PacketKind::kIcmpReply;
+  PacketSteps<Address> steps(make_descriptor(
+      header, {*ports, PacketKind::kRelatedLookup, is_icmp_reply ? 1U : 0U}, error.zone));
   steps.append_step(error);
   return steps;
 }

@@ -112,6 +112,12 @@ std::optional<PortPair> read_gre_ports(PacketView bytes) {
 
 }  // namespace
 
+bool is_icmp_request_port(std::uint16_t port, bool is_ipv6) {
+  const auto type = static_cast<std::uint8_t>(port >> 8U);
+  return (is_ipv6 ? classify_icmpv6_type(type) : classify_icmpv4_type(type)).kind ==
+         PacketKind::kIcmpRequest;
+}
+
 std::optional<PortPair> read_flow_ports(const TransportSegment& segment) {
   switch (segment.protocol) {
     case ip_protocol::kTcp:

@@ -34,6 +34,9 @@ struct TransportHeader {
 /// Validates and classifies a segment as Linux conntrack does. An ICMP error has the kind kRelated.
 TransportHeader parse_transport_header(const TransportSegment& segment);
 
+/// Returns true if `port` is the make_icmp_port() of a request.
+bool is_icmp_request_port(std::uint16_t port, bool is_ipv6);
+
 /// Returns the ports of the segment's flow, or nullopt if it cannot belong to one. Reads at most
 /// the 8 bytes that every ICMP error quotes.
 std::optional<PortPair> read_flow_ports(const TransportSegment& segment);

@@ -40,9 +40,7 @@ class MapTracker {
   template <typename Address>
   Decision apply_descriptor(const Descriptor<Address>& descriptor) {
     const Request<Address> request = hasher.make_request(descriptor);
-    FlowKey<Address> key = request.key;
-    key.flags &= FlowKey<Address>::kFragmentFlag;
-    const std::string key_bytes(reinterpret_cast<const char*>(&key), sizeof key);
+    const std::string key_bytes(reinterpret_cast<const char*>(&request.id), sizeof request.id);
     const auto iterator = records.find(key_bytes);
     const RecordValue* existing = iterator == records.end() ? nullptr : &iterator->second;
 
