@@ -48,6 +48,10 @@ bool CardSession::send_hello() {
                        .batch_id = batch_indexes[index]};
     headers_[index].header.flags = batch.get_header_flags();
     headers_[index].set_queueing_delay(polling_time - batch.submission_time);
+    if (clock_.has_reading(now)) {
+      headers_[index].submission_ns =
+          clock_.estimate_time_ns(now - (polling_time - batch.submission_time));
+    }
   }
   const auto get_part = [&](std::size_t part_index) {
     const std::size_t index = part_index / 2;

@@ -60,17 +60,20 @@ std::optional<DevicePathId> EmbeddedCard::resolve_device_path(std::size_t path_i
 }
 
 std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_indexes,
-                                       std::span<PacketBatch> batches, Duration /*polling_time*/,
+                                       std::span<PacketBatch> batches, Duration polling_time,
                                        TimePoint /*now*/) {
   PacketBatch& batch = batches[batch_indexes.front()];
   if (!find_device_path_id(batch.device_path_index)) {
     return 0;
   }
   const void* descriptors = batch.storage.get();
+  const Duration delay = polling_time - batch.submission_time;
   if (batch.is_ipv6()) {
-    route_batch(batch_indexes.front(), batch, static_cast<const Ipv6Descriptor*>(descriptors));
+    route_batch(batch_indexes.front(), batch, static_cast<const Ipv6Descriptor*>(descriptors),
+                delay);
   } else {
-    route_batch(batch_indexes.front(), batch, static_cast<const Ipv4Descriptor*>(descriptors));
+    route_batch(batch_indexes.front(), batch, static_cast<const Ipv4Descriptor*>(descriptors),
+                delay);
   }
   return 1;
 }

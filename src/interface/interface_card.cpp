@@ -61,13 +61,12 @@ bool InterfaceCard::handle_message(const InboundMessage& message, TimePoint now)
 
 bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoint now) {
   const auto* header = ByteReader(message.bytes).read_value<ClientHeader>();
-  if (header == nullptr) {
-    return false;
-  }
-  switch (header->header.type) {
+  switch (ByteReader(message.bytes).read_value<MessageHeader>()->type) {
     case MessageType::kClientHello:
-      sessions_.open_session(message.sender, header->session_id, now);
-      return true;
+      if (header != nullptr) {
+        sessions_.open_session(message.sender, header->session_id, now);
+      }
+      return header != nullptr;
     case MessageType::kClientPackets:
       return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
         driver_.get_slow_link_monitor().record_client_batch(batch.count,

@@ -64,6 +64,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   }
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
+  context_.client_waits.record_batch(first_packet, header, last_arrival_time_);
   backlog_detector_.record_packets(packet_count);
   const std::span requests(reinterpret_cast<StoredRequest<Address>*>(batch.storage.get()),
                            packet_count);

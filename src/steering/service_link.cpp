@@ -17,6 +17,10 @@ constexpr int kBatchesPerRoundTrip = 3;
 
 using PacketSpan = std::span<const PendingPacket>;
 
+std::uint16_t to_saturated_ms(Duration duration) {
+  return std::clamp<std::int64_t>(duration / std::chrono::milliseconds(1), 0, UINT16_MAX);
+}
+
 TimePoint get_front_arrival_time(PacketSpan packets, const RequestPool& pool) {
   return packets.empty() ? TimePoint::max() : pool.get_arrival_time(packets.front());
 }
@@ -56,7 +60,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
     context.pool.sort_by_arrival_time(get_unsent_packets());
   }
   while (has_unsent_packets()) {
-    if (is_blocked() || !send_batch(context, now)) {
+    if (is_blocked() || !send_batch(context, kMaxRequestsPerMessage, now)) {
       return false;
     }
   }
@@ -67,31 +71,45 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   return true;
 }
 
-[[gnu::flatten]] bool ServiceLink::send_batch(Context& context, TimePoint now) {
-  const std::size_t packet_count = std::min(get_unsent_count(), kMaxRequestsPerMessage);
-  const PacketSpan packets = get_unsent_packets().first(packet_count);
+[[gnu::flatten]] bool ServiceLink::send_batch(Context& context, std::size_t max_count,
+                                              TimePoint now) {
+  const PacketSpan packets = get_unsent_packets().first(std::min(get_unsent_count(), max_count));
   const TimePoint oldest_arrival_time =
       find_oldest_arrival_time(packets, is_ordered_, context.pool);
+  const bool has_waits = now - oldest_arrival_time >= std::chrono::milliseconds(1) ||
+                         context.client_waits.has_waits_since(oldest_arrival_time);
+  const std::size_t packet_count = packets.size();
   const TimePoint process_time = now + context.omitted_time;
   const TimePoint deadline =
       std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
   // A copy of a local header would stall on its narrow stores.
-  new (message.data())
-      RequestsHeader{.header = {.type = MessageType::kRequests,
-                                .flags = context.request_flags,
-                                .fence_number = fence_number_,
-                                .ring_version = context.ring_version},
-                     .batch_id = next_batch_id_,
-                     .count = static_cast<std::uint16_t>(packet_count),
-                     .drift_margin_ms = static_cast<std::uint16_t>(
-                         clock_.get_drift_margin(process_time) / std::chrono::milliseconds(1)),
-                     .deadline_ns = clock_.compute_deadline(deadline, process_time)};
+  new (message.data()) RequestsHeader{
+      .header = {.type = MessageType::kRequests,
+                 .flags = static_cast<std::uint8_t>(context.request_flags |
+                                                    (has_waits ? RequestsHeader::kWaitsFlag : 0)),
+                 .fence_number = fence_number_,
+                 .ring_version = context.ring_version},
+      .batch_id = next_batch_id_,
+      .count = static_cast<std::uint16_t>(packet_count),
+      .send_offset_ms = to_saturated_ms(now - std::min(now, oldest_arrival_time) +
+                                        clock_.get_drift_margin(process_time)),
+      .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);
   if ((context.request_flags & RequestsHeader::kDevicePathsFlag) != 0) {
     for (const PendingPacket packet : packets) {
       end = std::ranges::copy(to_bytes(context.pool.get_batch(packet).device_path_id), end).out;
+    }
+  }
+  if (has_waits) [[unlikely]] {
+    if (end - message.data() + packet_count * sizeof(std::uint16_t) > message.size()) {
+      return send_batch(context, packet_count / 2, now);
+    }
+    for (const PendingPacket packet : packets) {
+      const std::uint16_t wait_ms =
+          to_saturated_ms(now - context.client_waits.get_submission_time(packet, context.pool));
+      end = std::ranges::copy(to_bytes(wait_ms), end).out;
     }
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
@@ -139,7 +157,7 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
   liveness_.record_silent_tick();
   // Deferred replies have no time limit, so an empty batch tests whether the card still answers.
   if (liveness_.get_silent_tick_count() > 1 && batch_sizes_.is_empty() && !has_unsent_packets() &&
-      send_batch(context, now)) {
+      send_batch(context, kMaxRequestsPerMessage, now)) {
     liveness_.record_progress();
     liveness_.record_silent_tick();
   }

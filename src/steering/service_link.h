@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/fifo.h"
+#include "steering/client_waits.h"
 #include "steering/deferred_packets.h"
 #include "steering/link_backlog.h"
 #include "steering/remainder_sender.h"
@@ -33,6 +34,7 @@ class alignas(64) ServiceLink {
     std::uint8_t request_flags = 0;
     /// See PacketRouter::omit_time().
     Duration omitted_time{};
+    ClientWaits client_waits{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.
@@ -181,7 +183,7 @@ class alignas(64) ServiceLink {
     const std::uint32_t max_count = liveness_.get_silent_tick_count() > 1 ? 0 : max_sent_count_;
     return sent_count_ >= max_count && !batch_sizes_.is_empty();
   }
-  bool send_batch(Context& context, TimePoint now);
+  bool send_batch(Context& context, std::size_t max_count, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
 
   /// The first `sent_count_` await a kReplies, and are in the order of their requests.

@@ -48,6 +48,8 @@ struct ClientHeader {
   DevicePathId device_path_id = 0;
   /// Opaque to the card, which returns it with the verdicts.
   std::uint32_t batch_id = 0;
+  /// When the batch was submitted, on the card's clock. Its wait since is no idle time of a record.
+  std::int64_t submission_ns = INT64_MAX;
 };
 
 inline constexpr std::size_t kMaxClientBatchSize =
@@ -96,7 +98,7 @@ struct SessionHeader {
   std::uint32_t reserved = 0;
 };
 
-static_assert(sizeof(ClientHeader) == 32 && sizeof(SessionHeader) == 32);
+static_assert(sizeof(ClientHeader) == 40 && sizeof(SessionHeader) == 32);
 
 /// The common verdict of one or more packets of a batch.
 struct VerdictGroup {

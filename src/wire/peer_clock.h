@@ -28,6 +28,11 @@ class PeerClock {
 
   bool has_reading(TimePoint now) const { return now <= reading_time_ + kMaxReadingAge; }
 
+  /// Converts `local_time` to the peer's clock, with no margin. Requires has_reading().
+  std::int64_t estimate_time_ns(TimePoint local_time) const {
+    return reading_ns_ + (local_time - reading_time_) / std::chrono::nanoseconds(1);
+  }
+
   /// Returns what compute_deadline() subtracts to allow for the drift of the clocks.
   Duration get_drift_margin(TimePoint now) const {
     return has_reading(now) ? (now - reading_time_) / 100 : Duration();
@@ -38,8 +43,7 @@ class PeerClock {
     if (!has_reading(now)) {
       return kExpiredDeadline;
     }
-    return reading_ns_ +
-           (local_deadline - reading_time_ - get_drift_margin(now)) / std::chrono::nanoseconds(1);
+    return estimate_time_ns(local_deadline - get_drift_margin(now));
   }
 
  private:

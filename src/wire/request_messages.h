@@ -30,15 +30,17 @@ struct RequestsHeader {
   /// A bit of `header.flags`: the DevicePathId of each request follows the requests. Otherwise all
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
+  /// A bit of `header.flags`: the message ends with a std::uint16_t for each request, the
+  /// milliseconds from its submission in a client until the batch was sent. Otherwise all are 0.
+  static constexpr std::uint8_t kWaitsFlag = 4;
 
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
   std::uint16_t count = 0;
-  /// By how much `deadline_ns` is early to allow for the drift of the clocks.
-  std::uint16_t drift_margin_ms = 0;
-  /// `max_hold` after the submission of the oldest packet, on the service card's clock. A batch
-  /// that arrives later gets kLateReply.
+  /// The batch was sent this long after `deadline_ns` minus `max_hold`.
+  std::uint16_t send_offset_ms = 0;
+  /// On the service card's clock. A batch that arrives later gets kLateReply.
   std::int64_t deadline_ns = 0;
 };
 

@@ -83,11 +83,11 @@ bool awaits_revalidation(const Lookup& lookup) {
   return (lookup.slot->value.local_flags & RecordValue::kSteadyFlag) != 0;
 }
 
-/// Returns when a client submitted the oldest packet of a batch that is not late.
-TimePoint compute_submission_time(const RequestsHeader& header, Duration max_hold, TimePoint now) {
+/// Requires a batch that is not late.
+TimePoint compute_send_time(const RequestsHeader& header, Duration max_hold, TimePoint now) {
   const TimePoint deadline =
       std::clamp(TimePoint(std::chrono::nanoseconds(header.deadline_ns)), now, now + max_hold);
-  return std::min(now, deadline + std::chrono::milliseconds(header.drift_margin_ms) - max_hold);
+  return std::min(now, deadline - max_hold + std::chrono::milliseconds(header.send_offset_ms));
 }
 
 }  // namespace
@@ -106,6 +106,9 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
       (header->header.flags & RequestsHeader::kDevicePathsFlag) != 0
           ? reader.read_array<DevicePathId>(header->count).data()
           : nullptr;
+  const std::uint16_t* waits_ms = (header->header.flags & RequestsHeader::kWaitsFlag) != 0
+                                      ? reader.read_array<std::uint16_t>(header->count).data()
+                                      : nullptr;
   if (reader.is_truncated()) {
     return false;
   }
@@ -123,8 +126,9 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
              header->header.ring_version,
              now,
              0,
-             to_tick_ms(compute_submission_time(*header, settings_.max_hold, now))},
-            device_path_ids};
+             to_tick_ms(compute_send_time(*header, settings_.max_hold, now))},
+            device_path_ids,
+            waits_ms};
   request_count_ += header->count;
   return true;
 }
@@ -348,6 +352,9 @@ template <typename Address>
     staged->origin.target.is_counted = is_counted_packet(staged->request.get_kind());
     if (batch->device_path_ids != nullptr) {
       staged->origin.device_path_id = batch->device_path_ids[index];
+    }
+    if (batch->waits_ms != nullptr) [[unlikely]] {
+      staged->origin.submission_ms -= batch->waits_ms[index];
     }
     staged->reply = &verdicts_[lookup->tag];
     staged->was_held = false;

@@ -54,6 +54,8 @@ class BatchProcessor {
     RequestOrigin origin;
     /// By request, or nullptr.
     const DevicePathId* device_path_ids;
+    /// nullptr without RequestsHeader::kWaitsFlag.
+    const std::uint16_t* waits_ms;
 
     std::uint32_t get_request_count() const { return end_index - first_index; }
   };

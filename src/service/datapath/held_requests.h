@@ -17,7 +17,7 @@ struct RequestOrigin {
   RingVersion ring_version = 0;
   TimePoint arrival_time;
   DevicePathId device_path_id = 0;
-  /// to_tick_ms() of when a client submitted the oldest packet of the request's batch.
+  /// to_tick_ms() of when a client submitted the packet.
   std::uint32_t submission_ms = 0;
 };
 

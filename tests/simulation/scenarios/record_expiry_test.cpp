@@ -70,6 +70,25 @@ TEST_F(RecordExpiryTest, sweep_keeps_a_record_whose_packet_waits_in_an_interface
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
 }
 
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_another_interface_card) {
+  open_connection();
+  environment_.run_for(a_.to_simulated_duration(kIdleTimeout - 12ms));
+  interface_.pause_process();
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  interface_.resume_process();
+}
+
+TEST_F(RecordExpiryTest, record_does_not_expire_during_a_short_pause_of_its_interface_card) {
+  open_connection();
+  environment_.run_for(a_.to_simulated_duration(kIdleTimeout - 12ms));
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);  // Gives the client a clock reading.
+  interface_.pause_process();
+  const auto data = submit_packet(kData);
+  environment_.run_for(15ms);
+  interface_.resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+}
+
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_fin_waits) {
   open_almost_expired_connection();
   a_.pause_process();
@@ -77,6 +96,17 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_fin_waits) {
   environment_.run_for(500ms);
   a_.resume_process();
   EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, late_packet_does_not_share_the_wait_of_an_earlier_one) {
+  open_almost_expired_connection();
+  a_.pause_process();
+  submit_packet(kLookup);
+  environment_.run_for(300ms);
+  const auto data = submit_packet(kData);
+  commit_repair(a_, c_);
+  EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
+  a_.resume_process();
 }
 
 TEST_F(RecordExpiryTest, raised_timeout_revives_no_record) {
