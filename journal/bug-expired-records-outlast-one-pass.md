@@ -1,0 +1,13 @@
+# Expired records stayed for two passes of the sweep
+
+**Found by.** An independent test of the core.
+
+**How it showed.** After a timeout was lowered, 10 M expired records took 22 to 28 s to go, not 10 s.
+
+**Cause.** The sweep must replicate a record's exact age before it deletes it, and left the deletion to the next pass. Dropping tombstones also moved a few entries behind the cursor.
+
+**Fix.** The sweep queues the ids of the records that it marks, and deletes them once the marks are acknowledged. While it deletes, a step resumes 64 slots before the cursor. The queue alone left 159 records until 18 s.
+
+**Tests.** `sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended`.
+
+**Cost.** A queue of up to 32,768 ids, and up to an eighth more scanning.

@@ -1,0 +1,21 @@
+# A record expired while its packet waited
+
+**Found by.** An independent check of recorded client histories.
+
+**How it showed.** Keepalives were submitted 700 ms before the idle timeout, while one card was paused. Half of 400 got `drop unknown`, and their connections ended.
+
+**Cause.** The owner and the sweep judged expiry by the present time, so the wait for a failover counted as idle time.
+
+**Fix.** A packet is judged at the time of its submission. The client sends that time to the interface card. That card adds each request's wait to a batch, if one has waited for 1 ms or more, and the owner derives the time in transit from the batch's deadline. The sweep deletes only what expired at least `max_hold_ms` ago. The lookup that precedes a FIN restarts the timer of a record that would otherwise expire before the second step.
+
+**Tests.** `RecordExpiryTest.record_does_not_expire_*`, `sweep_keeps_a_record_whose_packet_waits_in_an_interface_card` and `late_packet_does_not_share_the_wait_of_an_earlier_one`.
+
+**Cost.** An expired record occupies memory and quota for `max_hold_ms` longer. A large card's pass is that much shorter, down to 5 s, so it still deletes within 10 s. A client's batch grows by 8 bytes, and a request that has waited by 2. Speed was not measured.
+
+**Failed attempts.**
+
+- One time for each batch, that of its oldest packet. A packet that was submitted after the expiry then shared it, and 4 of 6,000 simulator seeds failed.
+- Wrong guess: that a batch's deadline includes the wait in the client. It starts at the interface card.
+- Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
+
+**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. An RST whose lookup waits past the expiry gets `drop unknown`; its connection ends either way.
