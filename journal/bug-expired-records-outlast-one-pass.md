@@ -6,8 +6,8 @@
 
 **Cause.** The sweep must replicate a record's exact age before it deletes it, and left the deletion to the next pass. Dropping tombstones also moved a few entries behind the cursor.
 
-**Fix.** The sweep queues the ids of the records that it marks, and deletes them once the marks are acknowledged. While it deletes, a step resumes 64 slots before the cursor. The queue alone left 159 records until 18 s.
+**Fix.** The sweep queues the ids of the records that it marks, and deletes them once the marks are acknowledged. Meanwhile it may use 40% of a core, not 20%, and a step resumes at the start of the run of entries that the last one ended in. The queue alone left 159 records until 18 s, and resuming a fixed 64 slots earlier left 424. At 20%, the bulk took 12 s.
 
 **Tests.** `sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended`.
 
-**Cost.** A queue of up to 32,768 ids, and up to an eighth more scanning.
+**Cost.** A queue of up to 32,768 ids, and up to 40% of a core for some seconds after a timeout is lowered.

@@ -30,7 +30,7 @@ template <typename Address>
 [[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
                                                  const Decision& decision, TimePoint now,
                                                  DevicePathId path_id) {
-  if (decision.has_expired && slot.value.state != RecordState::kFragment) {
+  if (slot.value.state != RecordState::kFragment && decision.has_expired) {
     slot.value.mark_expired(to_tick_ms(now));  // No later repair or setting may revive it.
   }
   const bool is_write = decision.change == RecordChange::kWrite;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "service/partition/record_expiry.h"
@@ -89,11 +90,9 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   const std::uint32_t write_limit = 1 + entry_limit / 2;
   Budget budget{kStepSlotCount, write_limit};
   delete_marked_records(budget, now);
-  // Dropping a tombstone moves the following entries back, and some of them behind the cursor.
-  if (!budget.is_exhausted() && deleted_record_count_ != deleted_count_at_table_start_ &&
-      slot_index_ > last_resume_index_) {
-    last_resume_index_ = slot_index_;
-    slot_index_ -= std::min<std::uint32_t>(slot_index_, kGroupSlotCount);
+  if (!budget.is_exhausted()) {
+    budget.slot_count += repeated_slot_count_;
+    slot_index_ -= std::exchange(repeated_slot_count_, 0);
   }
   while (!budget.is_exhausted()) {
     Partition* partition = store_.find_partition(table_index_ / 2);
@@ -107,12 +106,11 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
       }
     }
     table_index_ = (table_index_ + 1) & (2 * store_.get_partition_count() - 1);
-    slot_index_ = last_resume_index_ = 0;
-    deleted_count_at_table_start_ = deleted_record_count_;
+    slot_index_ = 0;
     blocked_since_.reset();
     --budget.slot_count;
   }
-  schedule_step(kStepSlotCount - budget.slot_count, now);
+  schedule_step(std::max<std::int64_t>(kStepSlotCount - budget.slot_count, 0), now);
   return {static_cast<std::uint32_t>(write_limit - budget.write_count)};
 }
 
@@ -214,6 +212,11 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
   }
   blocked_since_.reset();
   if (slot_index_ < slots.size()) {
+    // Dropping a tombstone moves later entries of its run back, possibly behind the cursor.
+    while (!marked_ids_.is_empty() && repeated_slot_count_ < slot_index_ &&
+           !slots[slot_index_ - repeated_slot_count_ - 1].is_empty()) {
+      ++repeated_slot_count_;
+    }
     return false;
   }
   expiry_excess_ = std::clamp(expiry_excess_ - std::max(table.get_entry_count(), 1U),

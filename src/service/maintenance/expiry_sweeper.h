@@ -30,8 +30,9 @@ class ExpirySweeper final : public BackgroundTask {
     if (store_.get_table_context().get_slot_count() == 0) {
       return {};
     }
-    return {early_step_time_,
-            now < next_step_time_ ? &cpu_shares::kEarlyExpiry : &cpu_shares::kExpiry,
+    const CpuShare* due_share =
+        marked_ids_.is_empty() ? &cpu_shares::kExpiry : &cpu_shares::kMassExpiry;
+    return {early_step_time_, now < next_step_time_ ? &cpu_shares::kEarlyExpiry : due_share,
             wake_up_time_};
   }
   StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
@@ -72,9 +73,8 @@ class ExpirySweeper final : public BackgroundTask {
   /// Twice the partition, plus 1 for its IPv6 table.
   std::uint32_t table_index_ = 0;
   std::uint32_t slot_index_ = 0;
-  /// The highest `slot_index_` from which a step has moved back.
-  std::uint32_t last_resume_index_ = 0;
-  std::uint64_t deleted_count_at_table_start_ = 0;
+  /// The next step starts this far before `slot_index_`.
+  std::uint32_t repeated_slot_count_ = 0;
   /// Positive while the tables that were swept last held many expired records.
   std::int64_t expiry_excess_ = 0;
   /// When the pass requires the next step, and when it permits it.

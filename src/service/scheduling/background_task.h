@@ -27,6 +27,8 @@ inline constexpr CpuShare kCopy{5, 30};
 /// The part of the expiry sweep that its longest pass requires, and the part that shortens a pass.
 inline constexpr CpuShare kExpiry{100, 20};
 inline constexpr CpuShare kEarlyExpiry{20, 5};
+/// Replaces kExpiry after a timeout is lowered, when each deletion takes two writes.
+inline constexpr CpuShare kMassExpiry{100, 40};
 inline constexpr CpuShare kResizing{20, 5};
 inline constexpr CpuShare kScan{5, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
