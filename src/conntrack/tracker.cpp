@@ -287,7 +287,8 @@ class PacketDecider {
            apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
   }
 
-  /// Gives the record the packet's direction and devices. Returns false if the policy denies them.
+  /// Returns false if the policy denies the packet's direction and devices. Otherwise gives them to
+  /// the record, unless a stray SYN may have hit an open connection: see finishes_restart().
   bool admit_successor() {
     RecordValue& value = decision_.value;
     const bool is_opposite = event_.is_reversed != value.is_opener_reversed();  // Only for SCTP.
@@ -297,9 +298,18 @@ class PacketDecider {
     if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
       return false;
     }
-    value.local_flags ^= is_opposite ? sctp_flags::kOpenedByReplySide : 0;
-    store_devices();
+    if (is_sctp_state(value.state) || is_fully_closed(value)) {
+      value.local_flags ^= is_opposite ? sctp_flags::kOpenedByReplySide : 0;
+      store_devices();
+    }
     return true;
+  }
+
+  /// Returns true for the client's answer to a SYN-ACK that has restarted an open connection.
+  bool finishes_restart(bool is_reply) const {
+    return decision_.value.state == RecordState::kEstablished &&
+           (decision_.value.shared_flags & tcp_flags::kRestarted) != 0 && !is_reply &&
+           !is_handshake_packet(event_.kind) && !is_tcp_reset(event_.kind);
   }
 
   /// Returns true if the packet has devices, but the listing that created its record had none.
@@ -322,6 +332,10 @@ class PacketDecider {
     }
     TransitionResult result = TransitionResult::kValid;
     if (key_.protocol == ip_protocol::kTcp) {
+      if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
+          find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+        store_devices();
+      }
       result = apply_tcp_packet(decision_.value, event_);
     } else if (key_.protocol == ip_protocol::kSctp) {
       if (opens_opposite_sctp_association(decision_.value, event_) &&

@@ -99,6 +99,17 @@ TEST_F(RecordLifetimeTest, loaded_record_takes_the_devices_of_its_first_permitte
   EXPECT_FALSE(has_record());
 }
 
+TEST_F(RecordLifetimeTest, stray_syn_leaves_the_devices_of_an_open_connection) {
+  select_input_device("lan1");
+  complete_handshake();
+  select_input_device("lan2");
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  load_stateful_policy("iifname lan1 accept");
+  EXPECT_TRUE(has_record());
+  load_stateful_policy("iifname lan2 accept");
+  EXPECT_FALSE(has_record());
+}
+
 TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
   load_record(kEstablished, 300);
   select_input_device("inside");
