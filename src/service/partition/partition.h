@@ -234,7 +234,7 @@ class alignas(kCacheLineSize) Partition {
   /// Returns the idle time from which a record has had no packet since `promoted_at_`.
   std::uint32_t get_promotion_age_ms(TimePoint now) const {
     return promoted_at_ > now - std::chrono::milliseconds(INT32_MAX)
-               ? to_tick_ms(now) - to_tick_ms(promoted_at_)
+               ? to_tick_ms(now) - to_tick_ms(promoted_at_) + (has_only_older_records_ ? 1 : 0)
                : UINT32_MAX;
   }
   /// Returns true if a failed owner may have applied packets to the record that `value` lacks.
@@ -253,7 +253,10 @@ class alignas(kCacheLineSize) Partition {
   /// Returns true if may_lack_packets() would hold even for a record that a packet refreshes now.
   bool is_being_promoted(TimePoint now) const { return get_promotion_age_ms(now) == 0; }
 
+  /// Call before the role changes, and again when the wait of rule 3 ends.
   void record_promotion(TimePoint now) {
+    has_only_older_records_ =
+        role_ == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
     promotion_cursor_ = {};
   }
@@ -286,6 +289,8 @@ class alignas(kCacheLineSize) Partition {
   bool may_lack_writes_ = false;
   /// The backfill of that replica is in its stream.
   bool is_backfill_sent_ = false;
+  /// No stored record was stamped in the millisecond of `promoted_at_`, before the promotion.
+  bool has_only_older_records_ = false;
   PartitionId id_;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
   WriteNumber last_write_number_ = 0;

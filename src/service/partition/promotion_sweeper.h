@@ -21,8 +21,10 @@ class PromotionSweeper final : public BackgroundTask {
     partition.record_promotion(now);
     store_.refresh_views(partition);
     promoted_partitions_.push_back(partition.get_id());
-    hold_end_time_ =
-        std::chrono::floor<std::chrono::milliseconds>(now) + std::chrono::milliseconds(1);
+    if (partition.is_being_promoted(now)) {
+      hold_end_time_ =
+          std::chrono::floor<std::chrono::milliseconds>(now) + std::chrono::milliseconds(1);
+    }
   }
 
   /// Returns when Partition::is_being_promoted() ends, or TimePoint::max() after end_hold().
