@@ -21,8 +21,10 @@ TimePoint CopySender::poll_acknowledgements(TimePoint now) {
 }
 
 StepWork CopySender::run_step(std::uint32_t entry_limit, TimePoint now) {
-  if (requests_.empty()) {
-    requests_.assign(blocked_requests_.begin(), blocked_requests_.end());
+  if (requests_.empty() || (!blocked_requests_.empty() && now >= next_retry_time_)) {
+    for (const CopyRequest& request : blocked_requests_) {
+      enqueue_request(request);
+    }
     blocked_requests_.clear();
     next_retry_time_ = now + state_.get_settings().lease_duration / 4;
   }
