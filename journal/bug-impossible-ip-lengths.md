@@ -7,6 +7,7 @@
 **Cause.** The first had no check. A length of 0 always counted as segmentation offload, which a capture on the sender shows.
 
 **Fix.** `has_valid_lengths`. Where checksums are verified strictly, the frame came from a wire, and 0 is valid only in a packet that is too long for the field.
+An independent test found that the first version also dropped an IPv6 packet with no next header, whose payload really is empty.
 
 **Tests.** `IpLengthTest`.
 

@@ -131,7 +131,9 @@ bool has_valid_lengths(const IpHeader<Address>& header, PacketView packet, Check
   return packet.get_captured_length() >= header.kFixedLength &&
          header.header_length >= header.kFixedLength && header.total_length >= min_length &&
          header.total_length <= packet.get_length() &&
-         (!header.has_zero_length_field || may_be_capture || header.total_length > UINT16_MAX);
+         (!header.has_zero_length_field || may_be_capture || header.total_length > UINT16_MAX ||
+          (kIsIpv6<Address> && header.header_length == header.kFixedLength &&
+           header.protocol == ip_protocol::kNoNextHeader));
 }
 
 template <typename Address>

@@ -35,7 +35,8 @@ std::optional<PolicyMessage> find_structure_error(const Token& statement, bool a
       open_brackets.pop_back();
     } else if (text.starts_with('"') && !text.substr(1).ends_with('"')) {
       return make_message(token, "the string is not closed on its line");
-    } else if (text == "table" || text == "chain" || text == "rule" || text == "element") {
+    } else if (text == "table" || text == "chain" || text == "rule" || text == "element" ||
+               text == "flush" || text == "define" || text == "include") {
       return make_message(token, "expected the end of the previous statement");
     } else if (text == "hook" && !allows_hook) {
       return make_message(token, "expected a new statement 'type filter hook ...'");

@@ -356,6 +356,15 @@ TYPED_TEST(FragmentTrackerTest, only_a_fragment_that_continues_a_pending_one_has
   this->expect_datagram_verdicts();
 }
 
+TYPED_TEST(FragmentTrackerTest, fragment_after_a_gap_or_of_another_datagram_has_no_predecessor) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kLast);
+  EXPECT_EQ(this->clients_[0].tracker.get_preceding_packet_id(), std::nullopt);
+  ++this->fields_.fragment_id;
+  this->submit_fragment(kMiddle);
+  EXPECT_EQ(this->clients_[0].tracker.get_preceding_packet_id(), std::nullopt);
+}
+
 TYPED_TEST(FragmentTrackerTest, denied_orphan_does_not_delay_the_next_datagram) {
   this->submit_fragment(kFirst, kDenied);
   this->submit_fragment(kLast, kOrphanFragmentVerdict);

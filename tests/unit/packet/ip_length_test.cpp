@@ -44,5 +44,11 @@ TEST(IpLengthTest, length_of_zero_needs_a_capture_or_a_packet_that_the_field_can
   }
 }
 
+TEST(IpLengthTest, ipv6_packet_may_have_no_payload) {
+  const Bytes packet = make_ip_packet<Ipv6Address>({59}, {});
+  EXPECT_FALSE(is_malformed(packet, ChecksumMode::kVerify));
+  EXPECT_FALSE(is_malformed(join_bytes({packet, Bytes(6)}), ChecksumMode::kVerify));
+}
+
 }  // namespace
 }  // namespace flowring::test_packets

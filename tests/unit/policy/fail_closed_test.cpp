@@ -38,6 +38,7 @@ TEST(FailClosedTest, skipped_statement_hides_no_other_command) {
                                     "add rule inet t f drop\n"),
                       "'rule'");
   }
+  expect_load_error(make_commands("add rule inet t i meta mark 1 flush ruleset\n"), "'flush'");
   EXPECT_NO_THROW(check_policy(make_commands(
       "add rule inet t i meta mark 1 ip saddr @table log prefix \"rule (\" # chain {\n")));
 }

@@ -73,7 +73,11 @@ TEST(SetSizeTest, addition_is_refused_if_the_shown_policy_would_not_load) {
   };
   const PolicySource source =
       add_ranges(check_policy(make_policy_text("accept") + make_set(0, 1)).source, 1);
-  EXPECT_THROW(add_ranges(source, 32), PolicyError);
+  const std::string text = format_policy(source);
+  EXPECT_EQ(count_intervals(check_policy(text).source.sets.at(0)),
+            count_intervals(source.sets.at(0)));
+  EXPECT_THAT([&] { add_ranges(source, 32); },
+              testing::ThrowsMessage<PolicyError>(testing::HasSubstr("value_count")));
 }
 
 TEST(SetSizeTest, addition_is_refused_if_the_shown_policy_would_be_too_long) {
