@@ -4,8 +4,21 @@
 
 **How it shows in the simulator.** Every member runs half of the time, in slices of up to 20 ms, with a suspicion timeout of 10 ms. At a tenth of the peak, the rate falls to 1 or 2% of the peak, and 9,000 to 16,000 saved packets fail in 3 s.
 
-**One cause.** A client abandons an interface card that is silent for one suspicion timeout, fences the session, and sends its packets to another card. If all cards stall in turn, a session ends sooner than a round trip, so the cards work on attempts that nobody awaits. Stalls of only the service cards, or only the interface cards, fail nothing.
+**The cause there.** A client abandons an interface card that is silent for one suspicion timeout, fences the session, and sends its packets to another card. If all cards stall in turn, a session ends sooner than a round trip, so the cards work on attempts that nobody awaits. Stalls of only the service cards, or only the interface cards, fail nothing. A lease of 200 ms changes nothing.
 
-**Wrong guess:** leases that expire between time slices. A lease of 200 ms changed nothing.
+**On real processes** it repeats with 6 + 3 cards and the generator on four CPUs, 200,000 connections, `suspicion_timeout_ms=10` and `lease_duration_ms=20`. Undisturbed, they decide the offered 3 M packets/s. With three busy loops on each CPU, each in its own session, and 2 M packets/s offered for 6 s:
 
-**Test.** `half_of_each_cpu_gives_a_quarter_of_the_peak_rate` is expected to fail.
+| Variant | M packets/s | Timeouts, thousands |
+|---|---|---|
+| Unchanged | 0.38, 0.23, 0.23 | 51, 10, 50 |
+| The client's timeout doubles when an abandoned card answers (`experiments/client_backoff.patch`), alternating with the above | 0.07, 0.22, 0.09 | 0, 83, 26 |
+| Cards sleep, and never yield | 0.08, 0.07, 0.05 | 152, 485, 524 |
+| `suspicion_timeout_ms=200` | 0.28, 0.32 | 93, 80 |
+| `lease_duration_ms=160` | 0.38, 0.35 | 0, 162 |
+| Both settings | 0.43, 0.53 | 0, 55 |
+
+No run had a wrong verdict or a lost connection. Other work shared the CPUs, so the runs vary widely.
+
+**The fix failed.** In the simulator the back-off restored the offered rate, with no failed packet in 8 of 8 seeds. On real processes it did not end the timeouts, and the rate was lower, so it was left out. Timeouts persist with a long suspicion timeout too, so real processes have another cause, which was not found. Yielding to the busy loops was a wrong guess.
+
+**Tests.** `half_of_each_cpu_fails_no_packet_at_a_tenth_of_the_peak_rate` and `half_of_each_cpu_gives_a_quarter_of_the_peak_rate` are expected to fail. The back-off satisfies only the first.

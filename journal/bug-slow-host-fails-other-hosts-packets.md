@@ -9,4 +9,4 @@
 | A host is capped 0.3 s after an overload | It goes after 780 ms, and packets wait over 1 s | `is_rest_overloaded` remembers the overload for a second | `host_that_is_capped_just_after_an_overload_loses_its_load` |
 | Another host stalls for 200 ms as the capped host's lease ends | Up to 2,000 saved packets fail | The detection, the lease, the stall and the backlog add up to more than `max_hold_ms` | `stalls_during_the_failover_of_a_capped_host_fail_no_saved_packet` |
 
-**A failed attempt** at the first row: any backlog that began after the other failover may displace it, once that failover is a second old. The capped host then went after 510 ms with no failed packet, and every existing scenario passed. But a failover itself gives the successors such a backlog. A successor that also stalls then replaced the really capped host, which came back: there were six suspicions in place of three in 3 of 6 seeds, against none before, and 9,028 packets failed in another schedule. It was reverted. A fix needs evidence that the suspected part has recovered, and a card without load gives none.
+**A failed attempt** at the first row: any backlog that began after the other failover may displace it, once that failover is a second old. The capped host then went after 510 ms with no failed packet, and every existing scenario passed. But a failover itself gives the successors such a backlog. A successor that also stalls then replaced the really capped host, which came back: there were six suspicions in place of three in 3 of 6 seeds, against none before, and 9,028 packets failed in another schedule. It was reverted (`experiments/earlier_displacement.patch`). A fix needs evidence that the suspected part has recovered, and a card without load gives none.

@@ -4,7 +4,7 @@
 
 | Symptom | Reproduction | State |
 |---|---|---|
-| Timeouts behind delays of seconds | [Clients abandon stalled interface cards in turn](bug-cpu-contention-collapses-the-rate.md). It was not shown that those four tests had this cause | That cause is fixed. A stall beyond `max_hold_ms` still times packets out |
+| Timeouts behind delays of seconds | [CPU contention, simulated and real](bug-cpu-contention-collapses-the-rate.md). It was not shown that those four tests had this cause | Open |
 | A needless failover for slowness | [Two stalls in a row](bug-healthy-card-is-failed-over.md) | Open |
 | A changed verdict | [A re-sent packet](bug-resent-packet-acts-twice.md) | See there |
 | Five of six service cards suspected | With stalls of up to 600 ms of every member, the simulator has 7 suspicions in 3 s at 1% of the peak, and 8,894 saved packets fail | Open |
