@@ -62,7 +62,10 @@ auto read_state(AdminBackend& backend, Reader read) {
 json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
   json reply;
   backend.read_controller([&](const Controller& controller) {
+    constexpr std::array kPhaseNames = {"listening", "waiting", "started"};
+    const auto phase = static_cast<std::size_t>(controller.get_start_phase(Clock::now()));
     reply = {{"leader", controller.is_leader()},
+             {"start_phase", kPhaseNames.at(phase)},
              {"store_problem", controller.describe_store_problem(Clock::now())}};
   });
   return reply;

@@ -57,6 +57,7 @@ class Controller::Implementation {
   const ChunkCache& get_chunk_cache() const { return chunk_cache_; }
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
+  StartPhase get_start_phase(TimePoint now) const { return start_guard_.get_phase(now); }
   std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
 
   void reserve_card_ids(CardId highest_card_id) {
@@ -282,7 +283,11 @@ class Controller::Implementation {
       replicator_.forget_peer(node);
       sink_.remove_peer(node);
     }
+    if (!context_.is_started()) {
+      start_guard_.detect_running_cluster(!admin_queue_.list_stopped_nodes(now).empty(), now);
+    }
     if (context_.is_started()) {
+      override_sets_.reset();
       rebalancer_.update_progress(now);
       event_reporter_.handle_rebalance_progress(rebalancer_.is_degraded(),
                                                 rebalancer_.is_rebalancing());
@@ -388,7 +393,7 @@ class Controller::Implementation {
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
     // The sweep of a degraded partition can wait for a card that never returns. And
-    // `flowring down` stops a host whose drain makes no progress.
+    // `flowring down` fails if its drain makes no progress.
     const bool allows_moves =
         !awaits_sweeps || rebalancer_.is_degraded() || membership_.has_draining_member();
     rebalancer_.add_planned_steps(builder, allows_moves, now);
@@ -414,7 +419,7 @@ class Controller::Implementation {
   /// Kept in the store until the cluster has started.
   std::shared_ptr<const StoredSets> override_sets_;
   PeerRecordTable peers_{state_};
-  StartGuard start_guard_{config_, listener_};
+  StartGuard start_guard_{config_, state_, peers_, listener_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
   EmbeddedMembership embedded_membership_{state_, peers_};
@@ -422,8 +427,8 @@ class Controller::Implementation {
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
-  const ControllerContext context_{config_,     state_,         peers_,        membership_,
-                                   rebalancer_, event_history_, chunk_keeper_, store_};
+  const ControllerContext context_{config_,        state_,        peers_, membership_, rebalancer_,
+                                   event_history_, chunk_keeper_, store_, start_guard_};
   PolicyActivator policy_activator_{context_};
   PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};
@@ -483,6 +488,10 @@ std::string Controller::describe_store_problem(TimePoint now) const {
 }
 
 const ChunkCache& Controller::get_chunk_cache() const { return implementation_->get_chunk_cache(); }
+
+StartPhase Controller::get_start_phase(TimePoint now) const {
+  return implementation_->get_start_phase(now);
+}
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }
 

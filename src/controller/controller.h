@@ -24,6 +24,12 @@ struct ControllerConfig {
   /// the log's asserts that every earlier process has stopped: the cluster starts again with no
   /// members and no records, and keeps its policy and settings.
   std::uint64_t start_generation = 1;
+  /// Withdraws that assertion. The controller continues the log's generation if it hears one of its
+  /// members, and starts the cluster again only once every card with a copy is known to have
+  /// exited.
+  bool rejoins_running_cluster = false;
+  /// Returns true only with proof that the process has exited. It is polled, and must not block.
+  std::function<bool(const Member&)> poll_exit = [](const Member&) { return false; };
   /// An earlier incarnation called Listener::record_cluster_start() for `start_generation`. A store
   /// without that start has lost it, so the controller waits for a process that has the log.
   bool has_cluster_started = false;
@@ -58,6 +64,12 @@ struct ControllerEvent {
 
   Severity severity{};
   std::string message;
+};
+
+enum class StartPhase : std::uint8_t {
+  kListening,  ///< The controller does not know yet whether the cluster is running.
+  kWaiting,    ///< It has heard no running member, and waits for the conditions of a start.
+  kStarted,
 };
 
 struct RingPlan;
@@ -112,6 +124,7 @@ class Controller : public StateMachine {
   const ClusterState& get_state() const;
   const ChunkCache& get_chunk_cache() const;
   bool is_leader() const;
+  StartPhase get_start_phase(TimePoint now) const;
   /// Returns "" for a healthy metadata store.
   std::string describe_store_problem(TimePoint now) const;
 

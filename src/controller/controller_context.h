@@ -2,6 +2,7 @@
 
 #include "controller/admin/event_history.h"
 #include "controller/log/chunk_keeper.h"
+#include "controller/log/cluster_start.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/peer_record_table.h"
 #include "controller/placement/rebalancer.h"
@@ -18,11 +19,9 @@ struct ControllerContext {
   const EventHistory& event_history;
   ChunkKeeper& chunk_keeper;
   StoreSession& store;
+  const StartGuard& start_guard;
 
-  /// False while the state is empty, or is that of an earlier start generation.
-  bool is_started() const {
-    return state.get_version() != 0 && state.get_start_generation() >= config.start_generation;
-  }
+  bool is_started() const { return start_guard.is_started(); }
 };
 
 }  // namespace flowring

@@ -11,9 +11,11 @@
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
+#include "daemon/exit_prober.h"
 #include "daemon/initial_card_ids.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_state_sampler.h"
+#include "daemon/start_record.h"
 #include "daemon/store_runner.h"
 #include "daemon/task_queue.h"
 #include "policy/policy_source.h"
@@ -26,7 +28,11 @@ namespace {
 constexpr Duration kMaxFailoverCommitWait = std::chrono::milliseconds(7);
 
 std::optional<std::string> read_policy_override(const ControllerOptions& options) {
-  if (options.policy_file.empty()) return std::nullopt;
+  // The file applies only to the start, so it may be gone afterwards.
+  if (options.policy_file.empty() ||
+      has_start_record(options.data_directory, options.start_generation)) {
+    return std::nullopt;
+  }
   return read_text_file(options.policy_file, kMaxPolicyFileBytes);
 }
 
@@ -36,20 +42,6 @@ PolicySource check_policy_override(std::string_view text, const ControllerOption
   } catch (const PolicyError& error) {
     throw std::runtime_error(error.format(options.policy_file));
   }
-}
-
-/// The file has the last `start_generation` whose start this controller has seen in the log.
-std::filesystem::path get_start_record_path(const ControllerOptions& options) {
-  return std::filesystem::path(options.data_directory) / "started-generation";
-}
-
-std::string format_start_record(const ControllerOptions& options) {
-  return std::to_string(options.start_generation) + "\n";
-}
-
-bool has_cluster_started(const ControllerOptions& options) {
-  const std::filesystem::path path = get_start_record_path(options);
-  return std::filesystem::exists(path) && read_text_file(path) == format_start_record(options);
 }
 
 /// Joins a Controller, which only the polling thread touches, to the store's threads, the
@@ -108,7 +100,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   std::optional<CardId> allocate_card_ids(std::uint32_t count) override {
     return call_on_polling_thread([&]() -> std::optional<CardId> {
-      if (controller_.get_state().get_start_generation() >= config_.controller.start_generation) {
+      if (controller_.get_start_phase(Clock::now()) == StartPhase::kStarted) {
         return std::nullopt;
       }
       if (config_.address != config_.controllers.front()) {
@@ -129,12 +121,16 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     ControllerConfig config;
     config.member = runtime_.make_member_config();
     config.start_generation = options.start_generation;
-    config.has_cluster_started = has_cluster_started(options);
+    config.has_cluster_started = has_start_record(options.data_directory, options.start_generation);
+    config.rejoins_running_cluster = options.rejoin_running_cluster;
+    config.poll_exit = [this](const Member& member) {
+      return exit_prober_.poll_exit(member, Clock::now());
+    };
     config.start_delay = std::chrono::milliseconds(options.start_delay_ms);
     config.initial_service_card_count = options.initial_service_card_count;
     config.initial_policy_text = get_example_policy_text();
     config.initial_settings = apply_setting_values({}, options.initial_settings);
-    if (bootstrap_files_.policy_text && !config.has_cluster_started) {
+    if (bootstrap_files_.policy_text) {
       config.policy_override = check_policy_override(*bootstrap_files_.policy_text, options);
     }
     config.setting_overrides = options.settings;
@@ -224,9 +220,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   }
 
   void record_cluster_start() override {
-    write_text_file(get_start_record_path(config_.controller),
-                    format_start_record(config_.controller));
-    sync_directory(config_.controller.data_directory);
+    write_start_record(config_.controller.data_directory, config_.controller.start_generation);
   }
 
   void handle_admin_result(AdminResult result) override {
@@ -248,6 +242,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   std::atomic<AdminCommandId> last_command_id_ = 0;
 
   // Polling thread only.
+  ExitProber exit_prober_{config_.address.host};
   Controller controller_;
   std::map<AdminCommandId, std::promise<AdminResult>> pending_commands_;
   InitialCardIds initial_card_ids_;

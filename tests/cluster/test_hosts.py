@@ -70,7 +70,9 @@ def test_forced_removal_of_a_host_spares_its_replacement(
     lost_ids = [card["id"] for card in first_host.get_members() if card["host"] == "host2"]
     for pid in lost_host.get_pids().values():
         os.kill(pid, signal.SIGKILL)
-    replacement.run(*first_host.get_join_arguments(), *get_host_options(2), *CARD_COUNTS)
+    # With the same address, it would take over the lost cards.
+    replacement.run(*first_host.get_join_arguments(), "--host=host2", "--address=127.0.0.3",
+                    *CARD_COUNTS)
 
     host = replacement if runs_on_replacement else first_host
     assert host.run_json("card", "remove", "--force", "--host", "host2")["ids"] == lost_ids

@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_por
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
                                    controllers, uses_etcd, etcd_members, wire_version,
-                                   is_supervised, relay_count, runs_relays)
+                                   is_supervised, relay_count, runs_relays, previously_used_etcd)
 
 namespace {
 
@@ -107,6 +107,7 @@ HostState ClusterDirectory::load_host_state() const {
     state.emplace("is_supervised", false);
     state.emplace("relay_count", 1);
     state.emplace("runs_relays", true);
+    state.emplace("previously_used_etcd", state.at("uses_etcd").get<bool>());
     return state;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));

@@ -4,13 +4,26 @@
 
 #include <algorithm>
 
+#include "admin/status_json.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_rejoin.h"
+#include "daemon/start_record.h"
 
 namespace flowring {
 namespace {
 
 constexpr std::size_t kEtcdMemberCount = 3;
+/// After a reboot, the other hosts must first resolve this one's link-layer address again.
+constexpr std::uint32_t kNetworkStartDelayMs = 3000;
+
+HostState load_previous_state(const ClusterDirectory& directory) {
+  HostState state = directory.has_host_state() ? directory.load_host_state() : HostState{};
+  if (!has_start_record(directory.get_path(), state.start_generation)) {
+    state.uses_etcd = state.previously_used_etcd;
+  }
+  return state;
+}
 
 bool should_use_etcd(const ClusterOptions& options, const HostState& previous_state) {
   const bool is_spread = !options.controller_peers.empty();
@@ -25,10 +38,15 @@ bool should_use_etcd(const ClusterOptions& options, const HostState& previous_st
   return uses_etcd;
 }
 
-void place_controllers(const ClusterOptions& options, PortAllocator& ports, HostState& state) {
+void place_controllers(const ClusterOptions& options, const HostState& previous_state,
+                       PortAllocator& ports, HostState& state) {
   state.controllers = {state.address};
   if (state.address.port != 0) {
     ports.reserve_port(state.address.port);
+  } else if (!previous_state.controllers.empty() &&
+             ports.try_reserve_port(previous_state.controllers[0].port)) {
+    state.controllers[0].port = previous_state.controllers[0].port;  // Running cards know it.
+    ports.continue_after(state.controllers[0].port);
   } else {
     state.controllers[0].port = ports.allocate_port();
   }
@@ -56,9 +74,10 @@ void reserve_etcd_ports(const HostState& state, PortAllocator& ports) {
 
 /// Chooses the addresses of the controllers and etcd members. `state.etcd_members` holds those of
 /// an existing etcd store, whose data directories record them.
-void place_control_plane(const ClusterOptions& options, PortAllocator& ports, HostState& state) {
+void place_control_plane(const ClusterOptions& options, const HostState& previous_state,
+                         PortAllocator& ports, HostState& state) {
   reserve_etcd_ports(state, ports);
-  place_controllers(options, ports, state);
+  place_controllers(options, previous_state, ports, state);
   if (!state.uses_etcd) return;
   if (state.etcd_members.empty()) {
     const bool is_spread = !options.controller_peers.empty();
@@ -100,6 +119,7 @@ ControllerOptions make_store_options(const HostState& state) {
   ControllerOptions options;
   options.data_directory = "..";
   options.start_generation = state.start_generation;
+  options.rejoin_running_cluster = true;
   options.metadata_store = state.uses_etcd ? "etcd" : "sqlite";
   for (const EtcdMember& member : state.etcd_members) {
     options.etcd_endpoints.push_back(format_etcd_client_url(member));
@@ -153,25 +173,54 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
-  check_memory(machine, plan.counts, state.record_limit, plan.total_service_card_count);
+  check_memory(machine, plan.counts, state.record_limit);
   plan.timeouts =
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
   state.uses_etcd = should_use_etcd(options, previous_state);
+  state.previously_used_etcd = previous_state.uses_etcd;
   if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
-  // The chosen fragment timeout need not be below the operator's max_hold_ms.
-  if (options.settings.contains("max_hold_ms")) plan.timeouts.erase("fragment_timeout_ms");
-  apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);  // Validates.
+  if (const auto hold = options.settings.find("max_hold_ms"); hold != options.settings.end()) {
+    // The chosen fragment timeout must stay below the operator's max_hold_ms.
+    const std::uint64_t hold_ms = std::strtoull(hold->second.c_str(), nullptr, 10);
+    const auto timeout = plan.timeouts.find("fragment_timeout_ms");
+    if (timeout != plan.timeouts.end() && hold_ms > 1 && std::stoull(timeout->second) >= hold_ms) {
+      timeout->second = std::to_string(hold_ms - 1);
+    }
+  }
+  // After an earlier start, only the controller knows the settings that the options must fit.
+  if (previous_state.start_generation == 0) {
+    apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);
+  }
   return plan;
 }
 
-/// Cards get the ids from 1, and the controllers the next ones.
-void start_processes(const ClusterDirectory& directory, const ClusterOptions& options,
-                     const ClusterPlan& plan, Launch& launch) {
+/// Returns the id of the first controller in the running cluster. Controllers have consecutive ids.
+std::optional<CardId> find_first_controller_id(const HostState& state,
+                                               const nlohmann::json& members) {
+  for (const nlohmann::json& member : members) {
+    for (std::size_t index = 0; index < state.controllers.size(); ++index) {
+      if (member.at("role").get<std::string>() == to_string(MemberRole::kController) &&
+          member.at("ip_address") == state.controllers[index].ip_address &&
+          member.at("port") == state.controllers[index].port) {
+        return member.at("id").get<CardId>() - index;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+/// In a new cluster, cards get the ids from 1, and the controllers the next ones. Returns true if
+/// the processes join a running cluster instead.
+bool start_processes(const ClusterDirectory& directory, const ClusterOptions& options,
+                     const ClusterPlan& plan, bool is_new_key, Launch& launch) {
   const HostState& state = plan.state;
   const CardId first_controller_id = plan.counts.get_total() + 1;
   ControllerOptions controller = make_store_options(state);
-  // Only a supplied key can be that of a running cluster of which this directory has no record.
-  if (options.host.key_file.empty()) controller.start_delay_ms = 0;
+  if (is_new_key) {
+    controller.start_delay_ms = 0;  // No running card can have the key.
+  } else if (!is_loopback_address(state.address.ip_address)) {
+    controller.start_delay_ms = kNetworkStartDelayMs;
+  }
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
@@ -184,10 +233,34 @@ void start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   controller.settings = options.settings;
   if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);
   const std::size_t local_count = state.controllers.size() - options.controller_peers.size();
-  for (std::size_t index = 0; index < local_count; ++index) {
-    start_controller(launch, state, index, first_controller_id + index, controller);
+  const auto start_controllers = [&](CardId first_id) {
+    for (std::size_t index = 0; index < local_count; ++index) {
+      start_controller(launch, state, index, first_id + index, controller);
+    }
+  };
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    start_etcd_member(directory, state, index, launch);
   }
-  launch.start_cards(plan.counts, 1, 1);
+  start_controllers(first_controller_id);
+  AdminClient client({state.controllers.front()}, load_cluster_key(directory.get_key_path()),
+                     directory.get_tls_files().authority);
+  if (is_new_key || !is_cluster_running(client, launch)) {
+    launch.start_cards(plan.counts, 1, 1);
+    return false;
+  }
+  // The ids differ if the cluster was started with another number of cards on this host.
+  const std::optional<CardId> first_id =
+      find_first_controller_id(state, launch.fetch_members(client));
+  if (first_id && first_id != first_controller_id) {
+    for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+      launch.remove_process(get_process_name(daemon));
+    }
+    start_controllers(*first_id);
+  }
+  client = AdminClient(state.controllers, load_cluster_key(directory.get_key_path()),
+                       directory.get_tls_files().authority);
+  start_joining_cards(directory, state, plan.counts, 1, client, launch);
+  return true;
 }
 
 /// The store keeps the timeouts of the first `up`, which may have started fewer cards.
@@ -204,8 +277,7 @@ void warn_about_short_timeouts(const ClusterDirectory& directory, const SettingV
 }  // namespace
 
 void start_cluster(const ClusterDirectory& directory, const ClusterOptions& options) {
-  const HostState previous_state =
-      directory.has_host_state() ? directory.load_host_state() : HostState{};
+  const HostState previous_state = load_previous_state(directory);
   ClusterPlan plan = plan_cluster(options, previous_state);
   HostState& state = plan.state;
   FileDescriptor lock = claim_directory(directory);
@@ -213,11 +285,13 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;
   }
+  const bool is_new_key =
+      options.host.key_file.empty() && !std::filesystem::exists(directory.get_key_path());
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);
 
   Launch launch(directory, state, options.host.timeout_s);
   reserve_relay_ports(state, launch.get_ports());
-  place_control_plane(options, launch.get_ports(), state);
+  place_control_plane(options, previous_state, launch.get_ports(), state);
   if (should_choose_relay_port(options, state)) {
     // The two ports after the controller's are those of its etcd member.
     launch.get_ports().continue_after(state.controllers.front().port + 2);
@@ -225,9 +299,12 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   }
   directory.save_host_state(state);
   launch.start_relays();
-  start_processes(directory, options, plan, launch);
+  const bool is_rejoin = start_processes(directory, options, plan, is_new_key, launch);
   const NodeAddress& controller = state.controllers.front();
-  if (plan.total_service_card_count > plan.counts.service || !options.controller_peers.empty()) {
+  if (is_rejoin) {
+    fmt::print(stderr, "rejoining the running cluster, which keeps its policy and settings\n");
+  } else if (plan.total_service_card_count > plan.counts.service ||
+             !options.controller_peers.empty()) {
     fmt::print(
         stderr,
         "waiting for other hosts: copy {} to each, and run `flowring join {} --key-file FILE`\n",

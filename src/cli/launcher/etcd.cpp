@@ -4,12 +4,39 @@
 #include <httplib.h>
 
 #include "admin/http_error.h"
+#include "base/text_file.h"
 
 namespace flowring {
 namespace {
 
 std::string format_peer_url(const EtcdMember& member) {
   return "https://" + format_endpoint(member.ip_address, member.peer_port);
+}
+
+/// Exists once the member was added to a running etcd cluster, which it must not bootstrap.
+std::filesystem::path get_addition_marker_path(const ClusterDirectory& directory,
+                                               const std::string& name) {
+  return directory.get_path() / name / "added-to-cluster";
+}
+
+httplib::Client make_client(const ClusterDirectory& directory, const EtcdMember& member) {
+  const TlsFiles files = directory.get_tls_files();
+  httplib::Client client(format_etcd_client_url(member), files.certificate, files.private_key);
+  client.set_ca_cert_path(files.authority);
+  client.set_connection_timeout(std::chrono::seconds(2));
+  return client;
+}
+
+nlohmann::json call_member_api(httplib::Client& client, const std::string& operation,
+                               const nlohmann::json& request) {
+  const httplib::Result response =
+      client.Post("/v3/cluster/member/" + operation, request.dump(), "application/json");
+  if (!response || response->status != kHttpOk) {
+    throw HttpError(kHttpUnavailable,
+                    fmt::format("etcd member {} failed: {}", operation,
+                                response ? response->body : httplib::to_string(response.error())));
+  }
+  return nlohmann::json::parse(response->body);
 }
 
 }  // namespace
@@ -64,18 +91,37 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
                                        prefix + "cert-file=" + files.certificate.string(),
                                        prefix + "key-file=" + files.private_key.string()});
   }
+  if (std::filesystem::exists(get_addition_marker_path(directory, name))) {
+    arguments.emplace_back("--initial-cluster-state=existing");
+  }
   // A host with several addresses may connect from another one than its certificate names.
   arguments.emplace_back("--experimental-peer-skip-client-san-verification");
   return arguments;
 }
 
 bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member) {
-  const TlsFiles files = directory.get_tls_files();
-  httplib::Client client(format_etcd_client_url(member), files.certificate, files.private_key);
-  client.set_ca_cert_path(files.authority);
-  client.set_connection_timeout(std::chrono::seconds(2));
-  const httplib::Result response = client.Get("/health");
+  const httplib::Result response = make_client(directory, member).Get("/health");
   return response && response->status == kHttpOk;
+}
+
+bool reset_etcd_member(const ClusterDirectory& directory, const HostState& state,
+                       std::size_t member_index, const EtcdMember& peer) {
+  using nlohmann::json;
+  httplib::Client client = make_client(directory, peer);
+  const json urls = json::array({format_peer_url(state.etcd_members.at(member_index))});
+  const json list = call_member_api(client, "list", json::object());
+  for (const json& member : list.at("members")) {
+    if (member.at("peerURLs") == urls) {
+      call_member_api(client, "remove", {{"ID", member.at("ID")}});
+      return false;
+    }
+  }
+  call_member_api(client, "add", {{"peerURLs", urls}});
+  const std::string name = get_etcd_process_name(member_index);
+  std::filesystem::remove_all(directory.get_path() / name);
+  std::filesystem::create_directory(directory.get_path() / name);
+  write_text_file(get_addition_marker_path(directory, name), "");
+  return true;
 }
 
 }  // namespace flowring

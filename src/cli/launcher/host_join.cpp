@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "admin/http_error.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/round_trip.h"
 
 namespace flowring {
@@ -17,16 +19,20 @@ constexpr std::uint32_t kContactTimeoutSeconds = 15;
 
 /// Returns the index of the controller that `up --controller-peers` placed at this host's address.
 std::optional<std::size_t> find_local_controller(const HostState& state) {
-  const std::string& ip_address = state.address.ip_address;
-  if (state.controllers.front().ip_address == ip_address) return std::nullopt;
-  for (std::size_t index = 1; index < state.controllers.size(); ++index) {
-    if (state.controllers[index].ip_address == ip_address) return index;
+  if (state.controllers.front().ip_address == state.controllers.back().ip_address)
+    return std::nullopt;
+  for (std::size_t index = 0; index < state.controllers.size(); ++index) {
+    // Another directory with this address may be running it.
+    if (state.controllers[index].ip_address == state.address.ip_address &&
+        is_udp_port_free(state.controllers[index])) {
+      return index;
+    }
   }
   return std::nullopt;
 }
 
-void start_local_controller(std::size_t index, const DaemonConfig& source, HostState& state,
-                            Launch& launch) {
+void start_local_controller(const ClusterDirectory& directory, std::size_t index,
+                            const DaemonConfig& source, HostState& state, Launch& launch) {
   state.uses_etcd = true;
   state.controllers[index].host = state.address.host;
   for (const NodeAddress& controller : state.controllers) {
@@ -42,7 +48,9 @@ void start_local_controller(std::size_t index, const DaemonConfig& source, HostS
       std::find(source.controllers.begin(), source.controllers.end(), source.address) -
       source.controllers.begin();
   ControllerOptions options = source.controller;
-  options.start_delay_ms = ControllerOptions{}.start_delay_ms;  // The cluster may already run.
+  // The cluster may already run.
+  options.start_delay_ms = std::max(options.start_delay_ms, ControllerOptions{}.start_delay_ms);
+  start_etcd_member(directory, state, index, launch);
   start_controller(launch, state, index, source.id - source_index + index, options);
 }
 
@@ -63,22 +71,26 @@ DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminCli
       },
       kContactTimeoutSeconds);
   DaemonConfig config = parse_controller_config(files);
-  if (files.contains("policy"))
-    config.controller.policy_file = install_policy(directory, files["policy"]);
+  config.controller.policy_file =
+      files.contains("policy") ? install_policy(directory, files["policy"]) : "";
   return config;
 }
 
-CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
-  json reply;
-  launch.wait_until("a controller allocates card ids", [&] {
-    reply = client.call_any_controller("/v1/cards/allocate", json{{"count", count}}.dump());
-    return true;
-  });
-  return reply.at("first_id");
+/// Returns `seed`, and then the other controllers of its cluster if this host has joined it before.
+std::vector<NodeAddress> list_known_controllers(const ClusterDirectory& directory,
+                                                const NodeAddress& seed) {
+  std::vector<NodeAddress> controllers;
+  if (directory.has_host_state()) controllers = directory.load_host_state().controllers;
+  const auto is_seed = [&](const NodeAddress& address) {
+    return address.ip_address == seed.ip_address && address.port == seed.port;
+  };
+  if (std::erase_if(controllers, is_seed) == 0) controllers.clear();
+  controllers.insert(controllers.begin(), seed);
+  return controllers;
 }
 
 /// Raises the cluster's timeouts to those that this host needs, unless `up --set` chose them.
-/// Returns false if the cluster has not started.
+/// Returns false if no controller leads yet, which may take this host's cards.
 bool raise_timeouts(AdminClient& client, SettingValues timeouts, const ControllerOptions& options,
                     const Launch& launch) {
   // An operator's fragment timeout does not keep failure detection from being raised.
@@ -87,13 +99,18 @@ bool raise_timeouts(AdminClient& client, SettingValues timeouts, const Controlle
                   [&](const auto& timeout) { return options.settings.contains(timeout.first); })) {
     return true;
   }
-  bool is_started = false;
+  if (!is_cluster_running(client, launch)) return false;
+  bool is_raised = true;
   launch.wait_until("the timeouts fit this host", [&] {
-    is_started = !client.call_any_controller("/v1/members").empty();
-    if (is_started) client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
+    try {
+      client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpTimeout) throw;
+      is_raised = false;
+    }
     return true;
   });
-  return is_started;
+  return is_raised;
 }
 
 }  // namespace
@@ -135,7 +152,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   Launch launch(directory, state, host.timeout_s);
   fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
   const DaemonConfig source = fetch_controller_config(
-      directory, {{seed}, key, directory.get_tls_files().authority}, launch);
+      directory,
+      {list_known_controllers(directory, seed), key, directory.get_tls_files().authority}, launch);
   state.transport = host.transport.value_or(source.transport);
   state.mtu = host.mtu.value_or(source.mtu);
   state.relay_port = source.relay_port;
@@ -146,22 +164,21 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   state.record_limit = source.record_limit;
   state.start_generation = source.controller.start_generation;
   state.controllers = source.controllers;
-  check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight),
-               counts.service + 1);
+  check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
   reserve_relay_ports(state, launch.get_ports());
   launch.start_relays();
   if (const std::optional<std::size_t> index = find_local_controller(state)) {
-    start_local_controller(*index, source, state, launch);
+    start_local_controller(directory, *index, source, state, launch);
   }
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
   const SettingValues timeouts =
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
-                      measure_min_round_trip(key, state.address.ip_address, seed));
-  const bool was_started = raise_timeouts(client, timeouts, source.controller, launch);
-  launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), options.weight);
+                      measure_min_round_trip(key, state.address.ip_address, source.address));
+  const bool are_raised = raise_timeouts(client, timeouts, source.controller, launch);
+  start_joining_cards(directory, state, counts, options.weight, client, launch);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);
-  if (!was_started) raise_timeouts(client, timeouts, source.controller, launch);
+  if (!are_raised) raise_timeouts(client, timeouts, source.controller, launch);
   fmt::print("started {} service cards and {} interface cards on host {}\ndirectory: {}\n",
              counts.service, counts.interface, state.address.host, directory.get_path().string());
 }

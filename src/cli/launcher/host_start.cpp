@@ -7,6 +7,7 @@
 
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_rejoin.h"
 #include "client/client_config.h"
 
 namespace flowring {
@@ -78,7 +79,6 @@ std::string install_policy(const ClusterDirectory& directory, const std::string&
 
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options) {
-  if (state.uses_etcd) launch.restart_process(get_etcd_process_name(index));
   DaemonConfig config = launch.make_config(MemberRole::kController, id);
   config.address = state.controllers.at(index);
   config.controller = options;
@@ -104,6 +104,7 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
     throw;
   }
   if (state.is_supervised) start_supervisor(directory, state);
+  if (is_cluster_running(client, launch)) remove_stale_members(directory, state, client, launch);
   if (!skips_wait) launch.wait_until_serving(client);
   const nlohmann::json members = launch.fetch_members(client);
   lock = directory.acquire_lock();

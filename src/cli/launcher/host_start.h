@@ -42,7 +42,7 @@ void install_key(const ClusterDirectory& directory, const ClusterKey& key,
 /// Stores the policy of this start, and returns the value of the controllers' `policy_file`.
 std::string install_policy(const ClusterDirectory& directory, const std::string& policy_text);
 
-/// Starts the controller `state.controllers[index]`, and its etcd member if there is one.
+/// Starts the controller `state.controllers[index]`.
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options);
 

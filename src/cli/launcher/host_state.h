@@ -36,6 +36,8 @@ struct HostState {
   std::vector<NodeAddress> controllers;
   bool is_supervised = false;
   bool uses_etcd = false;
+  /// The store of the last successful start, which counts until `start_generation` has started.
+  bool previously_used_etcd = false;
   /// They never change, because the data directories of etcd record them.
   std::vector<EtcdMember> etcd_members;
 };

@@ -160,7 +160,23 @@ void Launch::start_daemon(const DaemonConfig& config) {
   restart_daemon(config);
 }
 
+void Launch::remove_process(const std::string& name) {
+  if (const auto config = directory_.find_daemon_config(name)) daemon_pids_.erase(config->id);
+  directory_.remove_processes({name});
+  processes_.erase(name);
+}
+
 void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
+  std::vector<DaemonConfig> cards;
+  for (std::uint32_t index = 0; index < counts.get_total(); ++index) {
+    const MemberRole role =
+        index < counts.service ? MemberRole::kServiceCard : MemberRole::kInterfaceCard;
+    cards.emplace_back(make_config(role, first_id + index)).address.port = 0;
+  }
+  start_cards(std::move(cards), weight);
+}
+
+void Launch::start_cards(std::vector<DaemonConfig> cards, double weight) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
@@ -170,12 +186,8 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
   if (state_.address.port == 0 && !existing_daemons.empty()) {
     ports_.continue_after(existing_daemons.front().address.port);
   }
-  std::vector<DaemonConfig> cards;
-  for (std::uint32_t index = 0; index < counts.get_total(); ++index) {
-    const MemberRole role =
-        index < counts.service ? MemberRole::kServiceCard : MemberRole::kInterfaceCard;
-    DaemonConfig& card = cards.emplace_back(make_config(role, first_id + index));
-    card.address.port = ports_.allocate_port();
+  for (DaemonConfig& card : cards) {
+    if (card.address.port == 0) card.address.port = ports_.allocate_port();
     card.weight = weight;
     card.record_limit = scale_record_limit(state_.record_limit, weight);
   }

@@ -38,6 +38,10 @@ class Launch {
   void start_daemon(const DaemonConfig& config);
   /// Starts the service cards and then the interface cards, with ids from `first_id`.
   void start_cards(CardCounts counts, CardId first_id, double weight);
+  /// Starts `cards`, which are results of make_config(). A card with port 0 gets a free one.
+  void start_cards(std::vector<DaemonConfig> cards, double weight);
+  /// Stops a process that this launch has started, and deletes its files.
+  void remove_process(const std::string& name);
   /// Starts the relays, if the host has any, and waits until they listen.
   void start_relays();
   /// Replaces the process `name`, if it is running, with a new one. The caller holds the lock.

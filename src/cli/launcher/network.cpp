@@ -108,6 +108,10 @@ std::string find_source_address(const NodeAddress& peer) {
   return format_ip_address(*address);
 }
 
+bool is_udp_port_free(const NodeAddress& address) {
+  return can_bind(address.ip_address, address.port, SOCK_DGRAM);
+}
+
 PortAllocator::PortAllocator(std::string ip_address, std::uint16_t first_port)
     : ip_address_(std::move(ip_address)),
       next_port_(first_port != 0 ? first_port : choose_first_port(ip_address_)) {}

@@ -21,6 +21,9 @@ NodeAddress resolve_endpoint(const std::string& text, std::uint16_t default_port
 /// Returns the local address from which this host reaches `peer`. Sends nothing.
 std::string find_source_address(const NodeAddress& peer);
 
+/// `address` must be one of this host.
+bool is_udp_port_free(const NodeAddress& address);
+
 /// Chooses ports for processes that bind them later. Until it is destroyed, no other launcher on
 /// this machine chooses the same ports. Methods throw std::runtime_error.
 class PortAllocator {
@@ -38,10 +41,10 @@ class PortAllocator {
   void reserve_port(std::uint16_t port);
   /// Keeps every launcher away from `port`, bound or not. Returns false if another one holds it.
   bool lock_port(std::uint16_t port);
-
- private:
+  /// Reserves `port` if it is free.
   bool try_reserve_port(std::uint16_t port);
 
+ private:
   std::string ip_address_;
   std::uint32_t next_port_;
   std::vector<FileDescriptor> locks_;

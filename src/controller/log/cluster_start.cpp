@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "controller/placement/target_map.h"
 
@@ -31,17 +31,86 @@ void StartGuard::handle_cluster_start() {
   }
 }
 
-bool StartGuard::allows_start(TimePoint now) {
-  if (!first_attempt_time_ && has_cluster_started_) {
-    listener_.handle_event(
-        {ControllerEvent::Severity::kWarning,
-         fmt::format("the metadata store has lost the log of start_generation={}; waiting for a "
-                     "card that has it. If every card has stopped, run `flowring down` and "
-                     "`flowring up`, or raise start_generation",
-                     config_.start_generation)});
+bool StartGuard::is_started() const {
+  return state_.get_version() != 0 && (state_.get_start_generation() >= config_.start_generation ||
+                                       (config_.rejoins_running_cluster && has_cluster_started_));
+}
+
+StartPhase StartGuard::get_phase(TimePoint now) const {
+  if (is_started()) {
+    return StartPhase::kStarted;
   }
-  first_attempt_time_ = first_attempt_time_.value_or(now);
-  return !has_cluster_started_ && now >= *first_attempt_time_ + config_.start_delay;
+  return now < listening_end_time_ || peers_.has_newer_peer(now) ? StartPhase::kListening
+                                                                 : StartPhase::kWaiting;
+}
+
+void StartGuard::detect_running_cluster(bool has_forced_removal, TimePoint now) {
+  listening_end_time_ = std::min(listening_end_time_, now + config_.start_delay);
+  const auto is_running = [&](const Member& member) {
+    return member.state != MemberState::kDead && peers_.is_heard(member.node_id, now);
+  };
+  if (config_.rejoins_running_cluster &&
+      (has_forced_removal || std::ranges::any_of(state_.get_members(), is_running))) {
+    listener_.handle_event({ControllerEvent::Severity::kInfo,
+                            fmt::format("continuing the cluster of start_generation={}",
+                                        state_.get_start_generation())});
+    handle_cluster_start();
+  }
+}
+
+bool StartGuard::allows_start(TimePoint now) {
+  if (has_cluster_started_) {
+    report_refusal(
+        fmt::format("the metadata store has lost the log of start_generation={}; waiting for a "
+                    "card that has it. If every card has stopped, run `flowring down` and "
+                    "`flowring up`, or raise start_generation",
+                    config_.start_generation));
+    return false;
+  }
+  const std::set<std::string> hosts =
+      config_.rejoins_running_cluster ? list_unconfirmed_hosts(now) : std::set<std::string>{};
+  if (now < listening_end_time_) {
+    return false;
+  }
+  if (!hosts.empty()) {
+    report_refusal(fmt::format(
+        "the silent cards of {} may still hold connections; waiting for them. If a host is "
+        "certainly off, run `flowring card remove --force --host NAME`",
+        fmt::join(hosts, ", ")));
+  }
+  return hosts.empty();
+}
+
+std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
+  std::set<NodeId> holders;
+  for (const auto& [range, assignment] : state_.get_assignments().get_runs()) {
+    holders.insert(assignment.owner.holder);
+    for (const Copy& replica : assignment.replicas) {
+      holders.insert(replica.holder);
+    }
+  }
+  // Only one process can listen on a port.
+  std::set<std::pair<std::string, std::uint16_t>> reused_endpoints{
+      {config_.member.address.ip_address, config_.member.address.port}};
+  for (const PeerRecord* joiner : peers_.list_joiners(now)) {
+    const NodeAddress& address = joiner->join_request->address;
+    reused_endpoints.emplace(address.ip_address, address.port);
+  }
+  std::set<std::string> hosts;
+  for (const Member& member : state_.get_members()) {
+    if (holders.contains(member.node_id) && member.state != MemberState::kDead &&
+        !reused_endpoints.contains({member.address.ip_address, member.address.port}) &&
+        !config_.poll_exit(member)) {
+      hosts.insert(member.address.host);
+    }
+  }
+  return hosts;
+}
+
+void StartGuard::report_refusal(const std::string& message) {
+  if (!std::exchange(has_reported_refusal_, true)) {
+    listener_.handle_event({ControllerEvent::Severity::kWarning, message});
+  }
 }
 
 const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterState& state) {
@@ -63,6 +132,9 @@ void add_cluster_start(const ControllerConfig& config, const ClusterState& state
   const std::uint32_t partition_count =
       is_first_start ? config.partition_count : state.get_partition_count();
   Settings settings = is_first_start ? config.initial_settings : state.get_settings();
+  if (!is_first_start) {
+    settings.tcp_pickup_duration = {};  // A stored pickup would begin again, in full.
+  }
   if (!config.setting_overrides.empty()) {
     settings = apply_setting_values(settings, config.setting_overrides);
   }

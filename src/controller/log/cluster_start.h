@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <set>
+#include <string>
 
 #include "cluster/entry_builder.h"
 #include "controller/controller.h"
@@ -9,24 +10,43 @@
 
 namespace flowring {
 
-/// Keeps a controller whose store has lost the start of the cluster from starting it again, which
-/// would begin a second history beside that of the running cards.
+/// Decides whether a controller continues the cluster of the log or may start a new one. A start
+/// empties the table, so it must not happen beside running cards.
 class StartGuard {
  public:
   /// The references must outlive the guard.
-  StartGuard(const ControllerConfig& config, Controller::Listener& listener)
-      : config_(config), listener_(listener), has_cluster_started_(config.has_cluster_started) {}
+  StartGuard(const ControllerConfig& config, const ClusterState& state,
+             const PeerRecordTable& peers, Controller::Listener& listener)
+      : config_(config),
+        state_(state),
+        peers_(peers),
+        listener_(listener),
+        has_cluster_started_(config.has_cluster_started) {}
+
+  /// False while the state is empty, or is that of an earlier generation that is not continued.
+  bool is_started() const;
+  StartPhase get_phase(TimePoint now) const;
 
   /// Call when the state includes the start, before sending any message that reveals it.
   void handle_cluster_start();
-  /// Call when neither the store nor a peer has the start. Reports a permanent refusal once.
+  /// Call before each decision until is_started(). A forced removal also continues the log's
+  /// cluster, because it needs a leader, which then declares the losses.
+  void detect_running_cluster(bool has_forced_removal, TimePoint now);
+  /// Call when neither the store nor a peer has the start. Reports a lasting refusal once.
   bool allows_start(TimePoint now);
 
  private:
+  /// Returns the hosts of the log's cards that hold a copy and may still be running.
+  std::set<std::string> list_unconfirmed_hosts(TimePoint now) const;
+  void report_refusal(const std::string& message);
+
   const ControllerConfig& config_;
+  const ClusterState& state_;
+  const PeerRecordTable& peers_;
   Controller::Listener& listener_;
   bool has_cluster_started_;
-  std::optional<TimePoint> first_attempt_time_;
+  bool has_reported_refusal_ = false;
+  TimePoint listening_end_time_ = TimePoint::max();
 };
 
 /// Returns the stored sets of the policy with which the cluster will start.

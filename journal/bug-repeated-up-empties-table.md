@@ -1,0 +1,15 @@
+# A repeated `up` emptied the table of a running cluster
+
+**Found by.** Independent tests of the control plane and of the operator's tools.
+
+**Symptom.** `flowring.service` runs `up` at every boot. With SQLite, one reboot of the first host lost every connection, under `healthy` and 0 lost partitions. With etcd, the restarted controllers could never lead, and a later failure left no leader or emptied the table.
+
+**Cause.** `up` always raised `start_generation`, which asserts that every earlier process has stopped. A controller with a generation above the log's never took over, and started a new table as soon as enough cards asked to join.
+
+**Fix.** The controller decides (`StartGuard`). It continues the log's cluster when it hears a member, and records that beside the store. It starts a new table only with proof that every holder of a copy has exited (`ExitProber`). `up` starts its cards after that controller has listened, so that they can take their ids from the member list.
+
+**Tests.** `tests/cluster/test_host_restarts.py`.
+
+**Cost.** `up` listens for 1 s on loopback and 3 s elsewhere, unless it has just generated the key. After a full stop, it waits for hosts that are still off, or for their forced removal. Linux limits ICMP errors to about one a second per destination, so a host with many cards that does not run `join` takes about that long per card. Two limits remain. A firewall that rejects with "port unreachable" looks like an exit. And a SQLite host with an empty disk that is also cut off, and has enough cards of its own, cannot tell its start from a first one.
+
+**Rejected and failed.** Letting `up` decide needs the member list, which an etcd member cannot read without the other hosts. Never starting a new generation would make a plain second `up` ignore `--policy` and report every partition as lost. A timeout for silent cards is the same bug with a cut link. The first run of the new tests, eight clusters on four cores, failed because healthy cards were failed over as slow; these tests now set `slow_delay_ms` to 10 s.

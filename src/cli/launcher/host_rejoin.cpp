@@ -1,0 +1,124 @@
+#include "cli/launcher/host_rejoin.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "admin/http_error.h"
+#include "admin/status_json.h"
+#include "cli/launcher/etcd.h"
+
+namespace flowring {
+namespace {
+
+using nlohmann::json;
+
+/// Returns, by id, the members of this host that have no daemon in the directory and certainly do
+/// not run: their port is free, or belongs to another process of the directory.
+std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
+                                            const HostState& state, const json& members) {
+  const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  std::map<CardId, json> stopped_members;
+  for (const json& member : members) stopped_members[member.at("id")] = member;
+  std::erase_if(stopped_members, [&](const std::pair<const CardId, json>& item) {
+    const auto address = item.second.get<NodeAddress>();
+    return address.host != state.address.host || address.ip_address != state.address.ip_address ||
+           std::ranges::count(daemons, item.first, &DaemonConfig::id) != 0 ||
+           (std::ranges::count(daemons, address, &DaemonConfig::address) == 0 &&
+            !is_udp_port_free(address));
+  });
+  return stopped_members;
+}
+
+CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
+  json reply;
+  launch.wait_until("a controller allocates card ids", [&] {
+    try {
+      reply = client.call_any_controller("/v1/cards/allocate", json{{"count", count}}.dump());
+    } catch (const HttpError& error) {
+      if (error.get_status() != kHttpTimeout) throw;
+    }
+    return !reply.is_null();
+  });
+  return reply.at("first_id");
+}
+
+}  // namespace
+
+bool is_cluster_running(AdminClient& client, const Launch& launch) {
+  std::string phase;
+  launch.wait_until("a controller knows whether the cluster is running", [&] {
+    phase = client.call_any_controller("/v1/leader").at("start_phase");
+    return phase != "listening";
+  });
+  return phase == "started";
+}
+
+void start_joining_cards(const ClusterDirectory& directory, const HostState& state,
+                         CardCounts counts, double weight, AdminClient& client, Launch& launch) {
+  if (is_cluster_running(client, launch)) {
+    std::vector<DaemonConfig> cards;
+    for (const auto& [id, member] :
+         list_stopped_members(directory, state, launch.fetch_members(client))) {
+      for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kInterfaceCard}) {
+        std::uint32_t& count = role == MemberRole::kServiceCard ? counts.service : counts.interface;
+        if (count != 0 && member.at("role").get<std::string>() == to_string(role) &&
+            !member.at("leaving").get<bool>()) {
+          cards.emplace_back(launch.make_config(role, id)).address.port = member.at("port");
+          --count;
+        }
+      }
+    }
+    // They start first: an election may need them, and only a leader allocates ids.
+    if (!cards.empty()) launch.start_cards(std::move(cards), weight);
+  }
+  if (counts.get_total() != 0) {
+    launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), weight);
+  }
+}
+
+void remove_stale_members(const ClusterDirectory& directory, const HostState& state,
+                          AdminClient& client, const Launch& launch) {
+  launch.wait_until("this host's stopped members are removed", [&] {
+    std::vector<CardId> ids;
+    for (const auto& [id, member] :
+         list_stopped_members(directory, state, client.list_host_members(state.address.host))) {
+      if (!member.at("leaving").get<bool>() || !member.at("dead").get<bool>()) ids.push_back(id);
+    }
+    if (ids.empty()) return true;
+    try {
+      client.call_any_controller("/v1/cards/force-remove", json{{"ids", ids}}.dump());
+    } catch (const HttpError& error) {
+      // The next member list shows whether the removal is committed.
+      if (error.get_status() != kHttpTimeout && error.get_status() != kHttpConflict) throw;
+    }
+    return false;
+  });
+}
+
+void start_etcd_member(const ClusterDirectory& directory, const HostState& state, std::size_t index,
+                       Launch& launch) {
+  const std::string name = get_etcd_process_name(index);
+  const EtcdMember& member = state.etcd_members.at(index);
+  const auto peer = std::ranges::find_if(state.etcd_members, [&](const EtcdMember& other) {
+    return other.ip_address != member.ip_address && is_etcd_healthy(directory, other);
+  });
+  launch.restart_process(name);
+  if (peer == state.etcd_members.end()) return;
+  const auto wait_until_current = [&] {
+    launch.wait_until(name + " has caught up", [&] { return is_etcd_healthy(directory, member); });
+  };
+  try {
+    wait_until_current();
+  } catch (const std::runtime_error&) {
+    if (directory.is_process_running(name)) throw;
+    launch.remove_process(name);
+    fmt::print(stderr, "{} cannot rejoin with its data: replacing that member\n", name);
+    launch.wait_until("etcd accepts a new " + name,
+                      [&] { return reset_etcd_member(directory, state, index, *peer); });
+    launch.restart_process(name);
+    wait_until_current();
+  }
+}
+
+}  // namespace flowring

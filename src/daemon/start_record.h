@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "base/text_file.h"
+
+namespace flowring {
+
+/// Has the last `start_generation` with which a controller has seen the cluster run.
+inline constexpr const char* kStartRecordFileName = "started-generation";
+
+inline bool has_start_record(const std::filesystem::path& data_directory,
+                             std::uint64_t generation) {
+  const std::filesystem::path path = data_directory / kStartRecordFileName;
+  return std::filesystem::exists(path) && read_text_file(path) == std::to_string(generation) + "\n";
+}
+
+inline void write_start_record(const std::filesystem::path& data_directory,
+                               std::uint64_t generation) {
+  write_text_file(data_directory / kStartRecordFileName, std::to_string(generation) + "\n");
+  sync_directory(data_directory);
+}
+
+}  // namespace flowring

@@ -1,0 +1,156 @@
+"""The original `up` or `join`, run again as flowring.service does at every boot."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from cluster import finish_traffic, wait_until
+from fault_scenario import STORES
+from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
+
+
+@pytest.fixture(params=STORES)
+def deployment(request, tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield UnitDeployment(tmp_path, cleanup, request.param)
+
+
+@pytest.mark.parametrize("index", range(3))
+@pytest.mark.parametrize("fault", ["stop", "power_loss", "empty_disk"])
+def test_host_rejoins_with_all_its_roles(deployment, fault, index):
+    deployment.start_with_fault_settings()
+    host = deployment.hosts[index]
+    with deployment.check_traffic() as client_host:
+        identities, process_names = list_identities(client_host), set(host.get_pids())
+        if fault == "stop":
+            host.run("down")
+        else:
+            host.cut_power()
+        if fault == "empty_disk":
+            host.replace_disk()
+        start_units([host])
+        assert set(host.get_pids()) == process_names
+        wait_until(lambda: list_identities(host) == identities)
+        wait_until(lambda: host.get_status()["health"]["state"] == "healthy")
+        assert host.wait_until_balanced()["same_host_partition_count"] == 0
+
+
+def test_hosts_restart_in_turn(deployment):
+    deployment.start_with_fault_settings()
+    with deployment.check_traffic():
+        for host in deployment.hosts:
+            host.wait_until_balanced()
+            host.run("down")
+            start_units([host])
+
+
+def test_first_host_rejoins_with_an_old_disk(deployment, tmp_path):
+    deployment.start_with_fault_settings()
+    host = deployment.hosts[0]
+    with deployment.check_traffic():
+        host.cut_power()
+        shutil.copytree(host.directory, tmp_path / "backup")
+        start_units([host])
+        host.run("settings", "set", "unconfirmed_quota_percent=21")
+        host.wait_until_balanced()
+        host.cut_power()
+        host.replace_disk(tmp_path / "backup")
+        start_units([host])
+        assert host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+@pytest.mark.parametrize("index, service_card_count", [(0, 3), (1, 1)])
+def test_host_rejoins_with_another_card_count(deployment, index, service_card_count):
+    deployment.start_with_fault_settings()
+    host = deployment.hosts[index]
+    with deployment.check_traffic():
+        host.cut_power()
+        host.service_card_count = service_card_count
+        start_units([host])
+        wait_until(lambda: {member["state"] for member in host.get_members()} == {"active"})
+        assert len(host.get_status()["service_cards"]) == 4 + service_card_count
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_replacement_of_the_first_host_joins_with_its_controller(deployment):
+    deployment.start_with_fault_settings()
+    first_host, second_host, third_host = deployment.hosts
+    with deployment.check_traffic():
+        first_host.cut_power()
+        first_host.replace_disk()
+        first_host.start_arguments = ["join", second_host.ip_address]
+        start_units([first_host])
+        first_host.wait_until_balanced()
+        third_host.cut_power()
+        wait_until(lambda: not any(
+            member["reachable"] for member in first_host.get_members() if member["host"] == "host3"))
+
+
+@pytest.mark.parametrize("fault", ["stop", "power_loss"])
+def test_whole_cluster_stops_and_starts(deployment, fault):
+    hosts = deployment.hosts
+    start_units(hosts)
+    hosts[0].run("settings", "set", "unconfirmed_quota_percent=21")
+    if fault == "stop":
+        finish_commands([host.start("down") for host in hosts])
+    else:
+        for host in hosts:
+            host.cut_power()
+    start_units(hosts)
+    assert hosts[1].run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+    assert len(hosts[1].wait_until_balanced()["service_cards"]) == 6
+    finish_traffic(hosts[2].start_traffic(0.5, "1k", "2k"))
+
+
+@contextlib.contextmanager
+def restart_isolated_first_host(deployment):
+    """Yields the host's `up`, which has enough cards for a new table, once it waits for the others."""
+    host = deployment.hosts[0]
+    host.cut_power()
+    with deployment.network.drop_packets(
+            [f"iifname eth0 ip {field} {host.ip_address}" for field in ("saddr", "daddr")]):
+        command = host.start_unit()
+        wait_until(lambda: "may still hold connections" in host.read_logs("controller")
+                   and (host.directory / "client.toml").exists() or command.poll() is not None)
+        assert command.poll() is None
+        yield command
+
+
+def start_without_total_card_count(deployment):
+    for host in deployment.hosts:
+        host.service_card_count = 3
+    deployment.hosts[0].start_arguments.remove("--total-service-cards=6")
+    deployment.start_with_fault_settings()
+    deployment.hosts[0].wait_until_balanced()
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_silence_starts_no_new_table(deployment):
+    start_without_total_card_count(deployment)
+    with deployment.check_traffic():
+        with restart_isolated_first_host(deployment) as command:
+            pass
+        finish_commands([command])
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_forced_removal_of_silent_hosts_declares_the_loss(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    ids = [member["id"] for member in first_host.get_members() if member["host"] != "host1"]
+    with restart_isolated_first_host(deployment) as command:
+        for host in other_hosts:
+            host.cut_power()
+        first_host.run("card", "remove", "--force", *ids)
+        finish_commands([command])
+        assert first_host.wait_until_balanced()["lost_partition_count"] > 0
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_first_host_starts_alone_once_the_other_cards_have_exited(deployment):
+    start_without_total_card_count(deployment)
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    start_units(deployment.hosts[:1])
+    assert {member["host"] for member in deployment.hosts[0].get_members()} == {"host1"}

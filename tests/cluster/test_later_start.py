@@ -1,0 +1,70 @@
+"""What a start takes over from an earlier one, or from the hosts that join it."""
+
+import os
+import signal
+
+import pytest
+
+from cluster import wait_until
+from known_issue import check_promise, mark_known_issue
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_failed_up_keeps_the_previous_store(cluster, signal_number):
+    cluster.run("settings", "set", "unconfirmed_quota_percent=21")
+    cluster.run("down")
+    command = cluster.start("up", "--metadata-store=etcd", "--service-cards=3", "--capacity=10k",
+                            "--interface-cards=1", "--total-service-cards=4")
+    wait_until((cluster.directory / "client.toml").exists)
+    command.send_signal(signal_number)
+    command.wait()
+    cluster.run("down", "--no-wait")
+    cluster.run_up()
+    assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+def test_up_does_not_resume_a_pickup(cluster):
+    cluster.run("settings", "set", "tcp_pickup_duration_ms=600000")
+    cluster.run("down")
+    cluster.run_up()
+    assert cluster.run_json("settings", "show")["tcp_pickup_duration_ms"] == 0
+
+
+def test_up_checks_its_options_against_the_stored_settings(cluster):
+    cluster.run("settings", "set", "max_hold_ms=9000", "fragment_record_timeout_ms=40000",
+                "heartbeat_timeout_ms=10000")
+    cluster.run("down")
+    cluster.run_up("--set", "suspicion_timeout_ms=4000")
+    assert cluster.run_json("settings", "show")["suspicion_timeout_ms"] == 4000
+    cluster.run("down")
+    assert "max_hold_ms=1" in cluster.run_failing("up", "--capacity=10k", "--set=max_hold_ms=1")
+
+
+def test_named_hold_time_keeps_the_chosen_fragment_timeout(start_cluster):
+    cluster = start_cluster("--metadata-store=etcd", "--set", "max_hold_ms=9000",
+                            "fragment_record_timeout_ms=40000")
+    assert cluster.run_json("settings", "show")["fragment_timeout_ms"] > 2000
+
+
+def test_controller_restarts_without_the_policy_file_of_its_start(cluster, tmp_path):
+    path = tmp_path / "policy.nft"
+    path.write_text(cluster.run("policy", "show").stdout)
+    cluster.run("down")
+    cluster.run_up("--policy", path)
+    (cluster.directory / "start-policy.nft").unlink()
+    cluster.run("card", "restart", cluster.get_leader()["id"])
+    assert cluster.run("policy", "show").stdout == path.read_text()
+
+
+@mark_known_issue("join --no-wait before the cluster's start does not raise the timeouts")
+def test_join_without_waiting_raises_the_timeouts(start_cluster, create_cluster):
+    cluster = start_cluster("--host=host1", "--service-cards=1", "--interface-cards=1",
+                            "--total-service-cards=7", "--no-wait")
+    crowded_host = create_cluster(("taskset", "--cpu-list", min(os.sched_getaffinity(0))))
+    for index, host, card_count in ((2, crowded_host, 5), (3, create_cluster(), 1)):
+        host.run(*cluster.get_join_arguments(), f"--host=host{index}", f"--address=127.0.0.{index}",
+                 f"--service-cards={card_count}", "--interface-cards=1", "--no-wait")
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
+    cluster.wait_until_balanced()
+    timeout_ms = cluster.run_json("settings", "show")["suspicion_timeout_ms"]
+    check_promise(timeout_ms >= 480, f"suspicion_timeout_ms={timeout_ms} for six cards on one core")
