@@ -31,7 +31,7 @@ EmbeddedCard::Status EmbeddedCard::get_status() const {
   if (!agent_->is_joined() || has_lost_membership()) {
     return Status::kNotMember;
   }
-  if (is_suspected_ || long_gap_count_ > 1) {
+  if (is_suspected_ || driver_.has_unreported_failure() || long_gap_count_ > 1) {
     return Status::kSuspected;
   }
   return long_gap_count_ == 0 ? Status::kAvailable : Status::kDraining;

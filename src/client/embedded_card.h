@@ -26,8 +26,9 @@ class EmbeddedCard final : public IngressSession,
     kAvailable,
     /// The application has stopped polling for a while. New packets prefer a standalone card.
     kDraining,
-    /// The cluster suspects the card, or the application keeps polling too rarely for a request to
-    /// meet its deadline. Pending packets prefer a standalone card too.
+    /// The cluster suspects the card, or a link has failed while the leader is silent, or the
+    /// application keeps polling too rarely for a request to meet its deadline. Pending packets
+    /// prefer a standalone card too.
     kSuspected,
     /// Service cards discard its requests.
     kNotMember,

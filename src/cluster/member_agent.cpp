@@ -188,6 +188,10 @@ TimePoint MemberAgent::process_due_timeouts(TimePoint now) {
   return next_timeout_;
 }
 
+bool MemberAgent::is_seeking_leader() const {
+  return implementation_->get_session().is_seeking_leader();
+}
+
 void MemberAgent::report_overdue(NodeId peer, TimePoint now) {
   if (implementation_->get_session().report_overdue(peer, now)) {
     next_timeout_ = TimePoint::min();

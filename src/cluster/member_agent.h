@@ -65,6 +65,8 @@ class MemberAgent {
   const ChunkCache& get_chunk_cache() const { return chunk_cache_; }
   const MemberConfig& get_config() const { return config_; }
   bool is_joined() const { return state_.get_version() != 0; }
+  /// Returns whether the leader has left the last heartbeats unanswered.
+  bool is_seeking_leader() const;
 
   /// True once the cluster has removed this incarnation, confirmed it dead or refused its join.
   /// The agent then admits no message, and the process must exit.

@@ -55,17 +55,23 @@ bool RouterDriver::monitor_links(TimePoint now) {
   const TimePoint router_time = now - router_.get_omitted_time();
   const bool is_tick = silence_timer_.consume_tick(now, settings.suspicion_timeout);
   if (is_tick) {
-    for (const NodeId service_card : router_.process_tick(router_time)) {
+    const std::vector<NodeId> overdue_cards = router_.process_tick(router_time);
+    for (const NodeId service_card : overdue_cards) {
       agent_.report_overdue(service_card, now);
     }
+    has_unreported_failure_ =
+        (has_unreported_failure_ || !overdue_cards.empty()) && agent_.is_seeking_leader();
   }
   if (now >= slow_link_monitor_.get_next_sample_time()) {
     std::vector<Backlog> backlogs = slow_link_monitor_.take_sample(
         [&](Duration wait) { return router_.list_delayed_cards(router_time - wait); },
         reachable_service_card_count_, settings, now);
-    // A slow application must not count as the cluster's one slow part.
+    // A slow application must not count as the cluster's one slow part. Nor must a service card
+    // to which its link is cut; the overdue report covers a silent one.
     if (const MemberConfig& self = agent_.get_config(); is_embedded_card(self.card_id)) {
-      std::erase_if(backlogs, [&](const Backlog& backlog) { return backlog.node == self.node_id; });
+      std::erase_if(backlogs, [&](const Backlog& backlog) {
+        return backlog.node == self.node_id || router_.is_silent(backlog.node);
+      });
     }
     agent_.report_backlogs(backlogs);
   }

@@ -161,6 +161,7 @@ class alignas(64) ServiceLink {
     }
   }
   void record_activity() { liveness_.record_progress(); }
+  const PeerLiveness& get_liveness() const { return liveness_; }
 
   /// Handles a SilenceTimer tick. Returns whether the service card is overdue.
   bool process_tick(Context& context, TimePoint now);

@@ -1,0 +1,21 @@
+# An embedded client's cut link got a healthy service card failed over
+
+**Found by** an independent test of the clients.
+
+**Symptom.** After a cut between a service card and the embedded client that carried the load, the card was failed over
+as slow: "it decided 0% of the packets".
+
+**Cause.** The client reported the link both as overdue and as a backlog. The slow-card path decides in about 200 ms,
+before the failed-link path, which would have suspected the client.
+
+**Fix.** An embedded card reports no backlog for a service card that has been silent for half a suspicion timeout. A
+severe backlog needs a wait of a whole one, so a cut link never reports that.
+
+**Test.** `cut_link_of_the_clients_with_all_load_fails_over_no_service_card` failed before, and now the clients are suspected first.
+
+**Still open.** In that test the clients then send their backlog of 1.1 s through the standalone cards, all of it to the one
+service card. The standalone cards report that wait, and 330 ms later the card is failed over as slow after all ("36% of the
+packets"). The test's last expectation is expected to fail.
+
+**Cost.** Where only embedded clients send packets, a card that keeps stalling for between a half and a whole
+suspicion timeout is found slow later, or only through its peers' reports.

@@ -1,0 +1,56 @@
+// Embedded cards with a cut link.
+
+#include "simulation/scenarios/loaded_scenario.h"
+#include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
+
+namespace flowring::simulation {
+namespace {
+
+ClusterConfig embed_clients(ClusterConfig config) {
+  config.embedded_client_mask = UINT32_MAX;
+  return config;
+}
+
+class EmbeddedCutTest : public Scenario {
+ protected:
+  EmbeddedCutTest() : Scenario(embed_clients(make_config())) {}
+
+  Process& client_ = simulation_.clients.get_process(0);
+};
+
+TEST_F(EmbeddedCutTest, client_that_cannot_report_its_cut_link_uses_standalone_cards) {
+  resume_controller();
+  open_connection();
+  const std::array cuts = {cut_link(client_, controller_), cut_link(controller_, client_),
+                           cut_link(client_, a_), cut_link(a_, client_)};
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  EXPECT_FALSE(simulation_.clients.is_steering(0));
+  for (const Network::CutId cut : cuts) {
+    network_.remove_cut(cut);
+  }
+  EXPECT_TRUE(environment_.run_until([&] { return simulation_.clients.is_steering(0); }, 1s));
+}
+
+using LoadedEmbeddedCutTest = LoadedScenario;
+
+TEST_F(LoadedEmbeddedCutTest, cut_link_of_the_clients_with_all_load_fails_over_no_service_card) {
+  ClusterConfig config = embed_clients(LoadedCluster::make_config(1));
+  config.settings = LoadedCluster::make_config(6).settings;
+  Cluster& cluster = start_load(config, 0.2);
+  const Process& card = cluster.get_member(kFirstServiceCardId);
+  cluster.network.add_cut([&card](const Process& sender, const Process& receiver, Channel) {
+    return sender.address.port >= kFirstClientPort && &receiver == &card;
+  });
+  const auto are_clients_suspected = [&] {
+    return std::ranges::all_of(cluster.get_state().get_embedded_members(), &Member::is_suspected);
+  };
+  EXPECT_TRUE(environment_.run_until(are_clients_suspected, 2s));
+  EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
+  // The card now gets the clients' whole backlog through the standalone cards.
+  environment_.run_for(1s);
+  EXPECT_KNOWN_ISSUE(EXPECT_THAT(get_suspected_ids(), testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace flowring::simulation
