@@ -44,7 +44,7 @@ Opposite datagrams conflict only until the flow is replied, which the client doe
 
 - Something else changes the record between two attempts: another client's packet, a command, a policy load or expiry. An RST that
   one client re-sends can still abort a connection that another client has just opened on the tuple. Only the first design would fix that.
-- A flow's first datagrams, if both directions were pending for that quarter before the failure.
+- A flow's first datagrams, if both directions were pending on different ingresses, or for that quarter before the failure.
 - A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`.
 - The second attempt of an SCTP HEARTBEAT that supplied a missing tag clears an earlier mismatch. By reading, the descriptor kinds
   `kSctpData` and `kSctpHeartbeat`, which the parser never produces, can also advance a record twice.
@@ -82,7 +82,7 @@ load average of 50, three alternating runs:
 The rates are mostly noise, but the client's cost is not. The hash table takes about 36% of the generator's time. In a microbenchmark,
 linear probing with prefetches took 10 to 34 ns per packet, against 19 to 85 ns for this table. It is not built.
 
-The wait of opposite datagrams also costs margin at a slow service card. Over seeds 0 to 11, `card_with_a_slow_cpu_loses_its_load`
-fails 4 times, and never before: the card is found 16 ms later on average, and up to 110 ms of backlog remain after 1.5 s. Without
-that wait, every figure equals the old one. Waiting only within one ingress would avoid it there, but a re-sent first datagram could
-then get `established` for `new`. That is not built.
+At first, opposite datagrams of different ingresses waited too. Over seeds 0 to 11, `card_with_a_slow_cpu_loses_its_load` then failed
+4 times, and never before: the card was found 16 ms later on average, and up to 110 ms of backlog remained after 1.5 s. No order is
+promised between ingresses, so they now wait only within one. The price is that a re-sent first datagram can get `established` for `new`
+if an opposite one was pending on another ingress.

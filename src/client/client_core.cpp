@@ -143,7 +143,7 @@ inline void ClientCore::submit_descriptors(std::size_t ingress_index,
   for (std::size_t offset = 0; offset < descriptors.size(); ++offset) {
     const Descriptor<Address>& descriptor = descriptors[offset];
     const ConnectionSequencer::Access access = ConnectionSequencer::classify_request(
-        requests[offset], descriptor.protocol, is_pickup_enabled());
+        requests[offset], descriptor.protocol, ingress_index, is_pickup_enabled());
     keys[offset] = access.key;
     if (needs_state_lookup(descriptor) || !sequencer_.try_start_packet(access)) [[unlikely]] {
       add_to_batches(offset);

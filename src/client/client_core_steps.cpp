@@ -9,6 +9,7 @@ namespace flowring {
     StoredRequest<Address> request;
     hasher_.make_requests(std::span(&steps.get_descriptor(), 1), &request);
     return ConnectionSequencer::classify_request(request, steps.get_descriptor().protocol,
+                                                 packet.attributes.ingress_index,
                                                  is_pickup_enabled());
   };
   start_steps(packet, std::visit(classify_packet, packet.steps));

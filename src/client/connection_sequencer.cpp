@@ -3,17 +3,9 @@
 #include <algorithm>
 
 namespace flowring {
-namespace {
-
-bool is_payload_class(std::uint8_t packet_class) {
-  const auto kind = static_cast<PacketKind>(packet_class & FlowKey<Ipv4Address>::kKindMask);
-  return kind == PacketKind::kData || kind == PacketKind::kSctpPayload;
-}
-
-}  // namespace
 
 ConnectionSequencer::Access ConnectionSequencer::classify_control_packet(
-    ConnectionKey key, const ShortRequest& request) {
+    ConnectionKey key, const ShortRequest& request, std::uint8_t ingress_bit) {
   const PacketKind kind = request.get_kind();
   // Fragment records recognize a repeated attempt by its nonce.
   if (is_stateless(kind) || kind >= PacketKind::kLaterFragment) {
@@ -23,7 +15,7 @@ ConnectionSequencer::Access ConnectionSequencer::classify_control_packet(
     case PacketKind::kTcpSyn:
     case PacketKind::kRelatedLookup:
     case PacketKind::kSctpPayload:
-      return {key, request.flags};
+      return {key, request.flags, ingress_bit};
     case PacketKind::kSctpTagLookup:
       return {key, kBarrierClass};
     default:
@@ -39,7 +31,8 @@ bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
   }
   const bool starts_run = queue.packets.empty() || access.packet_class >= kExclusiveClass ||
                           access.packet_class != queue.packets.back().packet_class;
-  queue.packets.push_back({id, submission_time, access.packet_class, starts_run});
+  queue.packets.push_back(
+      {id, submission_time, access.packet_class, access.ingress_bit, starts_run});
   queue.run_count += starts_run ? 1 : 0;
   connections_.at(access.key).has_queue = true;
   return true;
@@ -49,7 +42,7 @@ void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& conn
                                              Verdict verdict) {
   if (verdict == make_verdict(Action::kAccept, Reason::kEstablished) &&
       is_payload_class(connection.packet_class)) {
-    connection.class_mask &= ~kDirectionFlag;
+    connection.mixes_directions = true;
   }
   if (connection.has_queue) {
     release_packets(key, connection);
@@ -59,7 +52,8 @@ void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& conn
 void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connection) {
   Queue& queue = queues_.at(key);
   const bool changes_class = connection.in_flight_count == 0 &&
-                             !connection.can_add_packet(queue.packets.front().packet_class);
+                             !connection.can_add_packet({key, queue.packets.front().packet_class,
+                                                         queue.packets.front().ingress_bit});
   const bool is_single_attempt = changes_class && queue.run_count > kMaxWaitingRunCount;
   if (changes_class) {
     connection = {.packet_class =
@@ -67,12 +61,13 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
   }
   std::size_t released_count = 0;
   for (const WaitingPacket& packet : queue.packets) {
+    const Access access{key, packet.packet_class, packet.ingress_bit};
     if (connection.in_flight_count != 0 && !is_single_attempt &&
-        !connection.can_add_packet(packet.packet_class)) {
+        !connection.can_add_packet(access)) {
       break;
     }
     released_packets_.push_back({packet.id, is_single_attempt});
-    ++connection.in_flight_count;
+    connection.add_packet(access);
     ++released_count;
     if (packet.packet_class == kBarrierClass) {
       break;
@@ -94,7 +89,7 @@ void ConnectionSequencer::release_overdue_payloads(Duration submission_time) {
   }
   for (const ConnectionKey key : keys) {
     if (Connection& connection = connections_.at(key); is_payload_class(connection.packet_class)) {
-      connection.class_mask &= ~kDirectionFlag;
+      connection.mixes_directions = true;
       release_packets(key, connection);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -31,6 +32,8 @@ class ConnectionSequencer {
     ConnectionKey key = kNoConnection;
     /// kExclusiveClass, kBarrierClass, or the kind and direction as in FlowKey::flags.
     std::uint8_t packet_class = 0;
+    /// Ingresses that share a bit count as one.
+    std::uint8_t ingress_bit = 0;
   };
 
   struct ReleasedPacket {
@@ -41,14 +44,16 @@ class ConnectionSequencer {
 
   /// `request` is the packet's first step.
   static Access classify_request(const ShortRequest& request, std::uint8_t protocol,
-                                 bool is_pickup_enabled) {
+                                 std::size_t ingress_index, bool is_pickup_enabled) {
+    const auto ingress_bit = static_cast<std::uint8_t>(1U << ingress_index % 8);
     const ConnectionKey key = request.id.words[0] | 1U;
     if (request.get_kind() != PacketKind::kData) [[unlikely]] {
-      return classify_control_packet(key, request);
+      return classify_control_packet(key, request, ingress_bit);
     }
     // Unless a TCP data segment can create a record, neither direction's verdict needs the other.
     const bool has_direction = protocol != ip_protocol::kTcp || is_pickup_enabled;
-    return {key, static_cast<std::uint8_t>(request.flags * static_cast<unsigned>(has_direction))};
+    return {key, static_cast<std::uint8_t>(request.flags * static_cast<unsigned>(has_direction)),
+            ingress_bit};
   }
 
   /// Returns true if the packet is now in flight, and false if it must wait.
@@ -60,10 +65,10 @@ class ConnectionSequencer {
     Connection& connection = position->second;
     if (is_new) [[likely]] {
       connection.packet_class = access.packet_class;
-    } else if (connection.has_queue || !connection.can_add_packet(access.packet_class)) {
+    } else if (connection.has_queue || !connection.can_add_packet(access)) {
       return false;
     }
-    ++connection.in_flight_count;
+    connection.add_packet(access);
     return true;
   }
 
@@ -107,24 +112,41 @@ class ConnectionSequencer {
   /// released with it.
   static constexpr std::uint8_t kBarrierClass = 0xFF;
 
+  static bool is_payload_class(std::uint8_t packet_class) {
+    const auto kind = static_cast<PacketKind>(packet_class & FlowKey<Ipv4Address>::kKindMask);
+    return kind == PacketKind::kData || kind == PacketKind::kSctpPayload;
+  }
+
   /// Exists while the connection has a packet in flight.
   struct Connection {
-    bool can_add_packet(std::uint8_t added_class) const {
-      return added_class < kExclusiveClass && ((added_class ^ packet_class) & class_mask) == 0;
+    bool can_add_packet(Access access) const {
+      if (!is_payload_class(access.packet_class)) {
+        return access.packet_class == packet_class && packet_class < kExclusiveClass;
+      }
+      // The payloads of different ingresses have no order.
+      const std::uint8_t opposite_mask = ingress_masks[1 - access.packet_class / kDirectionFlag];
+      return ((access.packet_class ^ packet_class) & ~kDirectionFlag) == 0 &&
+             (mixes_directions || (opposite_mask & access.ingress_bit) == 0);
+    }
+    void add_packet(Access access) {
+      ++in_flight_count;
+      ingress_masks[access.packet_class / kDirectionFlag] |= access.ingress_bit;
     }
 
     std::uint32_t in_flight_count = 0;
     std::uint8_t packet_class = 0;
-    /// Lacks kDirectionFlag once a payload's verdict shows that the record has seen both
-    /// directions.
-    std::uint8_t class_mask = UINT8_MAX;
-    bool has_queue = false;
+    /// By direction.
+    std::array<std::uint8_t, 2> ingress_masks{};
+    /// A payload's verdict has shown that the record is replied, or a payload was overdue.
+    bool mixes_directions : 1 = false;
+    bool has_queue : 1 = false;
   };
 
   struct WaitingPacket {
     std::uint64_t id;
     Duration submission_time;
     std::uint8_t packet_class;
+    std::uint8_t ingress_bit;
     bool starts_run;
   };
 
@@ -135,7 +157,8 @@ class ConnectionSequencer {
     std::size_t run_count = 0;
   };
 
-  static Access classify_control_packet(ConnectionKey key, const ShortRequest& request);
+  static Access classify_control_packet(ConnectionKey key, const ShortRequest& request,
+                                        std::uint8_t ingress_bit);
   void advance_connection(ConnectionKey key, Connection& connection, Verdict verdict);
   void release_packets(ConnectionKey key, Connection& connection);
 

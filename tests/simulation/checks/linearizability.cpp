@@ -133,7 +133,8 @@ class Checker {
       return is_concurrent(other) &&
              (other.get_client_index() != step.get_client_index() || !other.is_decided() ||
               (other.packet.is_from_server != step.packet.is_from_server &&
-               may_mix_directions(step)));
+               (may_mix_directions(step) ||
+                (flow_.type == FlowType::kUdp && other.ingress_id != step.ingress_id))));
     };
     const bool has_policy_change =
         context_.policy.denials.has_overlap(step.start_time, step.end_time) &&

@@ -211,6 +211,14 @@ TEST_F(ResendTest, both_directions_of_a_replied_flow_are_in_flight_together) {
   EXPECT_EQ(results, expected_results_);
 }
 
+TEST_F(ResendTest, datagram_does_not_wait_for_the_opposite_one_of_another_ingress) {
+  protocol_ = ip_protocol::kUdp;
+  submit_frame(kData, false, 0);
+  const Ipv4Descriptor reply = make_packet(kData, true, 0);
+  ASSERT_EQ(core.submit(1, std::span(&reply, 1), 1), 1);
+  EXPECT_THAT(receive_packets(kCardB), SizeIs(1));
+}
+
 TEST_F(ResendTest, flood_on_one_tuple_takes_few_round_trips) {
   for (int index = 0; index < 1000; ++index) {
     submit_frame(index % 2 == 0 ? kTcpSyn : kTcpRst);
