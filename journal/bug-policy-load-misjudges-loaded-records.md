@@ -12,4 +12,4 @@
 
 **Cost.** One write for each loaded connection.
 
-**What remains.** A policy load still judges a record without devices if its client has sent nothing since. A reply's devices are not used, because routing may be asymmetric.
+**What remains.** A policy load still judges a record without devices if its client has sent nothing since (`device_rule_keeps_a_loaded_connection_whose_client_is_silent`, expected to fail). A reply's devices are not used, because routing may be asymmetric.

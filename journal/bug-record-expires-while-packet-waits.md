@@ -18,4 +18,4 @@
 - Wrong guess: that a batch's deadline includes the wait in the client. It starts at the interface card.
 - Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
 
-**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. An RST whose lookup waits past the expiry gets `drop unknown`; its connection ends either way.
+**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. An RST whose lookup waits past the expiry gets `drop unknown`; its connection ends either way (`record_does_not_expire_while_its_reset_waits`). A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. Both tests are expected to fail.

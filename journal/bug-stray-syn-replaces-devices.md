@@ -13,3 +13,5 @@ client's answer to the SYN-ACK. A closed TCP record, and a closing or closed SCT
 **Tests.** `stray_syn_leaves_the_devices_of_an_open_connection`.
 
 **Cost.** A policy that is loaded during that one handshake judges it by the previous connection's devices.
+
+**What remains.** A stray INIT changes a closing association's devices (`stray_init_leaves_the_devices_of_a_closing_association`, expected to fail).

@@ -44,6 +44,11 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
   return value;
 }
 
+bool is_listed_as_closed(const RecordValue& value) {
+  return value.is_listed() && is_tcp_state(value.state) && value.is_reply_seen() &&
+         get_phase(value) == ConnectionPhase::kClosed && !has_unverified_reset(value);
+}
+
 bool supersedes_record(const RecordValue& loaded, const RecordValue& existing) {
   using enum ConnectionPhase;
   const ConnectionPhase phase = get_phase(loaded);

@@ -35,6 +35,10 @@ inline std::uint32_t encode_loaded_record(const RecordSummary& record) {
 std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t protocol,
                                              bool is_reversed, const Timeouts& timeouts);
 
+/// Returns true for a TCP connection that a listing says is over. Its successor may have begun
+/// behind the listed firewall.
+bool is_listed_as_closed(const RecordValue& value);
+
 /// Returns true if `loaded` must replace `existing`. A later listing takes precedence over an
 /// earlier one, and packets over both, because the listed firewall may have stopped before them.
 bool supersedes_record(const RecordValue& loaded, const RecordValue& existing);

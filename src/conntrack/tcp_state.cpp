@@ -126,7 +126,7 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   }
   if (value.state != RecordState::kClosed || has_shared_flag(value, tcp_flags::kFinSeenPair)) {
     value.shared_flags |= fin_bit;
-  } else if (has_unverified_reset(value)) {
+  } else if (has_unverified_reset(value) || value.is_listed()) {
     value.shared_flags |= fin_bit;
     value.local_flags |= tcp_flags::kFinsFollowReset;
   }

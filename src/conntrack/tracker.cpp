@@ -330,8 +330,13 @@ class PacketDecider {
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
     }
+    const bool may_have_successor =
+        decision_.value.is_listed() && is_listed_as_closed(decision_.value);
     TransitionResult result = TransitionResult::kValid;
     if (key_.protocol == ip_protocol::kTcp) {
+      if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
+        decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
+      }
       if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
@@ -353,7 +358,7 @@ class PacketDecider {
       restart_idle_timer(decision_.value, now_ms_);
     }
     if (result <= TransitionResult::kIgnored) {
-      decide_valid_packet(is_reply);
+      decide_valid_packet(is_reply, may_have_successor);
     } else if (result == TransitionResult::kInvalid) {
       apply_policy(TrackingState::kInvalid, Reason::kInvalid);
     } else if (!is_aborted(decision_.value)) {
@@ -362,14 +367,24 @@ class PacketDecider {
     return result != TransitionResult::kReopen;
   }
 
+  /// Returns true if the applied packet has opened or closed a listed connection. One side's FIN
+  /// does not end the successor of a record that is_listed_as_closed().
+  bool overrides_listing(bool may_have_successor) const {
+    const bool has_both_fins =
+        (decision_.value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
+    return is_handshake_packet(event_.kind) ||
+           (is_closing_packet(event_.kind) &&
+            (!may_have_successor || is_tcp_reset(event_.kind) || has_both_fins));
+  }
+
   /// As in Linux, a valid packet updates its record even if the policy then drops it.
-  void decide_valid_packet(bool is_reply) {
+  void decide_valid_packet(bool is_reply, bool may_have_successor) {
     RecordValue& value = decision_.value;
     value.local_flags &= ~RecordValue::kSteadyFlag;
     if (lacks_devices() && !is_reply && find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
       store_devices();
     }
-    if (value.is_listed() && (is_handshake_packet(event_.kind) || is_closing_packet(event_.kind))) {
+    if (value.is_listed() && overrides_listing(may_have_successor)) {
       value.local_flags &= ~RecordValue::kListedFlag;
     }
     if (!value.is_reply_seen()) {
@@ -451,7 +466,11 @@ class PacketDecider {
       const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
                                  value.is_origin_reversed() == event_.is_reversed;
       const DevicePathId path_id = keeps_devices ? decision_.device_path_id : path_id_;
-      create_record(existing, loaded->state, loaded->shared_flags);
+      const bool keeps_fin =
+          has_record && is_listed_as_closed(value) && loaded->state == RecordState::kEstablished;
+      const std::uint8_t fin_flag = keeps_fin ? value.shared_flags & tcp_flags::kFinSeenPair : 0;
+      create_record(existing, fin_flag != 0 ? RecordState::kFinWait : loaded->state,
+                    loaded->shared_flags | fin_flag);
       decision_.device_path_id = path_id;
       value.local_flags |= loaded->local_flags;
       apply_listed_time(listed_ms);

@@ -1,6 +1,7 @@
 // Neither the time that a packet waits nor a change of the timeouts moves a record's expiry.
 
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -96,6 +97,23 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_fin_waits) {
   environment_.run_for(500ms);
   a_.resume_process();
   EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_reset_waits) {
+  open_almost_expired_connection();
+  a_.pause_process();
+  const auto reset = submit_packet(kReset);
+  environment_.run_for(500ms);
+  a_.resume_process();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished));
+}
+
+TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {
+  open_almost_expired_connection();
+  environment_.run_for(1100ms);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(count_records(a_), 0));
+  environment_.run_for(cluster_.config.settings.max_hold);
+  EXPECT_EQ(count_records(a_), 0);
 }
 
 TEST_F(RecordExpiryTest, late_packet_does_not_share_the_wait_of_an_earlier_one) {

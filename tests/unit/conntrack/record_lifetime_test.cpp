@@ -1,6 +1,7 @@
 // Loaded, picked-up and reset records last as long as their connections, and no longer.
 
 #include "conntrack/loaded_record.h"
+#include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -108,6 +109,45 @@ TEST_F(RecordLifetimeTest, stray_syn_leaves_the_devices_of_an_open_connection) {
   EXPECT_TRUE(has_record());
   load_stateful_policy("iifname lan2 accept");
   EXPECT_FALSE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, handshake_between_two_loads_replaces_a_listed_closed_record) {
+  for (const RecordState state : {kClosed, kTimeWait, kLastAck}) {
+    load_record(state, 9);
+    send_from_server(kTcpSynAck);
+    send_from_client();
+    load_record(kSynSent, 119);
+    expect_expiry_after(7440);
+  }
+}
+
+TEST_F(RecordLifetimeTest, fins_between_two_loads_count_for_the_successor_of_a_closed_record) {
+  for (const RecordState state : {kClosed, kTimeWait, kLastAck}) {
+    for (const bool has_server_fin : {false, true}) {
+      load_record(state, 9);
+      send_from_client(kTcpFin);
+      send_from_server(has_server_fin ? kTcpFin : kData);
+      load_record(kEstablished, 7000);
+      expect_expiry_after(has_server_fin ? 10 : 240);
+    }
+  }
+}
+
+TEST_F(RecordLifetimeTest, device_rule_keeps_a_loaded_connection_whose_client_is_silent) {
+  load_record(kEstablished, 300);
+  load_stateful_policy("iifname inside accept");
+  select_input_device("inside");
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_client(), "accept established"));
+}
+
+TEST_F(RecordLifetimeTest, stray_init_leaves_the_devices_of_a_closing_association) {
+  flow_.protocol = ip_protocol::kSctp;
+  select_input_device("lan1");
+  ASSERT_EQ(load_record(make_record_state(SctpState::kShutdownSent), 3), "accept new");
+  select_input_device("lan2");
+  send_from_client(kSctpInit);
+  load_stateful_policy("iifname lan1 accept");
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_record()));
 }
 
 TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
