@@ -10,7 +10,7 @@
 | 1d4b69a | `card_that_stays_slow_returns_after_doubling_delays` got longer delays and less load | Passes, with a worst delay near its limit | Both forms run |
 | 1d4b69a | The overloaded network became slower, and suspicions for silence were allowed | Passes | Restored as `uninterrupted_overload_of_a_faster_network_fails_over_no_card` |
 | 1d4b69a | Every scenario idles for a second after it has measured its peak | **Fails.** Without that second, a capped host went after 780 ms in 3 of 4 seeds, and packets waited over 1 s | `host_that_is_capped_just_after_an_overload_loses_its_load` is [expected to fail](bug-slow-host-fails-other-hosts-packets.md) |
-| b5999ff | Rule 9's scenario and `delayed_expiry_empties_both_copies` use a lone SYN for an established connection; the first also a deletion for an expiry, and one verdict for two | Their setup is impossible: an owner no longer expires a record whose age its replica lacks | `unreplicated_expiry_test.cpp` lets the age replicate first, and has all the earlier assertions |
+| b5999ff | Rule 9's scenario and `delayed_expiry_empties_both_copies` use a lone SYN for an established connection; the first also a deletion for an expiry, and one verdict for two | Their setup is impossible: an owner no longer expires a record whose age its replica lacks | `unreplicated_expiry_test.cpp` has both with an established connection. The second keeps every assertion. The first has the earlier schedule and both verdicts, but asserts that the owner keeps the record, and no longer that the packet waits. An attempt to let a retired owner expire the record while the packet waits was dropped: that could outlast `max_hold_ms`, and its record count did not prove an expiry |
 | b5999ff | The successor of a suspected owner awaits a backfill only if a replica is retired too | It asserted the wait that this commit removed | Unchanged. `suspected_owner_test.cpp` asserts the verdicts that the wait protected |
 | d851f7e | A later fragment may wait once, and once more for each kind of move, in place of twice | Not rerun | Unchanged. It is stricter without a move, and looser only with both, where the wait does restart twice. The manual was changed to say so in the same commit |
 | 9d11c1f | The bandwidth test waits until no card is slow | Not rerun | Unchanged. It adds an assertion and removes none, but tolerates a failover that follows the end of the limit |

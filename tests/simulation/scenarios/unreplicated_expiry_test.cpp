@@ -1,4 +1,4 @@
-// An owner expires an established connection, and its replica does not receive the deletion.
+// An established connection is due to expire, and its owner cannot write to the replica.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -7,35 +7,30 @@ namespace {
 
 class UnreplicatedExpiryTest : public Scenario {
  protected:
-  UnreplicatedExpiryTest() {
-    open_connection();
-    // The owner expires only a record whose exact age the replica has acknowledged.
-    environment_.run_for(cluster_.config.settings.timeouts.tcp_established_ms * 1ms - 20ms);
-  }
+  UnreplicatedExpiryTest() { open_connection(); }
 
-  bool wait_for_expiry() {
-    return environment_.run_until([&] { return count_records(a_) == 0; }, 5s);
-  }
+  const Duration timeout_ = cluster_.config.settings.timeouts.tcp_established_ms * 1ms;
 };
 
-TEST_F(UnreplicatedExpiryTest, rule_9_used_record_overrides_an_unreplicated_expiry) {
+TEST_F(UnreplicatedExpiryTest, rule_9_retired_copy_does_not_expire_a_used_record) {
   cut_data(a_, b_);
   cut_data(c_, b_);
-  withhold_log(a_);
+  environment_.run_for(timeout_ + 1200ms);
+  // The owner expires only a record whose exact age the replica has acknowledged.
+  ASSERT_EQ(count_records(a_), 1);
   commit_repair(a_, c_);
   const auto data = submit_packet(kData);
-  EXPECT_TRUE(stays_pending(data));
-  ASSERT_TRUE(wait_for_expiry());
+  environment_.run_for(2 * cluster_.config.settings.lease_duration);
   b_.crash_process(false);
   commit_repair(b_, d_);
-  cluster_.injector.send_log(a_);
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
 TEST_F(UnreplicatedExpiryTest, delayed_expiry_empties_both_copies_of_an_established_connection) {
+  environment_.run_for(timeout_ - 20ms);  // The replica receives the exact age.
   const auto cut = cut_data(a_, b_);
-  EXPECT_TRUE(wait_for_expiry());
+  EXPECT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, 5s));
   EXPECT_EQ(count_records(b_), 1);
   network_.remove_cut(cut);
   EXPECT_TRUE(environment_.run_until([&] { return find_leak(cluster_).empty(); }, 10ms));
