@@ -179,6 +179,11 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));
     heartbeat.set_observed_version(observed_version_);
+    for (const auto& [name, value] : config_.min_start_settings) {
+      proto::Setting& setting = *heartbeat.add_min_start_settings();
+      setting.set_name(name);
+      setting.set_value(value);
+    }
     heartbeat.set_has_policy_sets(has_policy_sets_);
   } else {
     // A status request does not wait for an application, so it uses these statistics.

@@ -6,6 +6,7 @@
 
 #include "cluster/member.h"
 #include "cluster/reports.h"
+#include "cluster/settings.h"
 
 namespace flowring {
 
@@ -22,6 +23,8 @@ struct MemberConfig {
   std::vector<NodeAddress> controller_addresses;
   /// Optional. Sets `busy_seconds`, and, if `is_detailed`, `cpu_seconds` and `resident_bytes`.
   std::function<void(CardStatistics&)> fill_process_statistics;
+  /// A start of the cluster that includes this process raises the settings to these values.
+  SettingValues min_start_settings = {};
 };
 
 /// Returns the active member that `config` describes.

@@ -87,7 +87,11 @@ void visit_config(Table& table, DaemonConfig& config) {
   if (config.role == MemberRole::kServiceCard) {
     table.visit_value("weight", config.weight, kMinCardWeight, kMaxCardWeight);
   }
-  if (config.role == MemberRole::kController) visit_controller_options(table, config.controller);
+  if (config.role == MemberRole::kController) {
+    visit_controller_options(table, config.controller);
+  } else {
+    table.visit_value("min_start_settings", config.min_start_settings);
+  }
 }
 
 toml::table parse_table(std::string_view text, const std::string& source_name) {

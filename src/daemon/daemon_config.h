@@ -62,6 +62,8 @@ struct DaemonConfig {
   double weight = 1;
   /// For a controller, the limit that joining hosts give to a service card of weight 1.
   std::uint64_t record_limit = 10'000'000;
+  /// Of a card. See MemberConfig.
+  SettingValues min_start_settings;
   ControllerOptions controller;
 };
 

@@ -6,7 +6,6 @@ import signal
 import pytest
 
 from cluster import wait_until
-from known_issue import check_promise, mark_known_issue
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -56,7 +55,6 @@ def test_controller_restarts_without_the_policy_file_of_its_start(cluster, tmp_p
     assert cluster.run("policy", "show").stdout == path.read_text()
 
 
-@mark_known_issue("join --no-wait before the cluster's start does not raise the timeouts")
 def test_join_without_waiting_raises_the_timeouts(start_cluster, create_cluster):
     cluster = start_cluster("--host=host1", "--service-cards=1", "--interface-cards=1",
                             "--total-service-cards=7", "--no-wait")
@@ -67,4 +65,4 @@ def test_join_without_waiting_raises_the_timeouts(start_cluster, create_cluster)
     wait_until(lambda: cluster.run("status", check=False).returncode == 0)
     cluster.wait_until_balanced()
     timeout_ms = cluster.run_json("settings", "show")["suspicion_timeout_ms"]
-    check_promise(timeout_ms >= 480, f"suspicion_timeout_ms={timeout_ms} for six cards on one core")
+    assert timeout_ms >= 480  # For six cards on one core.

@@ -15,7 +15,7 @@ from cluster import finish_traffic
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
 
 
-@pytest.mark.parametrize("version", ["0.1.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
 def test_directory_of_an_earlier_release_keeps_its_policy_and_settings(create_cluster, version):
     cluster = create_cluster()
     shutil.copytree(RELEASES_DIRECTORY / version, cluster.directory)

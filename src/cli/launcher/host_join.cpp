@@ -89,16 +89,19 @@ std::vector<NodeAddress> list_known_controllers(const ClusterDirectory& director
   return controllers;
 }
 
-/// Raises the cluster's timeouts to those that this host needs, unless `up --set` chose them.
-/// Returns false if no controller leads yet, which may take this host's cards.
-bool raise_timeouts(AdminClient& client, SettingValues timeouts, const ControllerOptions& options,
-                    const Launch& launch) {
+/// Returns the `timeouts` that a host may raise: none if `up --set` chose one of them.
+SettingValues select_raisable_timeouts(SettingValues timeouts, const ControllerOptions& options) {
   // An operator's fragment timeout does not keep failure detection from being raised.
   if (options.settings.contains("fragment_timeout_ms")) timeouts.erase("fragment_timeout_ms");
-  if (std::any_of(timeouts.begin(), timeouts.end(),
-                  [&](const auto& timeout) { return options.settings.contains(timeout.first); })) {
-    return true;
-  }
+  const auto is_named = [&](const auto& timeout) {
+    return options.settings.contains(timeout.first);
+  };
+  return std::ranges::any_of(timeouts, is_named) ? SettingValues{} : timeouts;
+}
+
+/// Returns false if no controller leads yet, which may take this host's cards.
+bool raise_timeouts(AdminClient& client, const SettingValues& timeouts, const Launch& launch) {
+  if (timeouts.empty()) return true;
   if (!is_cluster_running(client, launch)) return false;
   bool is_raised = true;
   launch.wait_until("the timeouts fit this host", [&] {
@@ -133,7 +136,7 @@ void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCount
   if (timeouts != choose_for_counts(counts)) {
     const DaemonConfig source =
         parse_controller_config(client.call_any_controller("/v1/bootstrap"));
-    raise_timeouts(client, timeouts, source.controller, launch);
+    raise_timeouts(client, select_raisable_timeouts(timeouts, source.controller), launch);
   }
 }
 
@@ -172,13 +175,15 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   }
   directory.save_host_state(state);
   AdminClient client(state.controllers, key, directory.get_tls_files().authority);
-  const SettingValues timeouts =
+  const SettingValues timeouts = select_raisable_timeouts(
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
-                      measure_min_round_trip(key, state.address.ip_address, source.address));
-  const bool are_raised = raise_timeouts(client, timeouts, source.controller, launch);
+                      measure_min_round_trip(key, state.address.ip_address, source.address)),
+      source.controller);
+  launch.set_min_start_settings(timeouts);
+  const bool are_raised = raise_timeouts(client, timeouts, launch);
   start_joining_cards(directory, state, counts, options.weight, client, launch);
   finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);
-  if (!are_raised) raise_timeouts(client, timeouts, source.controller, launch);
+  if (!are_raised) raise_timeouts(client, timeouts, launch);
   fmt::print("started {} service cards and {} interface cards on host {}\ndirectory: {}\n",
              counts.service, counts.interface, state.address.host, directory.get_path().string());
 }

@@ -150,6 +150,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.relay_count = state_.relay_count;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
+  config.min_start_settings = min_start_settings_;
   config.background_cpus = choose_background_cpus(state_.cpu_layout, role);
   return config;
 }

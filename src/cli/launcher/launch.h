@@ -32,6 +32,9 @@ class Launch {
 
   PortAllocator& get_ports() { return ports_; }
 
+  /// Applies to the cards that are configured afterwards.
+  void set_min_start_settings(SettingValues values) { min_start_settings_ = std::move(values); }
+
   /// Returns a configuration with this host's values, but no port or CPU.
   DaemonConfig make_config(MemberRole role, CardId id) const;
 
@@ -80,6 +83,7 @@ class Launch {
   const HostState& state_;
   std::uint32_t timeout_s_;
   PortAllocator ports_;
+  SettingValues min_start_settings_;
   std::map<std::string, ProcessHandle> processes_;
   std::map<CardId, pid_t> daemon_pids_;
   std::vector<DaemonConfig> started_daemons_;

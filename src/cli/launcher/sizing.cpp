@@ -66,8 +66,7 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
   return static_cast<std::uint64_t>(std::ceil(static_cast<double>(record_limit) * weight));
 }
 
-void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
-                  std::uint32_t /*service_card_count*/) {
+void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {
   // From 5% of its limit on, a card sizes its tables for all of it.
   const double record_count = static_cast<double>(record_limit) * counts.service;
   const double required_bytes =

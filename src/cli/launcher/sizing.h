@@ -30,8 +30,7 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight);
 
 /// Throws std::runtime_error unless `machine` can run the further cards `counts`, of which each
 /// service card has `record_limit`, with any sequence of IPv4 and IPv6 connections.
-void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
-                  std::uint32_t service_card_count = 0);
+void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit);
 
 /// Returns failure detection timeouts that a healthy card meets under full load. `min_round_trip`
 /// is that to another host, or 0 without one.

@@ -23,6 +23,19 @@ MemberTable collect_members(const ControllerConfig& config, const ClusterState& 
   return members;
 }
 
+Settings raise_settings_for_joiners(Settings settings, const PeerRecordTable& peers,
+                                    TimePoint now) {
+  for (const PeerRecord* joiner : peers.list_joiners(now)) {
+    try {
+      settings = apply_setting_values(settings,
+                                      select_higher_values(settings, joiner->min_start_settings));
+    } catch (const std::invalid_argument&) {
+      // Values that conflict with the operator's settings must not prevent the start.
+    }
+  }
+  return settings;
+}
+
 }  // namespace
 
 void StartGuard::handle_cluster_start() {
@@ -138,6 +151,7 @@ void add_cluster_start(const ControllerConfig& config, const ClusterState& state
   if (!config.setting_overrides.empty()) {
     settings = apply_setting_values(settings, config.setting_overrides);
   }
+  settings = raise_settings_for_joiners(settings, peers, now);
   const PlanResult plan =
       ring_manager.take_initial_plan(std::move(cards), settings, partition_count);
   if (!plan) {

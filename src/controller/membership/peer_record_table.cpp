@@ -102,6 +102,9 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
       !last_listed_versions_.contains(sender)) {
     check_log_field(heartbeat.join_request().node_id() == sender, "node_id");
     record.join_request = decode_member(heartbeat.join_request());
+    for (const proto::Setting& setting : heartbeat.min_start_settings()) {
+      record.min_start_settings[setting.name()] = setting.value();
+    }
   }
 }
 

@@ -29,6 +29,7 @@ struct PeerRecord {
   std::optional<Member> join_request;
   RingVersion observed_version = 0;
   bool has_policy_sets = false;
+  SettingValues min_start_settings;
   CardStatistics statistics;
 
   /// A service card would get partitions that it cannot serve until it has fetched `policy_sets`.
