@@ -7,6 +7,7 @@ import pytest
 
 from cluster import finish_traffic, wait_until
 from fault_scenario import STORES
+from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
 
 
@@ -84,7 +85,8 @@ def test_replacement_of_the_first_host_joins_with_its_controller(deployment):
         first_host.wait_until_balanced()
         third_host.cut_power()
         wait_until(lambda: not any(
-            member["reachable"] for member in first_host.get_members() if member["host"] == "host3"))
+            member["reachable"] for member in first_host.get_members()
+            if member["host"] == "host3"))
 
 
 @pytest.mark.parametrize("fault", ["stop", "power_loss"])
@@ -105,11 +107,10 @@ def test_whole_cluster_stops_and_starts(deployment, fault):
 
 @contextlib.contextmanager
 def restart_isolated_first_host(deployment):
-    """Yields the host's `up`, which has enough cards for a new table, once it waits for the others."""
+    """Yields the host's `up`, which has enough cards for a new table, once it is waiting."""
     host = deployment.hosts[0]
     host.cut_power()
-    with deployment.network.drop_packets(
-            [f"iifname eth0 ip {field} {host.ip_address}" for field in ("saddr", "daddr")]):
+    with deployment.isolate_host(host):
         command = host.start_unit()
         wait_until(lambda: "may still hold connections" in host.read_logs("controller")
                    and (host.directory / "client.toml").exists() or command.poll() is not None)
@@ -154,3 +155,18 @@ def test_first_host_starts_alone_once_the_other_cards_have_exited(deployment):
         host.run("down", "--no-wait")
     start_units(deployment.hosts[:1])
     assert {member["host"] for member in deployment.hosts[0].get_members()} == {"host1"}
+
+
+@mark_known_issue("without a disk or a network, up cannot tell a restart from a first start")
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_isolated_host_with_an_empty_disk_rejoins(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    host.cut_power()
+    host.replace_disk()
+    with deployment.isolate_host(host):
+        command = host.start_unit()
+        command.communicate()
+    check_promise(command.returncode != 0, "up started a second cluster beside the running cards")
+    start_units([host])
+    assert len(host.get_status()["service_cards"]) == 9

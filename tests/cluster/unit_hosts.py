@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S, Cluster, finish_traffic, is_process_running, wait_until
+from cluster import COMMAND_TIMEOUT_S, Cluster, finish_traffic, is_process_running
 from fault_scenario import SETTINGS, print_logs
 from faults.network import Network
 
@@ -89,6 +89,10 @@ class UnitDeployment:
         self.hosts[0].start_arguments += [
             f"--set={name}={value}" for name, value in settings.items()]
         start_units(self.hosts)
+
+    def isolate_host(self, host):
+        return self.network.drop_packets(
+            [f"iifname eth0 ip {field} {host.ip_address}" for field in ("saddr", "daddr")])
 
     @contextlib.contextmanager
     def check_traffic(self):
