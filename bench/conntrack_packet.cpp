@@ -50,7 +50,7 @@ void measure_decide_packet(benchmark::State& state) {
   using enum PacketKind;
   const auto policy = compile_policy(get_example_policy_text());
   const Timeouts timeouts;
-  const TrackerRules rules = {policy.get(), &timeouts, 1};
+  const TrackerRules rules = {policy.get(), &timeouts};
   std::vector<Ipv4Request> requests;
   for (const auto& [kind, is_reply] : {std::pair{kTcpSyn, false},
                                        {kTcpSynAck, true},

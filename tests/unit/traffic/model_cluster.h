@@ -142,7 +142,7 @@ class ModelCluster final : public Environment {
       return *verdict;
     }
     const Decision decision = decide_packet(request, has_record ? &entry->second.value : nullptr,
-                                            {policy_.get(), &timeouts, 1}, to_tick_ms(now));
+                                            {policy_.get(), &timeouts}, to_tick_ms(now));
     if (decision.change == RecordChange::kDelete) {
       records.erase(entry);
     } else if (decision.change != RecordChange::kNone) {
