@@ -38,6 +38,13 @@ Opposite datagrams conflict only until the flow is replied, which the client doe
 | Wait for at most `suspicion_timeout_ms` | The worst delay rose from 356 to 529 ms, and the slow card was found 125 ms later |
 | Wait for at most a quarter of it | Chosen: 406 ms, and 25 ms later |
 
+An independent test of this fix found two regressions, neither of which needs a second fault:
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A busy two-way UDP flow lost its retries for ever, so one crash timed out its packets | Each change of direction counted as a run | `burst_of_datagrams_in_both_directions_survives_a_failure` |
+| A client that polled every 100 ms had saved packets refused | A waiting packet expired although its queue advanced at each poll | `queue_that_advances_does_not_expire` |
+
 ## What is left
 
 `ResendKnownIssueTest` has an expected failure for each.

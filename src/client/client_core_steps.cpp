@@ -54,7 +54,7 @@ void ClientCore::finish_steps(std::uint64_t step_key, Verdict verdict) {
 void ClientCore::expire_waiting_packets() {
   const ClusterView& view = directory_.get_view();
   for (const std::uint64_t step_key :
-       sequencer_.take_expired_packets(polling_time_ - view.max_hold)) {
+       sequencer_.take_expired_packets(polling_time_, view.max_hold)) {
     finish_steps(step_key, make_verdict(Action::kRefused, Reason::kUnavailable));
   }
   sequencer_.release_overdue_payloads(polling_time_ - view.suspicion_timeout / 4);

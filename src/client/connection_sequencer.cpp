@@ -29,8 +29,12 @@ bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
   if (access.packet_class == kBarrierClass && queue.run_count > kMaxWaitingRunCount) {
     return false;
   }
-  const bool starts_run = queue.packets.empty() || access.packet_class >= kExclusiveClass ||
-                          access.packet_class != queue.packets.back().packet_class;
+  // Opposite payloads travel together after the first reply, so they cost no round trip each.
+  const unsigned class_mask =
+      is_payload_class(access.packet_class) ? ~unsigned{kDirectionFlag} : ~0U;
+  const bool starts_run =
+      queue.packets.empty() || access.packet_class >= kExclusiveClass ||
+      ((access.packet_class ^ queue.packets.back().packet_class) & class_mask) != 0;
   queue.packets.push_back(
       {id, submission_time, access.packet_class, access.ingress_bit, starts_run});
   queue.run_count += starts_run ? 1 : 0;
@@ -74,6 +78,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
     }
   }
   queue.remove_first_packets(released_count);
+  queue.has_advanced |= released_count != 0;
   connection.has_queue = !queue.packets.empty();
   if (!connection.has_queue) {
     queues_.erase(key);
@@ -95,13 +100,18 @@ void ConnectionSequencer::release_overdue_payloads(Duration submission_time) {
   }
 }
 
-std::vector<std::uint64_t> ConnectionSequencer::take_expired_packets(Duration submission_time) {
+std::vector<std::uint64_t> ConnectionSequencer::take_expired_packets(Duration polling_time,
+                                                                     Duration max_hold) {
   std::vector<std::uint64_t> ids;
   erase_if(queues_, [&](auto& item) {
     Queue& queue = item.second;
+    if (std::exchange(queue.has_advanced, false)) {
+      queue.progress_time = polling_time;
+    }
     std::size_t expired_count = 0;
     for (; expired_count < queue.packets.size() &&
-           queue.packets[expired_count].submission_time <= submission_time;
+           std::max(queue.packets[expired_count].submission_time, queue.progress_time) <=
+               polling_time - max_hold;
          ++expired_count) {
       ids.push_back(queue.packets[expired_count].id);
     }

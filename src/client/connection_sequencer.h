@@ -100,9 +100,9 @@ class ConnectionSequencer {
   /// the opposite direction. Nearly all belong to replied flows, whose delay at a slow card would
   /// otherwise double.
   void release_overdue_payloads(Duration submission_time);
-  /// Removes the waiting packets that were submitted until `submission_time`, and returns their
-  /// ids.
-  std::vector<std::uint64_t> take_expired_packets(Duration submission_time);
+  /// Removes the packets that have waited for `max_hold` in a queue that did not advance, and
+  /// returns their ids.
+  std::vector<std::uint64_t> take_expired_packets(Duration polling_time, Duration max_hold);
 
  private:
   static constexpr std::uint8_t kDirectionFlag = FlowKey<Ipv4Address>::kReversedFlag;
@@ -155,6 +155,9 @@ class ConnectionSequencer {
 
     std::vector<WaitingPacket> packets;
     std::size_t run_count = 0;
+    /// A packet was released since the last take_expired_packets(), which sets `progress_time`.
+    bool has_advanced = false;
+    Duration progress_time{};
   };
 
   static Access classify_control_packet(ConnectionKey key, const ShortRequest& request,

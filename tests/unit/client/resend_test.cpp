@@ -260,6 +260,31 @@ TEST_F(ResendTest, waiting_packet_is_refused_after_max_hold) {
   EXPECT_THAT(receive_packets(kCardA), IsEmpty());
 }
 
+TEST_F(ResendTest, queue_that_advances_does_not_expire) {
+  for (int index = 0; index < 8; ++index) {
+    submit_frame(index % 2 == 0 ? kTcpSyn : kTcpSynAck, index % 2 != 0);
+  }
+  for (int index = 0; index < 8; ++index) {
+    const auto packets = receive_packets(kCardA);
+    ASSERT_THAT(packets, SizeIs(1));
+    send_keep_alives(kCardA, view.max_hold / 3);
+    answer_packets(kCardA, packets, cluster_.apply_descriptor(packets[0]).verdict);
+  }
+  EXPECT_EQ(results, expected_results_);
+}
+
+TEST_F(ResendTest, burst_of_datagrams_in_both_directions_survives_a_failure) {
+  protocol_ = ip_protocol::kUdp;
+  for (int index = 0; index < 200; ++index) {
+    submit_frame(kData, index % 2 != 0, 0);
+  }
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  decide_packets(false);
+  EXPECT_EQ(results, expected_results_);
+}
+
 /// The cases in which a record cannot tell a second attempt from another packet.
 class ResendKnownIssueTest : public ResendTest {
  protected:
