@@ -18,8 +18,9 @@ enum class MemberState : std::uint8_t {
   kDead,      ///< Confirmed dead. It stays listed at least while an assignment names it.
 };
 
-/// Member::record_limit is this multiple of the mean at capacity, which allows for imbalance.
-inline constexpr double kRecordLimitHeadroom = 1.12;
+/// Member::record_limit is this multiple of the mean at capacity. It covers the most that placement
+/// gives a card, and the rounding of that to whole partitions.
+inline constexpr double kRecordLimitHeadroom = kMaxHeldOverload + 0.01;
 
 /// An embedded interface card asks to join with this id, and gets the lowest free one from it on.
 /// No daemon can be configured with such an id.

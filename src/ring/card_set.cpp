@@ -11,13 +11,6 @@
 namespace flowring::ring_internal {
 namespace {
 
-/// With host separation, a host of share s > 1/2 leaves half of all copies to the other hosts,
-/// whose cards then hold 0.5 / (1 - s) times their share. Separation is kept up to this ratio.
-constexpr double kMaxSeparationOverload = 1.149;
-/// The limit on held load relative to a card's share, unless complete separation needs more. The
-/// rest of the promised 15% is for the variance of the records per partition.
-constexpr double kMaxHeldOverload = 1.13;
-
 /// Keeps the ratio between two weights within the range of the planner's arithmetic.
 constexpr double kMinWeight = 1e-6;
 constexpr double kMaxWeight = 1e12;
@@ -76,7 +69,9 @@ void CardSet::compute_held_shares() {
   double max_excluded_share = 0;
   for (CardShare& card : cards_) {
     const double host_share = host_shares[card.host_index];
-    card.is_on_dominant_host = (1 - host_share) * kMaxSeparationOverload < 0.5;
+    // With host separation, a host of share s > 1/2 leaves half of all copies to the other hosts,
+    // whose cards then hold 0.5 / (1 - s) times their share.
+    card.is_on_dominant_host = (1 - host_share) * kMaxHeldOverload < 0.5;
     card.excluded_share = card.is_on_dominant_host ? card.owned_share : host_share;
     max_excluded_share = std::max(max_excluded_share, card.excluded_share);
   }

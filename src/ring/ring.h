@@ -12,6 +12,10 @@ namespace flowring {
 using CardId = std::uint32_t;
 inline constexpr CardId kNoCard = std::numeric_limits<CardId>::max();
 
+/// The limit on held partitions relative to a card's share. The rest of the promised 15% is for the
+/// variance of the records per partition.
+inline constexpr double kMaxHeldOverload = 1.13;
+
 /// A service card, as the ring sees it.
 struct RingCard {
   CardId id = kNoCard;

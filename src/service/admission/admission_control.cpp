@@ -8,6 +8,10 @@ namespace flowring {
 namespace {
 
 constexpr double kRecordsPerConnection = 2 * kRecordLimitHeadroom;
+/// The room for a failover ends at this multiple of the capacity. The rest of the record limit is
+/// for the replicas that host separation adds.
+constexpr double kOwnedRecordHeadroom = 1.12;
+static_assert(kOwnedRecordHeadroom <= kRecordLimitHeadroom);
 constexpr double kCapacityReductionPerSecond = 0.005;
 constexpr Duration kQuotaUpdateInterval = std::chrono::milliseconds(1);
 /// A few simultaneous handshakes must not exhaust the quota of a joining or draining card. A bound
@@ -148,7 +152,7 @@ void AdmissionControl::update_overload_heavy_count(TimePoint now) {
 }
 
 double AdmissionControl::compute_failover_room(const Occupancy& occupancy) const {
-  return std::min(kRecordLimitHeadroom * static_cast<double>(capacity_) -
+  return std::min(kOwnedRecordHeadroom * static_cast<double>(capacity_) -
                       static_cast<double>(occupancy.owned_record_count),
                   static_cast<double>(get_table_room(occupancy)));
 }

@@ -3,12 +3,15 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include "cluster/member.h"
 #include "ring_scenario.h"
 
 namespace flowring {
 namespace {
 
 constexpr double kPromisedImbalance = 0.15;
+/// The promise counts records, whose number varies between partitions.
+constexpr double kSamplingMargin = 0.015;
 
 std::map<std::string, int> count_cards_by_host(const std::vector<RingCard>& cards) {
   std::map<std::string, int> counts;
@@ -26,12 +29,14 @@ void add_host_cards(RingScenario& scenario, std::uint64_t host_index, std::uint6
 
 /// Checks the bound on held load, and that copies share a host only as far as it requires.
 void check_copies(const std::vector<RingCard>& up_cards, const Placement& placement) {
-  EXPECT_LE(measure_imbalance(up_cards, placement).held, kPromisedImbalance);
+  const double held_imbalance = measure_imbalance(up_cards, placement).held;
+  EXPECT_LE(held_imbalance, kPromisedImbalance - kSamplingMargin);
+  EXPECT_LE(1 + held_imbalance, kRecordLimitHeadroom);
   double other_share = 1;
   for (const auto& [host, count] : count_cards_by_host(up_cards)) {
     other_share = std::min(other_share, 1 - count / static_cast<double>(up_cards.size()));
   }
-  if (2 * other_share * 1.149 >= 1) {
+  if (2 * other_share * 1.13 >= 1) {
     EXPECT_EQ(placement.same_host_partition_count, 0);
   } else {
     EXPECT_LE(placement.same_host_partition_count, (1 - 2 * other_share * 1.13) * kPartitionCount);
@@ -60,7 +65,8 @@ class HostSizeTest : public testing::TestWithParam<std::vector<int>> {
 
 INSTANTIATE_TEST_SUITE_P(, HostSizeTest,
                          testing::Values(std::vector{5, 4}, std::vector{5, 5}, std::vector{9, 7},
-                                         std::vector{4, 3}, std::vector{22, 17}, std::vector{12, 1},
+                                         std::vector{9, 8}, std::vector{4, 4}, std::vector{4, 3},
+                                         std::vector{22, 17}, std::vector{12, 1},
                                          std::vector{2, 2, 1}, std::vector{5, 2, 2},
                                          std::vector{3, 2, 2}, std::vector{4, 2, 1}));
 

@@ -36,7 +36,7 @@ PlanResult plan_and_check(RingScenario& scenario) {
   const double limit = get_imbalance_limit(scenario);
   const double host_share = get_max_host_share(scenario);
   EXPECT_LE(result.imbalance.owned, limit);
-  if (host_share < 0.5648) {
+  if (host_share < 0.5575) {
     const double separation_overload = std::max(0.5 / (1 - host_share) - 1, 0.0);
     EXPECT_LE(result.imbalance.held, std::min(limit + separation_overload, kPromisedImbalance));
     EXPECT_EQ(scenario.placement.same_host_partition_count, 0);
