@@ -157,21 +157,23 @@ double AdmissionControl::compute_failover_room(const Occupancy& occupancy) const
                   static_cast<double>(get_table_room(occupancy)));
 }
 
-AdmissionControl::Limit AdmissionControl::compute_attempt_limit(const Occupancy& occupancy,
-                                                                bool is_resent) const {
-  Limit limit;
+std::array<AdmissionControl::Limit, 2> AdmissionControl::compute_attempt_limits(
+    const Occupancy& occupancy, bool is_resent) const {
+  Limit table_limit;
   if (is_nearly_full(occupancy) && !is_resent) {
-    limit = {static_cast<std::int64_t>(
-                 std::max(compute_failover_room(occupancy) / kAttemptRoomDivisor, kMinHeavyCount)),
-             Reason::kTableFull};
+    table_limit = {static_cast<std::int64_t>(std::max(
+                       compute_failover_room(occupancy) / kAttemptRoomDivisor, kMinHeavyCount)),
+                   Reason::kTableFull};
   }
+  Limit quota_limit;
   const std::int64_t quota_room = get_quota_room(occupancy);
   if (quota_room * kReservedRoomDivisor <= quota_ &&
-      quota_room / kAttemptRoomDivisor < limit.address_count &&
       !(is_resent && has_room_for_resent_packets(occupancy))) {
-    limit = {quota_room / kAttemptRoomDivisor, Reason::kUnconfirmedQuota};
+    quota_limit = {quota_room / kAttemptRoomDivisor, Reason::kUnconfirmedQuota};
   }
-  return limit;
+  return quota_limit.address_count < table_limit.address_count
+             ? std::array{quota_limit, table_limit}
+             : std::array{table_limit, quota_limit};
 }
 
 bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -69,9 +70,10 @@ class AdmissionControl {
       }
       return limit.reason;
     }
-    if (const Limit attempt_limit = compute_attempt_limit(occupancy, request.is_resent());
-        check_held_attempts(request, attempt_limit, occupancy, now)) {
-      return attempt_limit.reason;
+    for (const Limit attempt_limit : compute_attempt_limits(occupancy, request.is_resent())) {
+      if (check_held_attempts(request, attempt_limit, occupancy, now)) {
+        return attempt_limit.reason;
+      }
     }
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
     // would keep a popular address heavy forever after one refusal.
@@ -221,15 +223,17 @@ class AdmissionControl {
              return sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
            });
   }
-  /// As check_heavy_addresses(), for the records with SampledRecord::is_attempt, of any age. The
+  /// As check_heavy_addresses(), for the records that were never confirmed, of any age. The
   /// sketch reacts at once, but its counts decay long before some records expire.
   template <typename Address>
   bool check_held_attempts(const Request<Address>& request, Limit limit, const Occupancy& occupancy,
                            TimePoint now) {
     const auto record_count = static_cast<double>(occupancy.owned_record_count);
+    const bool includes_resets = limit.reason != Reason::kUnconfirmedQuota;
     return limit.address_count != INT64_MAX &&
            check_addresses(request, limit.reason, now, [&](const SketchKey& address) {
-             return source_sample_.estimate_attempt_share(address, now) * record_count >=
+             return source_sample_.estimate_attempt_share(address, includes_resets, now) *
+                        record_count >=
                     std::max(static_cast<double>(limit.address_count), 1.0);
            });
   }
@@ -241,8 +245,8 @@ class AdmissionControl {
   }
   /// Also sets `sample_period_` and `has_ample_room_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
-  /// Returns the limit for check_held_attempts().
-  Limit compute_attempt_limit(const Occupancy& occupancy, bool is_resent) const;
+  /// Returns the limits of the quota and of the table for check_held_attempts(), the lower first.
+  std::array<Limit, 2> compute_attempt_limits(const Occupancy& occupancy, bool is_resent) const;
   /// Returns how many more connections fit, both now and after another card's failure.
   double compute_failover_room(const Occupancy& occupancy) const;
   /// Returns this card's share of the cluster's capacity if it owns `partition_count` partitions.

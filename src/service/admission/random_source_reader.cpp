@@ -10,6 +10,19 @@ namespace {
 constexpr int kMaxSlotCount = 8;
 constexpr int kMaxPartitionCount = 1024;
 
+SampledState classify_record(const RecordValue& value) {
+  if (is_unconfirmed(value.state)) {
+    return SampledState::kUnconfirmed;
+  }
+  // A handshake ends with an acknowledgement from each side. A listing has no numbers.
+  const bool has_finished_handshake =
+      value.is_reply_seen() &&
+      (value.is_listed() || (value.max_ack[0] != 0 && value.max_ack[1] != 0));
+  return value.state == RecordState::kClosed && !has_finished_handshake
+             ? SampledState::kResetInHandshake
+             : SampledState::kConfirmed;
+}
+
 std::optional<SampledRecord> read_record(const RecordTable& table, std::size_t slot_index) {
   const Slot& slot = table.get_slots()[slot_index];
   if (!is_connection(slot.value.state)) {
@@ -19,7 +32,7 @@ std::optional<SampledRecord> read_record(const RecordTable& table, std::size_t s
     const RecordValue& value = entry.value;
     return SampledRecord{make_sketch_key(entry.key, value.is_origin_reversed(), true),
                          make_sketch_key(entry.key, value.is_origin_reversed(), false),
-                         is_unconfirmed(value.state) || value.state == RecordState::kClosed};
+                         classify_record(value)};
   });
 }
 

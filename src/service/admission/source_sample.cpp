@@ -28,10 +28,16 @@ double SourceSample::estimate_share(const SketchKey& source, TimePoint now) {
              : found->second / static_cast<double>(records_.size());
 }
 
-double SourceSample::estimate_attempt_share(const SketchKey& address, TimePoint now) {
+double SourceSample::estimate_attempt_share(const SketchKey& address, bool includes_resets,
+                                            TimePoint now) {
   renew_sample(now);
-  const auto found = attempt_counts_.find(address);
-  const int count = found == attempt_counts_.end() ? 0 : found->second / kAttemptWeight;
+  const auto get_count = [&](const AddressCounts& counts) {
+    const auto found = counts.find(address);
+    return found == counts.end() ? 0 : found->second;
+  };
+  const int count =
+      (get_count(attempt_counts_) + (includes_resets ? get_count(reset_counts_) : 0)) /
+      kAttemptWeight;
   // The deduction keeps chance from raising the share while the sample is small.
   return count <= kMinSourceCount
              ? 0
@@ -46,9 +52,12 @@ void SourceSample::add_counts(const SampledRecord& record, int change) {
     }
   };
   add_count(counts_, record.source, change);
-  const int attempt_change = record.is_attempt ? change * kAttemptWeight : -change;
-  add_count(attempt_counts_, record.source, attempt_change);
-  add_count(attempt_counts_, record.destination, attempt_change);
+  const int attempt_change =
+      record.state == SampledState::kConfirmed ? -change : change * kAttemptWeight;
+  AddressCounts& state_counts =
+      record.state == SampledState::kResetInHandshake ? reset_counts_ : attempt_counts_;
+  add_count(state_counts, record.source, attempt_change);
+  add_count(state_counts, record.destination, attempt_change);
 }
 
 void SourceSample::renew_sample(TimePoint now) {
@@ -56,6 +65,7 @@ void SourceSample::renew_sample(TimePoint now) {
     records_.clear();
     counts_.clear();
     attempt_counts_.clear();
+    reset_counts_.clear();
   }
   const std::int64_t min_read_count = records_.size() < kSampleSize ? kMinInitialReadCount : 0;
   for (auto read_count =

@@ -11,11 +11,17 @@
 
 namespace flowring {
 
+/// A flood with spoofed sources can create every kind but kConfirmed.
+enum class SampledState : std::uint8_t {
+  kConfirmed,  ///< Also after a FIN or an RST.
+  kUnconfirmed,
+  kResetInHandshake,  ///< Outside the unconfirmed quota.
+};
+
 struct SampledRecord {
   SketchKey source;
   SketchKey destination;
-  /// The connection is unconfirmed or was reset, so a flood with spoofed sources can create it.
-  bool is_attempt = false;
+  SampledState state = SampledState::kConfirmed;
 };
 
 /// Estimates how many of a card's records an address holds, from a sliding sample of the records.
@@ -33,9 +39,10 @@ class SourceSample {
   /// that is too few records to tell from chance.
   double estimate_share(const SketchKey& source, TimePoint now);
 
-  /// As estimate_share(), for the records with SampledRecord::is_attempt of a source or a
-  /// destination. Every popular address has some, so eight of its other records offset one.
-  double estimate_attempt_share(const SketchKey& address, TimePoint now);
+  /// As estimate_share(), for the unconfirmed records of a source or a destination, and with
+  /// `includes_resets` its reset handshakes. Every popular address has some, so eight of its
+  /// confirmed records offset one.
+  double estimate_attempt_share(const SketchKey& address, bool includes_resets, TimePoint now);
 
  private:
   using AddressCounts = boost::unordered_flat_map<SketchKey, int>;
@@ -47,8 +54,10 @@ class SourceSample {
   /// The oldest first.
   std::deque<SampledRecord> records_;
   AddressCounts counts_;
-  /// In units of the offset of one record that is no attempt. May be negative.
+  /// In units of the offset of one confirmed record. May be negative.
   AddressCounts attempt_counts_;
+  /// Of SampledState::kResetInHandshake, which `attempt_counts_` omits, in the same units.
+  AddressCounts reset_counts_;
   TimePoint renewal_time_;
 };
 

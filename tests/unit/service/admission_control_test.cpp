@@ -139,11 +139,12 @@ class AdmissionControlTest : public testing::Test {
     ++source_read_count_;
     const auto make_attempt = [](const Ipv6Request& request) {
       return SampledRecord{make_sketch_key(request.key, request.is_reversed(), true),
-                           make_sketch_key(request.key, request.is_reversed(), false), true};
+                           make_sketch_key(request.key, request.is_reversed(), false),
+                           SampledState::kUnconfirmed};
     };
     std::size_t index = random_() % std::max<std::uint64_t>(get_occupancy().owned_record_count, 1);
     if (index < held_sources_.size()) {
-      return SampledRecord{held_sources_[index], held_destination_, false};
+      return SampledRecord{held_sources_[index], held_destination_, SampledState::kConfirmed};
     }
     index -= held_sources_.size();
     for (const auto* queue : {&handshakes_, &unanswered_queries_}) {
