@@ -260,7 +260,9 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (value.has_deadline() &&
       std::uint64_t{idle_ms} + timeout_ms + kDeadlineToleranceMs < RecordValue::kDeadlineIdleMs &&
       !partition.is_repairing()) {
-    value.set_deadline(to_tick_ms(now) + timeout_ms);  // The timeout has been lowered.
+    // The timeout has been lowered. Unlike a deadline, an idle time follows it if it is restored.
+    restart_idle_timer(value, to_tick_ms(now));
+    value.mark_exact_age();
     return value;
   }
   if (value.has_exact_age()) {
