@@ -83,6 +83,16 @@ TEST_F(RecordLifetimeTest, connection_that_survived_a_wrong_reset_survives_a_loa
   expect_expiry_after(10);
 }
 
+TEST_F(RecordLifetimeTest, reset_connection_listed_under_a_longer_close_timeout_stays_closed) {
+  load_record(kClosed, 29);
+  tracker_.timeouts.tcp_closed_ms = 30'000;
+  send_from_server();
+  advance_time(29);
+  EXPECT_TRUE(has_record());
+  advance_time(1);
+  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
+}
+
 TEST_F(RecordLifetimeTest, loaded_record_takes_the_devices_of_its_first_permitted_original_packet) {
   load_stateful_policy("iifname outside drop\naccept");
   load_record(kEstablished, 300);
