@@ -138,24 +138,32 @@ double FailureDetector::compute_heard_fraction(const MemberTable& members,
                                                const std::set<NodeId>& drained_cards,
                                                TimePoint now) const {
   const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
-  int card_count = 0;
-  int heard_count = 0;
-  HostTally hosts(state_, peers_);
+  HostTally hosts(state_, peers_, members.find_member(self_)->address.host);
   for (const Member& member : members.get_members()) {
-    if (!member.is_reachable() || member.node_id == self_ ||
-        drained_cards.contains(member.node_id)) {
+    if (!member.is_reachable() || member.node_id == self_) {
       continue;
     }
-    hosts.add_member(member, peers_.is_heard(member.node_id, now));
-    if (member.role != MemberRole::kController) {
+    if (drained_cards.contains(member.node_id)) {
+      hosts.add_witness(member, peers_.is_heard(member.node_id, now));
+    } else {
+      hosts.add_member(member, peers_.is_heard(member.node_id, now));
+    }
+  }
+  if (hosts.has_single_host_failure()) {
+    return 1;
+  }
+  // A drain on another host must not give a cut-off controller its quorum.
+  const bool counts_drained_cards = hosts.may_be_cut_off();
+  int card_count = 0;
+  int heard_count = 0;
+  for (const Member& member : members.get_members()) {
+    if (member.is_reachable() && member.role != MemberRole::kController &&
+        (counts_drained_cards || !drained_cards.contains(member.node_id))) {
       const bool is_silent = verifier_.has_unanswered_probe(member.node_id) &&
                              peers_.get_record(member.node_id).last_message_time < recent_time;
       ++card_count;
       heard_count += peers_.is_heard(member.node_id, now) && !is_silent ? 1 : 0;
     }
-  }
-  if (hosts.has_single_host_failure()) {
-    return 1;
   }
   return card_count == 0 ? 0 : static_cast<double>(heard_count) / card_count;
 }

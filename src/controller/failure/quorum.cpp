@@ -32,6 +32,13 @@ void HostTally::add_member(const Member& member, bool is_heard) {
   host.last_message_time =
       std::max(host.last_message_time, peers_.get_record(member.node_id).last_message_time);
   (is_heard ? heard_nodes_ : silent_nodes_).push_back(member.node_id);
+  add_witness(member, is_heard);
+}
+
+void HostTally::add_witness(const Member& member, bool is_heard) {
+  if (is_heard && member.address.host != own_host_) {
+    witness_time_ = std::max(witness_time_, peers_.get_record(member.node_id).last_message_time);
+  }
 }
 
 bool HostTally::has_single_host_failure() const {
@@ -46,14 +53,15 @@ bool HostTally::has_single_host_failure() const {
   const auto survivor_count = std::ranges::count_if(hosts_, [&](const auto& item) {
     return item.second.is_heard && item.second.last_message_time > failure_time;
   });
-  return survivor_count + 1 == std::ssize(hosts_) && has_all_partitions_without(silent_nodes_);
+  return witness_time_ > failure_time && survivor_count + 1 == std::ssize(hosts_) &&
+         has_all_partitions_without(silent_nodes_);
 }
 
-bool HostTally::is_host_isolated(std::string_view host) const {
+bool HostTally::is_host_isolated() const {
   int other_host_count = 0;
   bool has_other_controller = false;
   for (const auto& [name, other_host] : hosts_) {
-    if (name == host) {
+    if (name == own_host_) {
       continue;
     }
     if (other_host.is_heard) {
@@ -63,6 +71,10 @@ bool HostTally::is_host_isolated(std::string_view host) const {
     has_other_controller |= other_host.has_controller;
   }
   return other_host_count >= 2 && has_other_controller && has_all_partitions_without(heard_nodes_);
+}
+
+bool HostTally::may_be_cut_off() const {
+  return witness_time_ == TimePoint::min() && hosts_.size() > hosts_.count(own_host_);
 }
 
 bool HostTally::has_all_partitions_without(const std::vector<NodeId>& nodes) const {

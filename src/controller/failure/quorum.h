@@ -18,17 +18,22 @@ std::set<NodeId> list_drained_cards(const ClusterState& state);
 class HostTally {
  public:
   /// The references, and those of add_member(), must outlive the tally.
-  HostTally(const ClusterState& state, const PeerRecordTable& peers)
-      : state_(state), peers_(peers) {}
+  HostTally(const ClusterState& state, const PeerRecordTable& peers, std::string_view own_host)
+      : state_(state), peers_(peers), own_host_(own_host) {}
 
   /// Add the controllers too: a host without cards decides between two that have them.
   void add_member(const Member& member, bool is_heard);
+  /// Takes `member` only as evidence that `own_host` is connected, as suits a drained card.
+  void add_witness(const Member& member, bool is_heard);
 
   /// Returns whether exactly one host is silent, each other one was heard well after it, and the
-  /// heard cards have a complete copy of every partition.
+  /// heard cards have a complete copy of every partition. A witness outside `own_host` is required.
   bool has_single_host_failure() const;
-  /// Returns whether a controller on another host would find has_single_host_failure() for `host`.
-  bool is_host_isolated(std::string_view host) const;
+  /// Returns whether a controller on another host would find has_single_host_failure() for this
+  /// one.
+  bool is_host_isolated() const;
+  /// Returns whether other hosts have added members, and no witness outside `own_host` is heard.
+  bool may_be_cut_off() const;
 
  private:
   struct Host {
@@ -41,6 +46,9 @@ class HostTally {
 
   const ClusterState& state_;
   const PeerRecordTable& peers_;
+  std::string_view own_host_;
+  /// The latest message of a heard member outside `own_host_`.
+  TimePoint witness_time_ = TimePoint::min();
   std::map<std::string_view, Host> hosts_;
   std::vector<NodeId> heard_nodes_;
   std::vector<NodeId> silent_nodes_;

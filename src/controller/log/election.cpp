@@ -14,7 +14,7 @@ class MemberTally {
       : config_(config),
         peers_(peers),
         drained_cards_(list_drained_cards(state)),
-        hosts_(state, peers) {}
+        hosts_(state, peers, config.address.host) {}
 
   void add_member(const Member& member, bool agrees) {
     if (member.state == MemberState::kDead || peers_.get_record(member.node_id).has_exited ||
@@ -25,6 +25,7 @@ class MemberTally {
     has_agreement_ |= is_card && agrees;
     is_unanimous_ &= !is_card || agrees;
     if (drained_cards_.contains(member.node_id)) {
+      hosts_.add_witness(member, agrees);
       return;
     }
     if (!member.is_suspected) {
@@ -40,9 +41,8 @@ class MemberTally {
 
   bool has_agreement() const { return has_agreement_; }
   bool has_quorum() const {
-    return reachable_majority_ >= 0 || live_majority_ > 0
-               ? !hosts_.is_host_isolated(config_.address.host)
-               : hosts_.has_single_host_failure();
+    return reachable_majority_ >= 0 || live_majority_ > 0 ? !hosts_.is_host_isolated()
+                                                          : hosts_.has_single_host_failure();
   }
   bool is_unanimous() const { return is_unanimous_; }
 

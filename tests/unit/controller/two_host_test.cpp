@@ -1,0 +1,105 @@
+// With two hosts, a controller cannot tell its own isolation from the other host's crash.
+
+#include "support/known_issue.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace flowring::test {
+namespace {
+
+using testing::IsEmpty;
+
+/// Each host starts with 2 + 1 cards. host1 has the controller and the odd card ids.
+class TwoHostQuorumTest : public ClusterFixture {
+ protected:
+  static constexpr CardId kAddedCardId = 2100;
+
+  void SetUp() override {
+    host_count_ = 2;
+    has_traffic_ = false;
+    start_cluster(4, 2);
+    network_.run_for(2s);
+  }
+
+  void add_remote_card() {
+    start_card(kAddedCardId);
+    wait_until_balanced({kAddedCardId});
+    network_.run_for(2s);
+  }
+
+  void disconnect_hosts() {
+    network_.set_cut([this](NodeId sender, NodeId receiver) {
+      return network_.get_node(sender).get_address().host !=
+             network_.get_node(receiver).get_address().host;
+    });
+    network_.run_for(5s);
+  }
+
+  void crash_remote_host() {
+    for (const auto& [card_id, card] : cards_) {
+      if (card_id % 2 == 0) {
+        card->crash_process(false);
+      }
+    }
+    network_.run_for(5s);
+  }
+
+  void drain_cards(const std::vector<CardId>& card_ids) {
+    ASSERT_EQ(run_command(RemoveCardsCommand{card_ids, "", RemoveCardsCommand::Mode::kDrain})
+                  .error_message,
+              "");
+  }
+};
+
+TEST_F(TwoHostQuorumTest, cut_off_smaller_host_suspects_no_card) {
+  add_remote_card();
+  disconnect_hosts();
+  EXPECT_THAT(list_suspected_cards(), IsEmpty());
+}
+
+TEST_F(TwoHostQuorumTest, remote_drain_gives_a_cut_off_host_no_quorum) {
+  add_remote_card();
+  drain_cards({kAddedCardId});
+  disconnect_hosts();
+  EXPECT_THAT(list_suspected_cards(), IsEmpty());
+}
+
+TEST_F(TwoHostQuorumTest, drained_larger_host_may_be_switched_off) {
+  start_card(5);
+  start_card(kAddedCardId + 2);
+  wait_until_balanced({5, kAddedCardId + 2});
+  add_remote_card();
+  drain_cards({2, 4, kInterfaceCardId + 1, kAddedCardId, kAddedCardId + 2});
+  crash_remote_host();
+  EXPECT_EQ(list_suspected_cards().size(), 5);
+}
+
+TEST_F(TwoHostQuorumTest, crash_of_an_equal_host_is_failed_over) {
+  crash_remote_host();
+  EXPECT_EQ(list_suspected_cards().size(), 3);
+}
+
+TEST_F(TwoHostQuorumTest, crash_of_the_larger_host_is_failed_over) {
+  add_remote_card();
+  crash_remote_host();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_suspected_cards().size(), 4));
+}
+
+TEST_F(TwoHostQuorumTest, reboot_of_a_cut_off_equal_host_loses_no_partition) {
+  disconnect_hosts();
+  const std::vector<CardId> card_ids = {1, 3, kInterfaceCardId};
+  get_controller().crash_process(false);
+  for (const CardId card_id : card_ids) {
+    get_card(card_id).crash_process(false);
+  }
+  network_.set_cut([](NodeId /*sender*/, NodeId /*receiver*/) { return false; });
+  start_controller();
+  for (const CardId card_id : card_ids) {
+    start_card(card_id);
+  }
+  network_.run_for(10s);
+  const ClusterStatus status = get_status();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(status.lost_partition_count, 0));
+}
+
+}  // namespace
+}  // namespace flowring::test
