@@ -24,15 +24,22 @@ using Cards = std::vector<DaemonConfig>;
 constexpr auto kContactTimeout = 1s;
 constexpr auto kRequestTimeout = 3s;
 constexpr auto kRetryInterval = 500ms;
-/// After this time without a log entry, a drain that the records do not need is abandoned.
+/// After this time without progress, a drain that the records do not need is abandoned.
 constexpr auto kOptionalDrainTimeout = 3s;
 
-/// Ends a wait when the log has had no entry for 15 s, or after 10 minutes.
+/// Ends a wait when no assignment has changed for 15 s, or after 10 minutes. A new version alone
+/// is no progress, because each repetition of a command appends an entry.
 class ProgressTimer {
  public:
-  void record_version(RingVersion version) {
-    if (version <= version_) return;
-    version_ = version;
+  void record_state(const ClusterState& state) {
+    if (state.get_version() <= version_) return;
+    version_ = state.get_version();
+    std::map<PartitionId, Assignment> assignments;
+    for (const AssignmentRun& run : state.get_assignments().get_runs()) {
+      assignments.emplace(run.range.begin, run.assignment);
+    }
+    if (assignments == assignments_) return;
+    assignments_ = std::move(assignments);
     progress_time_ = Clock::now();
   }
   Duration get_idle_duration() const { return Clock::now() - progress_time_; }
@@ -40,6 +47,8 @@ class ProgressTimer {
 
  private:
   RingVersion version_ = 0;
+  /// By the first partition of each run.
+  std::map<PartitionId, Assignment> assignments_;
   TimePoint progress_time_ = Clock::now();
   const TimePoint deadline_ = progress_time_ + 600s;
 };
@@ -83,6 +92,7 @@ class CopyInspection {
     }
   }
 
+  const ClusterState& get_state() const { return state_; }
   RingVersion get_version() const { return state_.get_version(); }
   bool may_hold_copies() const { return describe_loss({}).has_value(); }
   /// The service cards that are neither inspected nor dead.
@@ -187,7 +197,7 @@ void wait_for_other_copies(const ClusterDirectory& directory, Cards cards) {
     const std::optional<std::string> loss =
         inspection.describe_loss(inspection.list_answering_nodes(&Member::is_reachable));
     if (!loss) return;
-    timer.record_version(inspection.get_version());
+    timer.record_state(inspection.get_state());
     if (timer.has_expired()) {
       throw std::runtime_error(
           *loss + ": repair what `status` reports, or kill the process to give up those records");
@@ -223,7 +233,7 @@ void drain_local_cards(const ClusterDirectory& directory, const HostState& state
       loss = inspection.describe_loss(nodes);
       if (loss) break;
     }
-    timer.record_version(inspection.get_version());
+    timer.record_state(inspection.get_state());
     if (!loss && (timer.get_idle_duration() >= kOptionalDrainTimeout || timer.has_expired())) {
       std::fprintf(stderr, "warning: stopping without a drain, which leaves one copy: %s\n",
                    failure.c_str());
