@@ -55,13 +55,22 @@ void ChunkKeeper::handle_result(const StoreResult& result, TimePoint now) {
       std::copy_n(key.begin(), std::min(key.size(), stored_id.size()), stored_id.begin());
       stored_ids_->insert(stored_id);
     }
+    std::erase_if(verified_ids_, [&](const SetChunkId& verified_id) {
+      return !stored_ids_.value().contains(verified_id);
+    });
     listing_time_ = now + kTimeout;
     idle_change_count_.reset();
   } else if (result.kind == Kind::kPutChunk) {
     stored_ids_.value().insert(id);
-  } else if (result.kind == Kind::kGetChunk && !cache_.add_chunk(result.chunk) &&
-             !cache_.find_bytes(id)) {
-    stored_ids_.value().erase(id);  // It is absent or corrupt.
+    verified_ids_.insert(id);
+  } else if (result.kind == Kind::kGetChunk) {
+    cache_.add_chunk(result.chunk);
+    if (const auto bytes = cache_.find_bytes(id); bytes && *bytes == result.chunk) {
+      verified_ids_.insert(id);
+    } else {
+      verified_ids_.erase(id);
+      stored_ids_.value().erase(id);  // It is absent, corrupt or no longer needed.
+    }
   }
 }
 
@@ -116,6 +125,13 @@ bool ChunkKeeper::start_next_request(std::set<SetChunkId>& stored_ids, Role role
   for (const auto& [id, bytes] : cache_.get_chunks()) {
     if ((bytes != nullptr) != stored_ids.contains(id)) {
       start_request(bytes ? Kind::kPutChunk : Kind::kGetChunk, id, bytes ? *bytes : "");
+      return true;
+    }
+  }
+  // A chunk that a member has supplied may be corrupt in the store.
+  for (const auto& [id, bytes] : cache_.get_chunks()) {
+    if (bytes && role == Role::kLeader && !verified_ids_.contains(id)) {
+      start_request(Kind::kGetChunk, id);
       return true;
     }
   }

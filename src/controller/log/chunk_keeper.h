@@ -59,6 +59,8 @@ class ChunkKeeper {
 
   /// Empty if the last listing may be outdated.
   std::optional<std::set<SetChunkId>> stored_ids_;
+  /// The stored chunks that this process has written, or has read with the right hash.
+  std::set<SetChunkId> verified_ids_;
   TimePoint listing_time_ = TimePoint::min();
   /// The chunk of the outstanding request.
   std::optional<SetChunkId> requested_id_;
