@@ -315,6 +315,12 @@ json change_cards(const ClusterDirectory& directory, const std::string& operatio
   AdminClient client = directory.connect();
   const std::set<CardId> ids = list_selected_ids(client.get("/v1/members"), selection, false);
   json result = post_card_command(client, operation, selection);
+  // The operator's command supersedes the drain of an interrupted restart.
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (ids.contains(daemon.id)) {
+      std::filesystem::remove(directory.get_restart_marker_path(get_process_name(daemon)));
+    }
+  }
   result["ids"] = ids;
   return result;
 }
