@@ -17,6 +17,12 @@ struct BootstrapFiles {
   std::optional<std::string> policy_text;
 };
 
+/// The body of a policy load whose `fencing_token` was stale.
+struct StaleUpload {
+  std::string fencing_token;
+  std::string body;
+};
+
 /// The controller daemon as the HTTP threads see it. Every method is thread-safe and may block.
 /// While the daemon stops, they throw std::future_error.
 class AdminBackend {
@@ -38,6 +44,8 @@ class AdminBackend {
   BridgeRegistry& get_bridges() { return bridges_; }
   /// Held from before a policy command is parsed until it ends, so they run in order of arrival.
   FifoMutex& get_policy_mutex() { return policy_mutex_; }
+  /// The latest one, until its repetition takes it. Requires the policy mutex.
+  std::optional<StaleUpload>& get_stale_upload() { return stale_upload_; }
 
   FencingToken issue_fencing_token() {
     FencingToken token;
@@ -50,6 +58,7 @@ class AdminBackend {
  private:
   BridgeRegistry bridges_;
   FifoMutex policy_mutex_;
+  std::optional<StaleUpload> stale_upload_;
   const std::uint64_t token_issuer_ = generate_node_id();
   /// Polling thread only.
   std::uint64_t last_token_sequence_ = 0;

@@ -69,6 +69,20 @@ json AdminClient::post_text(const std::string& path, const std::string& body) {
   return call_leader(path, body, kCommandTimeout);
 }
 
+void AdminClient::read_with_stale_fallback(const std::string& path,
+                                           const std::function<void(const json&)>& consume) {
+  try {
+    consume(get(path + "?linearizable=true"));
+  } catch (const HttpError& error) {
+    try {
+      consume(call_any_controller(path));
+    } catch (const HttpError&) {
+      throw HttpError(error.get_status(), error.what());
+    }
+    throw HttpError(error.get_status(), fmt::format("the output is unconfirmed: {}", error.what()));
+  }
+}
+
 json AdminClient::call_controller(const NodeAddress& controller, const std::string& path,
                                   const std::optional<std::string>& body,
                                   std::chrono::seconds timeout,
@@ -106,17 +120,24 @@ json AdminClient::call_with_fencing_token(const NodeAddress& controller, const s
                                           const std::function<bool()>& should_abort) const {
   if (!body) return call_controller(controller, path, body, timeout, should_abort);
   const TimePoint deadline = Clock::now() + timeout;
+  // The stale token under which the controller keeps the body of a policy load.
+  std::string body_token;
   while (true) {
     if (fencing_token.empty()) {
       fencing_token = call_controller(controller, "/v1/fencing-token", {}, timeout, should_abort)
                           .at("fencing_token");
     }
+    httplib::Params parameters{{"fencing_token", fencing_token}};
+    if (!body_token.empty()) parameters.emplace("body_token", body_token);
+    const std::string target = httplib::append_query_params(path, parameters);
     try {
-      return call_controller(controller,
-                             httplib::append_query_params(path, {{"fencing_token", fencing_token}}),
-                             body, timeout, should_abort);
+      return body_token.empty() ? call_controller(controller, target, body, timeout, should_abort)
+                                : call_controller(controller, target, "", timeout, should_abort);
     } catch (const HttpError& error) {
-      if (error.get_status() != kHttpPreconditionFailed || Clock::now() >= deadline) throw;
+      const bool is_stale = error.get_status() == kHttpPreconditionFailed;
+      const bool needs_body = error.get_status() == kHttpGone && !body_token.empty();
+      if ((!is_stale && !needs_body) || Clock::now() >= deadline) throw;
+      body_token = is_stale && path == "/v1/policy" ? fencing_token : "";
       fencing_token.clear();
     }
   }

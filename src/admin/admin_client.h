@@ -33,6 +33,11 @@ class AdminClient {
   nlohmann::json post(const std::string& path, const nlohmann::json& body);
   nlohmann::json post_text(const std::string& path, const std::string& body);
 
+  /// Passes the result of a linearizable GET to `consume`. If that request fails, passes any
+  /// controller's unconfirmed value instead, and then throws.
+  void read_with_stale_fallback(const std::string& path,
+                                const std::function<void(const nlohmann::json&)>& consume);
+
   /// Asks any controller. The reply stays small in a large cluster, so it suits polling.
   nlohmann::json list_host_members(const std::string& host);
   /// Tries each controller once, leading or not. A request with a `body` is a POST.

@@ -11,6 +11,7 @@ enum HttpStatus : int {
   kHttpUnauthorized = 401,
   kHttpNotFound = 404,
   kHttpConflict = 409,            ///< The controller refused the command.
+  kHttpGone = 410,                ///< The command had no effect, and needs its body again.
   kHttpPreconditionFailed = 412,  ///< The command had no effect, and needs a new fencing token.
   kHttpContentTooLarge = 413,
   kHttpInternalError = 500,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "admin/http_error.h"
 
@@ -28,9 +29,8 @@ PolicySource get_policy_source(AdminBackend& backend, const VersionedPolicy& pol
   return std::move(*source);
 }
 
-/// Waits for the earlier policy commands. Rejects a stale token here, which saves the parsing.
+/// Waits for the earlier policy commands.
 std::unique_lock<FifoMutex> acquire_policy_lock(AdminBackend& backend, const HttpRequest& request) {
-  const std::optional<FencingToken> token = parse_fencing_token(request);
   const Duration timeout = get_timeout(request);
   std::unique_lock lock(backend.get_policy_mutex(), timeout);
   if (!lock) {
@@ -38,20 +38,39 @@ std::unique_lock<FifoMutex> acquire_policy_lock(AdminBackend& backend, const Htt
                     fmt::format("an earlier policy command did not complete within timeout_s={}",
                                 to_seconds(timeout)));
   }
+  return lock;
+}
+
+/// The controller checks this too, but only after the parsing.
+bool has_stale_token(AdminBackend& backend, const HttpRequest& request) {
+  const std::optional<FencingToken> token = parse_fencing_token(request);
   bool is_stale = false;
   backend.read_controller([&](const Controller& controller) {
     is_stale = token && controller.is_leader() &&
                controller.get_state().get_command_history().classify_token(
                    *token, CommandScope::kPolicy) == CommandHistory::TokenState::kStale;
   });
-  if (is_stale) throw_stale_token_error();
-  return lock;
+  return is_stale;
+}
+
+/// Returns the request's body, or the earlier one that `body_token` names.
+std::string take_policy_text(AdminBackend& backend, const HttpRequest& request) {
+  if (!request.parameters.contains("body_token")) return request.body;
+  const std::string token = request.get_parameter("body_token");
+  std::optional<StaleUpload>& upload = backend.get_stale_upload();
+  if (!upload || upload->fencing_token != token) {
+    throw HttpError(kHttpGone, fmt::format("body_token={} is unknown: send the body again", token));
+  }
+  std::string text = std::move(upload->body);
+  upload.reset();
+  return text;
 }
 
 // The change is computed again if its base is discarded, or another controller replaces it.
 json change_elements(AdminBackend& backend, const HttpRequest& request,
                      ElementOperation operation) {
   const std::unique_lock lock = acquire_policy_lock(backend, request);
+  if (has_stale_token(backend, request)) throw_stale_token_error();
   while (true) {
     const VersionedPolicy base = read_policy(backend, &ClusterState::get_latest_policy);
     auto [text, sets] =
@@ -91,7 +110,14 @@ json get_policy(AdminBackend& backend, const HttpRequest& request) {
 
 json load_policy(AdminBackend& backend, const HttpRequest& request) {
   const std::unique_lock lock = acquire_policy_lock(backend, request);
-  const auto [source, policy] = check_policy(request.body);
+  std::string text = take_policy_text(backend, request);
+  if (has_stale_token(backend, request)) {
+    // Another upload could take as long, and become stale again.
+    backend.get_stale_upload() =
+        StaleUpload{request.get_parameter("fencing_token"), std::exchange(text, {})};
+    throw_stale_token_error();
+  }
+  const auto [source, policy] = check_policy(text);
   run_admin_command(backend, request, LoadPolicyCommand{source.text, source.sets});
   json warnings = json::array();
   for (const PolicyMessage& warning : policy->get_warnings()) warnings.push_back(warning.format());

@@ -43,6 +43,16 @@ void register_element_command(CLI::App& policy, const std::string& verb,
   });
 }
 
+void print_policy(const nlohmann::json& reply) {
+  const auto& text = reply.at("text").get_ref<const std::string&>();
+  fmt::print("{}", text);
+  if (text.find("packets ") != std::string::npos && text.find(" bytes ") != std::string::npos) {
+    fmt::print(stderr,
+               "warning: the values of counters are those of the loaded file; the metrics have "
+               "the current packet counts, and bytes are not counted\n");
+  }
+}
+
 }  // namespace
 
 void register_policy_command(CLI::App& app, GlobalOptions& options) {
@@ -68,15 +78,9 @@ void register_policy_command(CLI::App& app, GlobalOptions& options) {
   register_element_command(*policy, "delete", "Delete elements from a named set", options);
 
   policy->add_subcommand("show", "Print the active policy")->callback([&options] {
-    const nlohmann::json reply =
-        ClusterDirectory(options.directory).connect().get("/v1/policy?linearizable=true");
-    const auto& text = reply.at("text").get_ref<const std::string&>();
-    fmt::print("{}", text);
-    if (text.find("packets ") != std::string::npos && text.find(" bytes ") != std::string::npos) {
-      fmt::print(stderr,
-                 "warning: the values of counters are those of the loaded file; the metrics have "
-                 "the current packet counts, and bytes are not counted\n");
-    }
+    ClusterDirectory(options.directory)
+        .connect()
+        .read_with_stale_fallback("/v1/policy", print_policy);
   });
 }
 

@@ -7,8 +7,7 @@
 namespace flowring {
 namespace {
 
-void show_settings(const ClusterDirectory& directory, bool prints_json) {
-  const nlohmann::json values = directory.connect().get("/v1/settings?linearizable=true");
+void print_settings(const nlohmann::json& values, bool prints_json) {
   if (prints_json) {
     fmt::print("{}\n", values.dump(2));
     return;
@@ -19,6 +18,11 @@ void show_settings(const ClusterDirectory& directory, bool prints_json) {
     fmt::print("{:<38} # {}\n", fmt::format("{}={}", setting.name, setting.value),
                setting.description);
   }
+}
+
+void show_settings(const ClusterDirectory& directory, bool prints_json) {
+  directory.connect().read_with_stale_fallback(
+      "/v1/settings", [&](const nlohmann::json& values) { print_settings(values, prints_json); });
 }
 
 void set_settings(const ClusterDirectory& directory, const std::vector<std::string>& assignments) {
