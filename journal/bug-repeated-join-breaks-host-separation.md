@@ -10,4 +10,4 @@
 
 **Tests.** `test_host_rejoins_with_all_its_roles` and `test_host_rejoins_with_another_card_count`.
 
-**Cost.** A returning card keeps its weight in the log, whatever `--weight` says. A replacement with another address still needs `card remove --force --host`.
+**Cost.** A returning card keeps its weight and record limit, whatever `--weight` and `--capacity` say. The first version kept only the weight, and an independent test found such a card 166% full (`test_returning_card_keeps_its_weight_and_record_limit`). A replacement with another address still needs `card remove --force --host`.

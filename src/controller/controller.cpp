@@ -102,11 +102,17 @@ class Controller::Implementation {
     request_paced_decision();
   }
 
-  void submit_admin_command(AdminCommandId id, AdminCommand command) {
+  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now) {
+    const auto* removal = std::get_if<RemoveCardsCommand>(&command);
     if (has_other_leader()) {
       listener_.handle_admin_result(make_redirect_result(id, get_leader_card_id()));
     } else if (std::holds_alternative<GetStatusCommand>(command)) {
       status_poller_.submit_command(id);
+    } else if (removal != nullptr && removal->mode == RemoveCardsCommand::Mode::kForce &&
+               config_.rejoins_running_cluster && !context_.is_started()) {
+      AdminResult result = remove_before_start(*removal, now);
+      result.id = id;
+      listener_.handle_admin_result(std::move(result));
     } else {
       admin_queue_.submit_command(id, std::move(command));
       request_paced_decision();
@@ -148,6 +154,23 @@ class Controller::Implementation {
   /// A controller that joined before it had read the store would get a snapshot without events.
   TimePoint process_session_timeouts(TimePoint now) {
     return store_.is_first_read_pending() ? TimePoint::max() : session_.process_timeouts(now);
+  }
+
+  /// The start drops every earlier member, so the removal only confirms that these have exited.
+  AdminResult remove_before_start(const RemoveCardsCommand& removal, TimePoint now) {
+    AdminResult result;
+    if (start_guard_.get_phase(now) == StartPhase::kListening || !store_.has_read_store()) {
+      result.outcome = AdminResult::Outcome::kNotLeader;
+      result.error_message = "this controller does not know yet whether the cluster is running";
+      return result;
+    }
+    try {
+      start_guard_.confirm_exits(make_admin_operation(removal, context_)->list_stopped_nodes(now));
+    } catch (const std::invalid_argument& error) {
+      result.outcome = AdminResult::Outcome::kRefused;
+      result.error_message = error.what();
+    }
+    return result;
   }
 
   ChunkKeeper::Role get_chunk_role() const {
@@ -284,7 +307,7 @@ class Controller::Implementation {
       sink_.remove_peer(node);
     }
     if (!context_.is_started()) {
-      start_guard_.detect_running_cluster(!admin_queue_.list_stopped_nodes(now).empty(), now);
+      start_guard_.detect_running_cluster(now);
     }
     if (context_.is_started()) {
       override_sets_.reset();
@@ -332,7 +355,8 @@ class Controller::Implementation {
     bool is_failover = false;
     if (!context_.is_started()) {
       if (start_guard_.allows_start(now)) {
-        add_cluster_start(config_, state_, peers_, ring_manager_, builder, now);
+        add_cluster_start(config_, start_guard_.count_required_cards(), state_, peers_,
+                          ring_manager_, builder, now);
       }
     } else if (!is_leader()) {
       add_takeover(builder, now);
@@ -469,8 +493,8 @@ void Controller::handle_plan_result(PlanResult result, TimePoint /*now*/) {
   implementation_->handle_plan_result(std::move(result));
 }
 
-void Controller::submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint /*now*/) {
-  implementation_->submit_admin_command(id, std::move(command));
+void Controller::submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now) {
+  implementation_->submit_admin_command(id, std::move(command), now);
 }
 
 void Controller::cancel_admin_command(AdminCommandId id) {

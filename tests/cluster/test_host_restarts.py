@@ -73,6 +73,18 @@ def test_host_rejoins_with_another_card_count(deployment, index, service_card_co
         assert len(host.get_status()["service_cards"]) == 4 + service_card_count
 
 
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_returning_card_keeps_its_weight_and_record_limit(deployment):
+    deployment.start_with_fault_settings()
+    host = deployment.hosts[1]
+    old_card = host.get_member(host.run_json("card", "add", "--weight", 2)["id"])
+    host.cut_power()
+    host.service_card_count += 1
+    start_units([host])
+    card = host.get_member(old_card["id"])
+    assert (card["weight"], card["record_limit"]) == (2, old_card["record_limit"])
+
+
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
 def test_replacement_of_the_first_host_joins_with_its_controller(deployment):
     deployment.start_with_fault_settings()
@@ -132,20 +144,27 @@ def test_silence_starts_no_new_table(deployment):
     with deployment.check_traffic():
         with restart_isolated_first_host(deployment) as command:
             pass
-        finish_commands([command])
+        assert "were not applied" in command.communicate()[1]
+        assert command.returncode == 0
 
 
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_forced_removal_of_silent_hosts_declares_the_loss(deployment):
-    start_without_total_card_count(deployment)
+def test_cluster_starts_without_a_host_that_is_removed_by_force(deployment):
     first_host, *other_hosts = deployment.hosts
-    ids = [member["id"] for member in first_host.get_members() if member["host"] != "host1"]
-    with restart_isolated_first_host(deployment) as command:
-        for host in other_hosts:
-            host.cut_power()
-        first_host.run("card", "remove", "--force", *ids)
-        finish_commands([command])
-        assert first_host.wait_until_balanced()["lost_partition_count"] > 0
+    start_units(deployment.hosts)
+    # The returning host will be offered the ids that the lost one had.
+    last_name = first_host.get_status()["service_cards"][-1]["host"]
+    lost_host, returning_host = sorted(other_hosts, key=lambda host: host.name == last_name)
+    for host in (first_host, returning_host, lost_host):
+        host.cut_power()
+    with deployment.isolate_host(lost_host):
+        commands = [first_host.start_unit("--set=unconfirmed_quota_percent=21"),
+                    returning_host.start_unit()]
+        wait_until(lambda: "may still hold connections" in first_host.read_logs("controller")
+                   and (first_host.directory / "client.toml").exists())
+        first_host.run("card", "remove", "--force", "--host", lost_host.name)
+        finish_commands(commands)
+        assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+        assert len(first_host.wait_until_balanced()["service_cards"]) == 4
 
 
 @pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)

@@ -1,12 +1,13 @@
 """No command stops a running card that holds the last complete copy of a partition."""
 
 import os
+import shlex
 import signal
 import subprocess
 
 import pytest
 
-from cluster import is_process_running, wait_until
+from cluster import EXECUTABLE, REPOSITORY_DIRECTORY, is_process_running, wait_until
 from test_conntrack_load import build_listing, list_records, load_content
 from test_hosts import get_host_options
 
@@ -81,6 +82,21 @@ def test_down_fails_and_stops_nothing_if_the_move_stays_impossible(start_hosts):
     pids = second_host.get_pids().values()
     assert "last complete copy" in second_host.run_failing("down")
     assert all(map(is_process_running, pids))
+
+
+def test_stop_command_of_the_unit_outlasts_a_failed_down(start_hosts):
+    first_host, second_host, _ = start_hosts(2, 2, 2)
+    os.kill(first_host.get_leader()["pid"], signal.SIGKILL)
+    unit = (REPOSITORY_DIRECTORY / "packaging/systemd/flowring.service.in").read_text()
+    line = unit.partition("ExecStop=")[2].splitlines()[0]
+    program, *arguments = shlex.split(line.replace("/usr/bin/flowring", str(EXECUTABLE)))
+    second_host.executable = program
+    command = second_host.start(*arguments)
+    second_host.executable = EXECUTABLE
+    assert any("last complete copy" in message for message in command.stderr)
+    first_host.run("restart", "--crashed")
+    finish_commands([command])  # systemd ends every process when the command exits.
+    check_records(first_host)
 
 
 def test_hosts_stop_in_turn_after_the_only_controller(start_hosts):

@@ -311,7 +311,15 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
         directory.get_key_path().string(), format_endpoint(controller.ip_address, controller.port));
   }
   finish_host_start(directory, state, launch, std::move(lock), options.host.skips_wait);
-  if (!options.host.skips_wait) warn_about_short_timeouts(directory, plan.timeouts);
+  if (!options.host.skips_wait) {
+    warn_about_short_timeouts(directory, plan.timeouts);
+    if ((options.policy_text || !options.settings.empty()) &&
+        directory.connect().get("/v1/leader").at("start_generation") != state.start_generation) {
+      fmt::print(stderr,
+                 "warning: the cluster was still running, so --policy and --set were not applied: "
+                 "use `policy load` and `settings set`\n");
+    }
+  }
   fmt::print(
       "started {} service cards and {} interface cards for {} connections\ndirectory: "
       "{}\ncontroller: {}\n",

@@ -7,6 +7,7 @@
 #include "admin/http_error.h"
 #include "admin/status_json.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/sizing.h"
 
 namespace flowring {
 namespace {
@@ -28,6 +29,17 @@ std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
             !is_udp_port_free(address));
   });
   return stopped_members;
+}
+
+void check_returning_memory(const std::vector<DaemonConfig>& cards) {
+  CardCounts counts;
+  std::uint64_t total_record_limit = 0;
+  for (const DaemonConfig& card : cards) {
+    const bool is_service_card = card.role == MemberRole::kServiceCard;
+    ++(is_service_card ? counts.service : counts.interface);
+    total_record_limit += is_service_card ? card.record_limit : 0;
+  }
+  check_memory(inspect_machine(), counts, total_record_limit / std::max(counts.service, 1U));
 }
 
 CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
@@ -64,13 +76,18 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
         std::uint32_t& count = role == MemberRole::kServiceCard ? counts.service : counts.interface;
         if (count != 0 && member.at("role").get<std::string>() == to_string(role) &&
             !member.at("leaving").get<bool>()) {
-          cards.emplace_back(launch.make_config(role, id)).address.port = member.at("port");
+          DaemonConfig& card = cards.emplace_back(launch.make_config(role, id));
+          card.address.port = member.at("port");
+          // It gets its predecessor's share of the ring, so it needs the same room.
+          card.weight = member.value("weight", card.weight);
+          card.record_limit = member.value("record_limit", card.record_limit);
           --count;
         }
       }
     }
+    check_returning_memory(cards);
     // They start first: an election may need them, and only a leader allocates ids.
-    if (!cards.empty()) launch.start_cards(std::move(cards), weight);
+    if (!cards.empty()) launch.start_cards(std::move(cards));
   }
   if (counts.get_total() != 0) {
     launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), weight);

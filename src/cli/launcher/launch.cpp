@@ -172,12 +172,15 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
   for (std::uint32_t index = 0; index < counts.get_total(); ++index) {
     const MemberRole role =
         index < counts.service ? MemberRole::kServiceCard : MemberRole::kInterfaceCard;
-    cards.emplace_back(make_config(role, first_id + index)).address.port = 0;
+    DaemonConfig& card = cards.emplace_back(make_config(role, first_id + index));
+    card.address.port = 0;
+    card.weight = weight;
+    card.record_limit = scale_record_limit(state_.record_limit, weight);
   }
-  start_cards(std::move(cards), weight);
+  start_cards(std::move(cards));
 }
 
-void Launch::start_cards(std::vector<DaemonConfig> cards, double weight) {
+void Launch::start_cards(std::vector<DaemonConfig> cards) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
@@ -189,8 +192,6 @@ void Launch::start_cards(std::vector<DaemonConfig> cards, double weight) {
   }
   for (DaemonConfig& card : cards) {
     if (card.address.port == 0) card.address.port = ports_.allocate_port();
-    card.weight = weight;
-    card.record_limit = scale_record_limit(state_.record_limit, weight);
   }
   assign_cpus(state_.cpu_layout, existing_daemons, cards);
   fork_server_ = std::make_unique<ForkServer>();

@@ -42,7 +42,7 @@ class Launch {
   /// Starts the service cards and then the interface cards, with ids from `first_id`.
   void start_cards(CardCounts counts, CardId first_id, double weight);
   /// Starts `cards`, which are results of make_config(). A card with port 0 gets a free one.
-  void start_cards(std::vector<DaemonConfig> cards, double weight);
+  void start_cards(std::vector<DaemonConfig> cards);
   /// Stops a process that this launch has started, and deletes its files.
   void remove_process(const std::string& name);
   /// Starts the relays, if the host has any, and waits until they listen.

@@ -57,13 +57,20 @@ StartPhase StartGuard::get_phase(TimePoint now) const {
                                                                  : StartPhase::kWaiting;
 }
 
-void StartGuard::detect_running_cluster(bool has_forced_removal, TimePoint now) {
+std::size_t StartGuard::count_required_cards() const {
+  const std::ptrdiff_t removed_count =
+      std::ranges::count_if(state_.get_members(), [&](const Member& member) {
+        return member.role == MemberRole::kServiceCard && removed_nodes_.contains(member.node_id);
+      });
+  return std::max<std::ptrdiff_t>(2, config_.initial_service_card_count - removed_count);
+}
+
+void StartGuard::detect_running_cluster(TimePoint now) {
   listening_end_time_ = std::min(listening_end_time_, now + config_.start_delay);
   const auto is_running = [&](const Member& member) {
     return member.state != MemberState::kDead && peers_.is_heard(member.node_id, now);
   };
-  if (config_.rejoins_running_cluster &&
-      (has_forced_removal || std::ranges::any_of(state_.get_members(), is_running))) {
+  if (config_.rejoins_running_cluster && std::ranges::any_of(state_.get_members(), is_running)) {
     listener_.handle_event({ControllerEvent::Severity::kInfo,
                             fmt::format("continuing the cluster of start_generation={}",
                                         state_.get_start_generation())});
@@ -112,6 +119,7 @@ std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
   std::set<std::string> hosts;
   for (const Member& member : state_.get_members()) {
     if (holders.contains(member.node_id) && member.state != MemberState::kDead &&
+        !removed_nodes_.contains(member.node_id) &&
         !reused_endpoints.contains({member.address.ip_address, member.address.port}) &&
         !config_.poll_exit(member)) {
       hosts.insert(member.address.host);
@@ -130,15 +138,15 @@ const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterSt
   return config.policy_override ? config.policy_override->sets : state.get_active_policy().sets;
 }
 
-void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
-                       const PeerRecordTable& peers, RingManager& ring_manager,
-                       EntryBuilder& builder, TimePoint now) {
+void add_cluster_start(const ControllerConfig& config, std::size_t required_card_count,
+                       const ClusterState& state, const PeerRecordTable& peers,
+                       RingManager& ring_manager, EntryBuilder& builder, TimePoint now) {
   const MemberTable members = collect_members(config, state, peers, now);
   std::vector<RingCard> cards;
   for (const Member& card : list_service_cards(members)) {
     cards.push_back(make_ring_card(card));
   }
-  if (cards.size() < config.initial_service_card_count) {
+  if (cards.size() < required_card_count) {
     return;
   }
   const bool is_first_start = state.get_version() == 0;

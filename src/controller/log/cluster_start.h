@@ -29,9 +29,12 @@ class StartGuard {
 
   /// Call when the state includes the start, before sending any message that reveals it.
   void handle_cluster_start();
-  /// Call before each decision until is_started(). A forced removal also continues the log's
-  /// cluster, because it needs a leader, which then declares the losses.
-  void detect_running_cluster(bool has_forced_removal, TimePoint now);
+  /// Call before each decision until is_started().
+  void detect_running_cluster(TimePoint now);
+  /// Records an operator's assertion that `nodes` have exited and will not return.
+  void confirm_exits(std::set<NodeId> nodes) { removed_nodes_.merge(nodes); }
+  /// Returns how many service cards must ask to join before the start.
+  std::size_t count_required_cards() const;
   /// Call when neither the store nor a peer has the start. Reports a lasting refusal once.
   bool allows_start(TimePoint now);
 
@@ -45,6 +48,7 @@ class StartGuard {
   const PeerRecordTable& peers_;
   Controller::Listener& listener_;
   bool has_cluster_started_;
+  std::set<NodeId> removed_nodes_;
   bool has_reported_refusal_ = false;
   TimePoint listening_end_time_ = TimePoint::max();
 };
@@ -55,8 +59,8 @@ const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterSt
 /// Builds the entry that starts the cluster: its members, tokens, assignments, settings and policy.
 /// Leaves `builder` empty until enough service cards ask to join and their ring is planned.
 /// Throws std::invalid_argument if `config.setting_overrides` is invalid.
-void add_cluster_start(const ControllerConfig& config, const ClusterState& state,
-                       const PeerRecordTable& peers, RingManager& ring_manager,
-                       EntryBuilder& builder, TimePoint now);
+void add_cluster_start(const ControllerConfig& config, std::size_t required_card_count,
+                       const ClusterState& state, const PeerRecordTable& peers,
+                       RingManager& ring_manager, EntryBuilder& builder, TimePoint now);
 
 }  // namespace flowring
