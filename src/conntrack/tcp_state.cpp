@@ -1,3 +1,4 @@
+#include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
 #include "conntrack/tcp_sequence.h"
 #include "packet/packet_kind.h"
@@ -318,6 +319,9 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
     return apply_packet_after_pickup(value, event);
   }
   const bool was_open = is_open(value);
+  // A listing has no FIN flags, so is_open() also holds for its LAST_ACK and TIME_WAIT.
+  const bool restarts_as_established =
+      was_open && !(value.is_listed() && is_listed_as_closed(value));
   const bool had_saved_acks = has_saved_acks(value);
   const auto previous_acks = value.max_ack;
   if (had_saved_acks) {
@@ -334,7 +338,7 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
       (was_in_handshake || (had_saved_acks && value.max_ack == previous_acks))) {
     value.local_flags |= tcp_flags::kAcksSaved;
   }
-  if (was_open && value.state == RecordState::kSynReceived) {
+  if (restarts_as_established && value.state == RecordState::kSynReceived) {
     value.state = RecordState::kEstablished;
     value.shared_flags |= tcp_flags::kRestarted;
   }

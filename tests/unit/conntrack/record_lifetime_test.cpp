@@ -93,6 +93,18 @@ TEST_F(RecordLifetimeTest, reset_connection_listed_under_a_longer_close_timeout_
   EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
 }
 
+TEST_F(RecordLifetimeTest, only_the_client_confirms_the_successor_of_a_loaded_closed_record) {
+  for (const RecordState state : {kTimeWait, kLastAck, kClosed}) {
+    load_record(state, 9);
+    EXPECT_EQ(send_from_server(kTcpSynAck), "accept established");
+    EXPECT_EQ(get_record().state, kSynReceived);
+    send_from_server();
+    EXPECT_EQ(get_record().state, kSynReceived);
+    send_from_client();
+    expect_expiry_after(7440);
+  }
+}
+
 TEST_F(RecordLifetimeTest, loaded_record_takes_the_devices_of_its_first_permitted_original_packet) {
   load_stateful_policy("iifname outside drop\naccept");
   load_record(kEstablished, 300);
