@@ -1,0 +1,13 @@
+# One client's packet rate fell to about 40%
+
+**Open. Found by** an independent comparison with the previous release.
+
+**Symptom.** With 3 + 1 cards on four shared CPUs, `generate --packet-rate max --workers 1` reached 6.6 to 13.6 M packets/s, against 17.3 to 29.6 before.
+It was slower in all 13 alternating pairs of three workloads. `short-tcp` lost about 9%. The full chassis was not run.
+
+**Probable cause,** from a profile and not bisected: [`ConnectionSequencer`](bug-resent-packet-acts-twice.md) adds every packet to a hash table and removes it again.
+The generator's check of the verdicts also takes five times as many samples, perhaps because result groups are split.
+
+**Fix.** None was tried. Plain data packets could bypass the table and keep their result groups.
+
+**Test.** None, since tests assert no wall-clock rates. The command above shows it.
