@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import COMMAND_TIMEOUT_S, Cluster
-from mock_tls import enable_tls
+from mock_tls import enable_cluster_tls
 
 SETTING = "tcp_established_timeout_ms"
 
@@ -75,7 +75,7 @@ def run_overlapping_commands(cluster, proxy_directory, first, second, holds_requ
     """Runs `second` while a proxy holds the request of `first`, which is killed, or its reply."""
     with Proxy(cluster.get_controller_endpoint(), holds_request) as proxy:
         proxy_directory.mkdir(mode=0o700, exist_ok=True)
-        enable_tls(proxy, proxy_directory / "tls")
+        enable_cluster_tls(proxy, cluster)
         threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
         for name in ("cluster.key", "client.toml"):
             shutil.copy(cluster.directory / name, proxy_directory)

@@ -2,12 +2,12 @@
 
 import json
 import shutil
-import ssl
 import threading
 
 import pytest
 
 from cluster import Cluster
+from mock_tls import enable_cluster_tls
 from test_command_order import Proxy, ProxyHandler, format_policy
 
 
@@ -35,10 +35,7 @@ def test_element_changes_do_not_starve_a_load(start_cluster, tmp_path, is_body_l
         shutil.copy(cluster.directory / name, directory)
     with Proxy(cluster.get_controller_endpoint(), holds_request=False) as proxy:
         proxy.RequestHandlerClass = SlowUploadHandler
-        tls_directory = shutil.copytree(cluster.directory / "tls", directory / "tls")
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        context.load_cert_chain(tls_directory / "host.pem", tls_directory / "host.key")
-        proxy.socket = context.wrap_socket(proxy.socket, server_side=True)
+        enable_cluster_tls(proxy, cluster)
         threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
         state = cluster.get_host_state()
         state["controllers"][0]["port"] = proxy.server_port
