@@ -124,7 +124,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.has_cluster_started = has_start_record(options.data_directory, options.start_generation);
     config.rejoins_running_cluster = options.rejoin_running_cluster;
     config.poll_exit = [this](const Member& member) {
-      return exit_prober_.poll_exit(member, Clock::now());
+      return member.address.host == config_.controller.stopped_host ||
+             exit_prober_.poll_exit(member, Clock::now());
     };
     config.start_delay = std::chrono::milliseconds(options.start_delay_ms);
     config.initial_service_card_count = options.initial_service_card_count;

@@ -53,6 +53,7 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
   }
   table.visit_value("start_generation", options.start_generation, 1, kMaxInteger);
   table.visit_value("rejoin_running_cluster", options.rejoin_running_cluster);
+  table.visit_value("stopped_host", options.stopped_host);
   table.visit_value("start_delay_ms", options.start_delay_ms, 0, kMaxStartDelayMs);
   table.visit_value("initial_service_card_count", options.initial_service_card_count,
                     kMinServiceCardCount, kMaxCardId);

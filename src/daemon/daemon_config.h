@@ -31,6 +31,7 @@ struct ControllerOptions {
   bool etcd_compact_history = false;
   std::uint64_t start_generation = 1;
   bool rejoin_running_cluster = false;
+  std::string stopped_host;
   std::uint32_t start_delay_ms = 1000;
   std::uint32_t initial_service_card_count = kMinServiceCardCount;
   CardId first_allocated_id = 1;

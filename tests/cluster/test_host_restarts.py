@@ -189,3 +189,42 @@ def test_isolated_host_with_an_empty_disk_rejoins(deployment):
     check_promise(command.returncode != 0, "up started a second cluster beside the running cards")
     start_units([host])
     assert len(host.get_status()["service_cards"]) == 9
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_stopped_directory_starts_under_another_name_and_address(deployment):
+    old_host, new_host, _ = deployment.hosts
+    for host in (old_host, new_host):
+        host.start_arguments, host.service_card_count = ["up", "--capacity=200k"], 3
+    start_units([old_host])
+    old_host.run("down")
+    old_host.directory.rename(new_host.directory)
+    with deployment.isolate_host(old_host):
+        start_units([new_host])
+    assert {member["host"] for member in new_host.get_members()} == {"host2"}
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_first_host_rejoins_with_more_relays(deployment):
+    host = deployment.hosts[0]
+    host.start_arguments.append("--relay-count=2")
+    deployment.start_with_fault_settings()
+    identities = list_identities(host)
+    host.cut_power()
+    host.start_arguments.remove("--relay-count=2")
+    finish_commands([host.start_unit("--relay-count=4")])
+    wait_until(lambda: list_identities(host) == identities)
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+@mark_known_issue("up chooses its ids before a late network reveals the running cluster")
+def test_first_host_rejoins_late_with_another_card_count(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    host.service_card_count += 1
+    with restart_isolated_first_host(deployment) as command:
+        pass
+    wait_until(lambda: "continuing the cluster" in host.read_logs("controller"))
+    result = host.run("status", check=False)
+    check_promise(result.returncode == 0, result.stderr)
+    finish_commands([command])

@@ -145,6 +145,8 @@ struct ClusterPlan {
   std::uint64_t capacity = 0;
   SettingValues timeouts;
   HostState state;
+  /// The directory's previous host name, if it differs and `down` ran under it.
+  std::string stopped_host;
 };
 
 ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
@@ -221,6 +223,7 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   } else if (!is_loopback_address(state.address.ip_address)) {
     controller.start_delay_ms = kNetworkStartDelayMs;
   }
+  controller.stopped_host = plan.stopped_host;
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
@@ -280,6 +283,9 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   const HostState previous_state = load_previous_state(directory);
   ClusterPlan plan = plan_cluster(options, previous_state);
   HostState& state = plan.state;
+  if (previous_state.address.host != state.address.host && directory.list_process_names().empty()) {
+    plan.stopped_host = previous_state.address.host;
+  }
   FileDescriptor lock = claim_directory(directory);
   state.start_generation = choose_start_generation(previous_state);
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {

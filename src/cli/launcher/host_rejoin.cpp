@@ -14,6 +14,10 @@ namespace {
 
 using nlohmann::json;
 
+bool is_relay_port(const HostState& state, std::uint32_t port) {
+  return port >= state.relay_port && port < state.relay_port + count_local_relays(state);
+}
+
 /// Returns, by id, the members of this host that have no daemon in the directory and certainly do
 /// not run: their port is free, or belongs to another process of the directory.
 std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
@@ -26,7 +30,7 @@ std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
     return address.host != state.address.host || address.ip_address != state.address.ip_address ||
            std::ranges::count(daemons, item.first, &DaemonConfig::id) != 0 ||
            (std::ranges::count(daemons, address, &DaemonConfig::address) == 0 &&
-            !is_udp_port_free(address));
+            !is_relay_port(state, address.port) && !is_udp_port_free(address));
   });
   return stopped_members;
 }
@@ -78,6 +82,7 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
             !member.at("leaving").get<bool>()) {
           DaemonConfig& card = cards.emplace_back(launch.make_config(role, id));
           card.address.port = member.at("port");
+          if (is_relay_port(state, card.address.port)) card.address.port = 0;
           // It gets its predecessor's share of the ring, so it needs the same room.
           card.weight = member.value("weight", card.weight);
           card.record_limit = member.value("record_limit", card.record_limit);

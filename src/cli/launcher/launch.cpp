@@ -190,6 +190,7 @@ void Launch::start_cards(std::vector<DaemonConfig> cards) {
   if (state_.address.port == 0 && !existing_daemons.empty()) {
     ports_.continue_after(existing_daemons.front().address.port);
   }
+  for (const DaemonConfig& card : cards) ports_.lock_port(card.address.port);
   for (DaemonConfig& card : cards) {
     if (card.address.port == 0) card.address.port = ports_.allocate_port();
   }
