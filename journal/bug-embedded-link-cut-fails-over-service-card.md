@@ -8,8 +8,8 @@ as slow: "it decided 0% of the packets".
 **Cause.** The client reported the link both as overdue and as a backlog. The slow-card path decides in about 200 ms,
 before the failed-link path, which would have suspected the client.
 
-**Fix.** An embedded card reports no backlog for a service card that has been silent for half a suspicion timeout. A
-severe backlog needs a wait of a whole one, so a cut link never reports that.
+**Fix.** An embedded card reports no backlog for a service card that has been silent for half a suspicion timeout, and throughout that backlog.
+A first version lacked the second condition. It also hid a slow card, which is silent for each of its long duty cycles, and `slow_service_card_loses_its_load` failed.
 
 **Test.** `cut_link_of_the_clients_with_all_load_fails_over_no_service_card` failed before, and now the clients are suspected first.
 
@@ -17,5 +17,4 @@ severe backlog needs a wait of a whole one, so a cut link never reports that.
 service card. The standalone cards report that wait, and 330 ms later the card is failed over as slow after all ("36% of the
 packets"). The test's last expectation is expected to fail.
 
-**Cost.** Where only embedded clients send packets, a card that keeps stalling for between a half and a whole
-suspicion timeout is found slow later, or only through its peers' reports.
+**Cost.** Where only embedded clients send packets, the first report of a slow card can come one of its duty cycles later.

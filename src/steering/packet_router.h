@@ -86,10 +86,9 @@ class PacketRouter {
 
   /// Notes that `peer`, if it is a service card, is not silent.
   void record_activity(NodeId peer);
-  /// Returns whether `service_card`, which has a link, has been silent for half a suspicion
-  /// timeout.
-  bool is_silent(NodeId service_card) const {
-    return links_[link_indexes_.at(service_card)].get_liveness().is_overdue(2);
+  /// Requires that `service_card` has a link.
+  const PeerLiveness& get_liveness(NodeId service_card) const {
+    return links_[link_indexes_.at(service_card)].get_liveness();
   }
 
   /// Ends the packets that reached `max_hold` or whose session is closed.

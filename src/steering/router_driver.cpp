@@ -4,6 +4,17 @@
 #include <utility>
 
 namespace flowring {
+namespace {
+
+/// A slow card is silent too, but only for each of its long duty cycles.
+bool is_silent_throughout(const Backlog& backlog, const PeerLiveness& liveness,
+                          const Settings& settings) {
+  const Duration silent_time = Duration(settings.suspicion_timeout) *
+                               liveness.get_silent_tick_count() / SilenceTimer::kTicksPerTimeout;
+  return liveness.is_overdue(2) && silent_time >= backlog.duration;
+}
+
+}  // namespace
 
 bool RouterDriver::handle_service_message(const InboundMessage& message, TimePoint now) {
   const auto& header = *reinterpret_cast<const MessageHeader*>(message.bytes.data());
@@ -70,7 +81,8 @@ bool RouterDriver::monitor_links(TimePoint now) {
     // to which its link is cut; the overdue report covers a silent one.
     if (const MemberConfig& self = agent_.get_config(); is_embedded_card(self.card_id)) {
       std::erase_if(backlogs, [&](const Backlog& backlog) {
-        return backlog.node == self.node_id || router_.is_silent(backlog.node);
+        return backlog.node == self.node_id ||
+               is_silent_throughout(backlog, router_.get_liveness(backlog.node), settings);
       });
     }
     agent_.report_backlogs(backlogs);

@@ -472,8 +472,13 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const double healthy_rate =
       std::min(std::max(record.peak_rate, medians.peak_rate), medians.busy_rate);
   const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
+  // A slow card answers probes rarely, so its replies span only a part of the time that it lost.
+  // Their rate stands for the whole backlog if they span half of it.
+  const double backlog_seconds = to_seconds(now - record.backlog_start_time);
+  const double slow_seconds =
+      is_severe && backlog_seconds <= 2 * seconds ? std::max(seconds, backlog_seconds) : seconds;
   const bool is_far_behind =
-      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / seconds);
+      rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / slow_seconds);
   const bool is_failing =
       is_severe && !is_rest_full &&
       seconds >= std::max(min_seconds, to_seconds(2 * kMinLostTimeFactor * slow_delay)) &&

@@ -103,10 +103,11 @@ TEST_F(UnevenHostTest, stalls_during_the_failover_of_a_capped_host_fail_no_saved
     Cluster& cluster = start_load(make_config(), 0.5);
     Process& card = cluster.get_member(2);
     cap_bandwidth(card);
-    environment_.run_for(550ms);  // Its lease ends about now.
+    wait_for_suspicion(2);
+    environment_.run_for(100ms);  // Its lease ends about now.
     for (int index = 0; index < 4; ++index) {
       stall_host(cluster.get_member(kWeakCardId).host, 200ms);
-      environment_.run_for(500ms);
+      environment_.run_for(300ms);
     }
     return take_report(card.address.host).failed_saved_packet_count == 0;
   });
