@@ -57,7 +57,7 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
   datagram.is_invalid = !datagram.fragments.add_fragment(header);
   datagram.is_closed = datagram.is_invalid || datagram.fragments.is_complete();
   if (header.extent.begin != 0 && !datagram.is_invalid &&
-      add_to_run(datagram, fragment, is_repeated)) {
+      add_to_run(iterator, fragment, is_repeated)) {
     remember_fragments(id, 1);
     return;
   }
@@ -87,8 +87,9 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
 template void FragmentTracker::add_fragment(const Origin&, const Ipv4PacketSteps&, std::uint64_t);
 template void FragmentTracker::add_fragment(const Origin&, const Ipv6PacketSteps&, std::uint64_t);
 
-bool FragmentTracker::add_to_run(Datagram& datagram, const HeldFragment& fragment,
+bool FragmentTracker::add_to_run(DatagramIterator iterator, const HeldFragment& fragment,
                                  bool is_repeated) {
+  Datagram& datagram = iterator->second;
   const FragmentExtent& extent = fragment.extent;
   if (is_repeated) {
     auto run = datagram.runs.upper_bound(extent.begin);
@@ -103,16 +104,17 @@ bool FragmentTracker::add_to_run(Datagram& datagram, const HeldFragment& fragmen
     return false;
   }
   preceding_packet_id_ = preceding_run->packet_ids.front();
-  if (preceding_run->step == Run::Step::kFollow) {
+  if (preceding_run->step == Run::Step::kPeek || preceding_run->step == Run::Step::kFollow) {
     preceding_run->extent = {preceding_run->extent.begin, extent.end, extent.has_more_fragments};
     preceding_run->packet_ids.push_back(fragment.packet_id);
   } else {
-    datagram.runs.emplace(extent.begin, Run{extent,
-                                            fragment.ingress_index,
-                                            {fragment.packet_id},
-                                            Verdict{},
-                                            false,
-                                            Run::Step::kFollow});
+    Run run{extent, fragment.ingress_index, {fragment.packet_id}, Verdict{}, false};
+    const bool may_follow_duplicate = preceding_run->is_awaiting_record();
+    run.step = may_follow_duplicate ? Run::Step::kStart : Run::Step::kFollow;
+    const auto run_iterator = datagram.runs.emplace(extent.begin, std::move(run));
+    if (may_follow_duplicate) {
+      advance_run(iterator, run_iterator);
+    }
   }
   return true;
 }
@@ -309,7 +311,8 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
     const FragmentChange change{static_cast<std::uint32_t>(run.verdict), last_nonce_};
     const std::uint32_t sequence =
-        step == kRead && (run.follows_orphan || pending_count_ > kMaxWaitingCount)
+        step == kPeek ||
+                (step == kRead && (run.follows_orphan || pending_count_ > kMaxWaitingCount))
             ? kNonBlockingFragmentRead
             : std::bit_cast<std::uint32_t>(change);
     requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
@@ -323,11 +326,16 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     // The run is a duplicate if no client has taken that record. It then writes it again.
     run.probe_offset = datagram.record_offset;
     submit_step(kProbe, PacketKind::kDeleteFragmentRecord, run.probe_offset);
-  } else if (!run.has_verdict && find_preceding_run(datagram, begin) != nullptr) {
-    run.step = kFollow;
+  } else if (const Run* const preceding_run =
+                 run.has_verdict ? nullptr : find_preceding_run(datagram, begin)) {
+    if (run.step < kPeek && preceding_run->is_awaiting_record()) {
+      submit_step(kPeek, PacketKind::kLaterFragment, begin);
+    } else {
+      run.step = kFollow;
+    }
   } else if (!run.has_verdict) {
     submit_step(kRead, PacketKind::kLaterFragment, begin);
-  } else if (run.step == kRead || run.step == kFollow) {
+  } else if (run.step == kRead || run.step == kPeek || run.step == kFollow) {
     submit_step(kDelete, PacketKind::kDeleteFragmentRecord, begin);
   } else if (run.step != kWrite && has_more_fragments &&
              // An orphan's write would replace the record that this client's next run is about to
@@ -359,6 +367,8 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
       next->second.follows_orphan = verdict == kOrphanVerdict;
       next->second.has_verdict = !next->second.follows_orphan;
       advance_run(iterator, next);  // Submits a request or waits, so `next` stays valid.
+    } else if (next->second.step == Run::Step::kPeek) {
+      next->second.follows_orphan = verdict == kOrphanVerdict;
     }
   }
 }
@@ -412,6 +422,9 @@ bool FragmentTracker::apply_step_verdict(Datagram& datagram, Run& run, Verdict v
   if (run.step == kProbe) {
     run.has_verdict = is_accepted;
     datagram.record_offset = is_accepted ? datagram.record_offset : 0;
+  } else if (run.step == kPeek) {
+    run.verdict = verdict;
+    run.has_verdict = is_decided(verdict) && verdict != kOrphanVerdict;
   } else if (run.step == kRead) {
     const bool lacks_record = verdict == make_verdict(Action::kRefused, Reason::kOverload);
     verdict = run.follows_orphan && lacks_record ? kOrphanVerdict : verdict;

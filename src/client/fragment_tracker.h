@@ -122,7 +122,10 @@ class FragmentTracker {
 
   struct Run {
     /// A run performs some of these, in this order. kFollow awaits the preceding run's verdict.
-    enum class Step : std::uint8_t { kStart, kProbe, kFollow, kRead, kDelete, kWrite };
+    /// kPeek is a non-blocking read, for the case that the preceding run is a duplicate.
+    enum class Step : std::uint8_t { kStart, kProbe, kPeek, kFollow, kRead, kDelete, kWrite };
+
+    bool is_awaiting_record() const { return step == Step::kRead && !has_verdict; }
 
     FragmentExtent extent;
     std::size_t ingress_index;
@@ -201,7 +204,7 @@ class FragmentTracker {
   DatagramIterator select_datagram(const DatagramKey& key, const FragmentExtent& extent,
                                    std::span<const std::byte> descriptors);
   /// Returns false if `fragment` neither repeats nor continues a run.
-  bool add_to_run(Datagram& datagram, const HeldFragment& fragment, bool is_repeated);
+  bool add_to_run(DatagramIterator iterator, const HeldFragment& fragment, bool is_repeated);
   /// Answers or starts the held fragments that need not wait, and erases a finished datagram.
   void update_datagram(DatagramIterator iterator);
   void update_held_fragments(DatagramIterator iterator);
