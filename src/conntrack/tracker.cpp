@@ -312,9 +312,15 @@ class PacketDecider {
            !is_handshake_packet(event_.kind) && !is_tcp_reset(event_.kind);
   }
 
-  /// Returns true if the packet has devices, but the listing that created its record had none.
-  bool lacks_devices() const {
-    return decision_.value.is_listed() && decision_.device_path_id == 0 && path_id_ != 0;
+  /// Returns true if the packet has devices, but its record has none, as after a load.
+  bool lacks_devices() const { return decision_.device_path_id == 0 && path_id_ != 0; }
+
+  /// Returns true for a listed TCP record that is half-closed or closed. Its successor's handshake
+  /// may have begun behind the listed firewall.
+  bool is_listed_as_ending() const {
+    const RecordValue& value = decision_.value;
+    return value.is_listed() && is_tcp_state(value.state) &&
+           (get_phase(value) == ConnectionPhase::kClosing || is_listed_as_closed(value));
   }
 
   /// Requires that the policy admits the packet as `ct state new`.
@@ -334,7 +340,7 @@ class PacketDecider {
         decision_.value.is_listed() && is_listed_as_closed(decision_.value);
     TransitionResult result = TransitionResult::kValid;
     if (key_.protocol == ip_protocol::kTcp) {
-      if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
+      if (is_listed_as_ending() && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
         decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
       }
       if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
@@ -466,19 +472,26 @@ class PacketDecider {
       const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
                                  value.is_origin_reversed() == event_.is_reversed;
       const DevicePathId path_id = keeps_devices ? decision_.device_path_id : path_id_;
+      // The client does not repeat a handshake's last ACK that passed on the predecessor's record.
+      const bool has_final_ack = has_record && loaded->state == RecordState::kSynReceived &&
+                                 is_listed_as_ending() &&
+                                 value.is_origin_reversed() == event_.is_reversed &&
+                                 value.max_ack[static_cast<std::size_t>(event_.is_reversed)] != 0;
+      const RecordState state = has_final_ack ? RecordState::kEstablished : loaded->state;
       const bool keeps_fin =
-          has_record && is_listed_as_closed(value) && loaded->state == RecordState::kEstablished;
+          has_record && is_listed_as_closed(value) && state == RecordState::kEstablished;
       const std::uint8_t fin_flag = keeps_fin ? value.shared_flags & tcp_flags::kFinSeenPair : 0;
-      create_record(existing, fin_flag != 0 ? RecordState::kFinWait : loaded->state,
+      create_record(existing, fin_flag != 0 ? RecordState::kFinWait : state,
                     loaded->shared_flags | fin_flag);
       decision_.device_path_id = path_id;
       value.local_flags |= loaded->local_flags;
-      apply_listed_time(listed_ms);
+      apply_listed_time(has_final_ack ? UINT32_MAX : listed_ms);
     } else if (may_update && value.state == loaded->state && compute_extension_ms(listed_ms) > 0) {
       apply_listed_time(listed_ms);
       decision_.change = RecordChange::kWrite;
     }
-    if (may_update && lacks_devices() && value.is_opener_reversed() == event_.is_reversed) {
+    if (may_update && value.is_listed() && lacks_devices() &&
+        value.is_opener_reversed() == event_.is_reversed) {
       store_devices();
     }
     decision_.verdict =
