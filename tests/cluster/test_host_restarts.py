@@ -94,6 +94,7 @@ def test_replacement_of_the_first_host_joins_with_its_controller(deployment):
         first_host.replace_disk()
         first_host.start_arguments = ["join", second_host.ip_address]
         start_units([first_host])
+        assert second_host.run_json("card", "remove", "--force", "--host=host1")["ids"] == []
         first_host.wait_until_balanced()
         third_host.cut_power()
         wait_until(lambda: not any(

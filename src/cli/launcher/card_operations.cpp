@@ -12,6 +12,7 @@
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
 #include "cli/launcher/launch.h"
+#include "cli/launcher/node_prober.h"
 #include "controller/admin/admin.h"
 
 namespace flowring {
@@ -49,6 +50,20 @@ std::set<CardId> list_selected_ids(const json& members, const CardSelection& sel
   if (is_forced && !unreachable_ids.empty()) ids = unreachable_ids;
   ids.insert(selection.ids.begin(), selection.ids.end());
   return ids;
+}
+
+/// Probes the members, because the log lists those that have just stopped as reachable.
+bool is_whole_host_running(const ClusterDirectory& directory, const json& members,
+                           const std::string& host) {
+  std::vector<NodeAddress> addresses;
+  for (const json& member : members) {
+    if (member.at("host") != host || member != find_member(members, member.at("id"))) continue;
+    if (!member.at("reachable").get<bool>()) return false;
+    addresses.push_back(member.get<NodeAddress>());
+  }
+  if (addresses.empty() || !directory.has_host_state()) return false;
+  NodeProber prober(load_cluster_key(directory.get_key_path()), directory.load_host_state());
+  return prober.probe_nodes(addresses).size() == addresses.size();
 }
 
 /// The caller holds the lock.
@@ -336,6 +351,14 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
     if (find_member(old_members, id).empty()) {
       throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
     }
+  }
+  if (is_forced && selection.ids.empty() &&
+      is_whole_host_running(directory, old_members, selection.host)) {
+    fmt::print(stderr, "nothing to remove: every member of host '{}' is still running\n",
+               selection.host);
+    json result = RebalanceSummary{};
+    result["ids"] = json::array();
+    return result;
   }
   const std::set<CardId> ids = list_selected_ids(old_members, selection, is_forced);
   json result = is_forced ? request_forced_removal(directory, client, selection, ids)
