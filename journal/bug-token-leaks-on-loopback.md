@@ -16,3 +16,5 @@
 
 **Regression.** A bridge whose directory had the key but no `tls/ca.pem` could then no longer report, which `test_changed_key_is_named_as_the_cause_and_then_reloaded` showed.
 `ClusterDirectory::connect` now derives a missing or outdated authority from the key.
+
+**Open.** An independent test found that this fails in a read-only directory. `test_read_only_directory_needs_no_certificate` is expected to fail.
