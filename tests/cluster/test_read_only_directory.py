@@ -7,7 +7,7 @@ from known_issue import check_promise, mark_known_issue
 
 
 @mark_known_issue("the certificate authority is derived from the key into a file")
-def test_read_only_directory_needs_no_certificate(create_cluster, namespace_prefix, tmp_path):
+def test_read_only_directory_needs_no_certificate(namespace_prefix, create_cluster, tmp_path):
     cluster = create_cluster(namespace_prefix)
     cluster.run_up()
     directory = tmp_path / "bridge"
