@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from cluster import EXECUTABLE, wait_until
+from known_issue import check_promise, mark_known_issue
 from replay_client import DENIED, ESTABLISHED, NEW, RELATED, replay_packets
 from synthetic_packets import Direction
 
@@ -88,7 +89,8 @@ def test_only_a_new_device_path_needs_a_controller(cluster):
         send_requests(cluster, flows, *DMZ_TO_WAN)
 
 
-def test_c_api_reports_invalid_devices_and_the_limit_on_paths(cluster):
+def open_c_client(cluster):
+    """Returns the library, a client, and a function that registers a device path with it."""
     class Device(ctypes.Structure):
         _fields_ = [("name", ctypes.c_char_p), ("group", ctypes.c_uint32)]
 
@@ -100,6 +102,23 @@ def test_c_api_reports_invalid_devices_and_the_limit_on_paths(cluster):
     def register_path(name, group):
         return library.flowring_register_device_path(client, Device(name, group), Device(None, 0))
 
+    return library, client, register_path
+
+
+@mark_known_issue("a failed registration leaves its path in the client")
+def test_path_of_a_failed_registration_cannot_be_selected(cluster):
+    library, other_client, register_path = open_c_client(cluster)
+    assert -1 in (register_path(b"lan", group) for group in range(2**16))
+    library.flowring_close_client(other_client)
+    library, client, register_path = open_c_client(cluster)
+    assert register_path(b"dmz", 1) == -1
+    result = library.flowring_select_device_path(client, ctypes.c_size_t(1))
+    library.flowring_close_client(client)
+    check_promise(result == -1, "path_index=1 was selected although its registration failed")
+
+
+def test_c_api_reports_invalid_devices_and_the_limit_on_paths(cluster):
+    library, client, register_path = open_c_client(cluster)
     assert register_path(b"x" * 16, 1) == -1
     assert b"exceeds 15 bytes" in library.flowring_get_error()
     assert library.flowring_select_device_path(client, ctypes.c_size_t(1)) == -1
