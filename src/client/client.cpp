@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bitset>
 #include <stdexcept>
 
 #include <fmt/core.h>
@@ -134,6 +135,8 @@ class Client::Implementation {
   DutyCycle duty_cycle;
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
   SegmentEndCache segment_ends;
+  /// Index 0, and those that register_device_path() has returned. `core` also has the failed ones.
+  std::bitset<kMaxDevicePathId + 1> registered_paths{1};
 };
 
 Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options)
@@ -189,6 +192,7 @@ std::size_t Client::register_device_path(const DeviceIdentity& input,
   });
   const DevicePathStatus status = core.get_device_path_status(path_index);
   if (status == DevicePathStatus::kRegistered) {
+    implementation_->registered_paths.set(path_index);
     return path_index;
   }
   throw std::runtime_error(fmt::format(
@@ -201,6 +205,9 @@ std::size_t Client::register_device_path(const DeviceIdentity& input,
 }
 
 void Client::select_device_path(std::size_t path_index) {
+  if (path_index > kMaxDevicePathId || !implementation_->registered_paths[path_index]) {
+    throw std::invalid_argument(fmt::format("path_index={} is not registered", path_index));
+  }
   implementation_->core.select_device_path(path_index);
 }
 

@@ -251,8 +251,15 @@ class RecordBuilder {
     return flags;
   }
 
-  /// Earlier releases list SCTP without a state.
+  /// Earlier releases list SCTP without a state. Older kernels have HEARTBEAT_ACKED for an
+  /// established secondary path, and `conntrack -o save` prints both heartbeat states as "(null)".
   Argument get_state(const RecordSummary& record) const {
+    if (record.protocol == ip_protocol::kSctp && texts_[kState] == "(null)") {
+      return {"state", record.status == 0 ? "HEARTBEAT_SENT" : "ESTABLISHED"};
+    }
+    if (record.protocol == ip_protocol::kSctp && texts_[kState] == "HEARTBEAT_ACKED") {
+      return {"state", "ESTABLISHED"};
+    }
     const bool is_optional =
         is_listing_ && (record.protocol == ip_protocol::kSctp || !has_field(kTimeout));
     return is_optional && !has_field(kState) ? Argument{"state", "ESTABLISHED"}

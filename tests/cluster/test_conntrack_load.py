@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 
-from known_issue import check_promise, mark_known_issue
 from replay_client import ESTABLISHED, UNKNOWN, replay_packets
 from synthetic_packets import ACK, Direction
 
@@ -44,15 +43,17 @@ def load_content(cluster, content, *options):
     return cluster.run("conntrack", "--load-file", path, *options, check=False)
 
 
-@mark_known_issue("the listing parser lacks these names for an SCTP secondary path's states")
-@pytest.mark.parametrize("linux_state", ["(null)", "HEARTBEAT_ACKED"])
-def test_linux_states_of_a_secondary_sctp_path_load(cluster, linux_state):
-    line = f"-A -t 29 -p sctp {ADDRESSES} --sport %d --dport 443 --state %s\n"
-    result = load_content(cluster, (line % (1, "HEARTBEAT_SENT")).encode())
+@pytest.mark.parametrize("linux_state, status, expected_state", [
+    ("(null)", "UNSET", "HEARTBEAT_SENT"),
+    ("(null)", "SEEN_REPLY", "ESTABLISHED"),
+    ("HEARTBEAT_ACKED", "SEEN_REPLY", "ESTABLISHED"),
+])
+def test_linux_states_of_a_secondary_sctp_path_load(cluster, linux_state, status, expected_state):
+    line = f"-A -t 29 -u {status} -p sctp {ADDRESSES} --sport 1 --dport 443 --state {linux_state}\n"
+    result = load_content(cluster, line.encode())
     assert result.returncode == 0, result.stderr
-    result = load_content(cluster, (line % (2, linux_state)).encode())
-    check_promise(f"state '{linux_state}' must be" not in result.stderr, result.stderr)
-    assert len(list_records(cluster)) == 2
+    [record] = list_records(cluster)
+    assert f" {expected_state} " in record
 
 
 def test_created_record_admits_replies_and_passes_the_policy(cluster):

@@ -7,7 +7,6 @@ import signal
 import pytest
 
 from cluster import EXECUTABLE, wait_until
-from known_issue import check_promise, mark_known_issue
 from replay_client import DENIED, ESTABLISHED, NEW, RELATED, replay_packets
 from synthetic_packets import Direction
 
@@ -105,7 +104,6 @@ def open_c_client(cluster):
     return library, client, register_path
 
 
-@mark_known_issue("a failed registration leaves its path in the client")
 def test_path_of_a_failed_registration_cannot_be_selected(cluster):
     library, other_client, register_path = open_c_client(cluster)
     assert -1 in (register_path(b"lan", group) for group in range(2**16))
@@ -114,7 +112,7 @@ def test_path_of_a_failed_registration_cannot_be_selected(cluster):
     assert register_path(b"dmz", 1) == -1
     result = library.flowring_select_device_path(client, ctypes.c_size_t(1))
     library.flowring_close_client(client)
-    check_promise(result == -1, "path_index=1 was selected although its registration failed")
+    assert result == -1
 
 
 def test_c_api_reports_invalid_devices_and_the_limit_on_paths(cluster):
