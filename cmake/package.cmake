@@ -46,7 +46,7 @@ processes on one or many hosts. This package has the command, the daemons and
 the client library with its headers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, librte-mempool-stack23")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, librte-mempool-stack23, netbase")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS librte-meta-net)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, etcd-server, prometheus")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

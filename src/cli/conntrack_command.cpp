@@ -154,7 +154,8 @@ bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::p
   Query query{directory,
               {},
               {formats.contains("json"), formats.contains("extended"),
-               formats.contains("timestamp") && operation == 'E', formats.contains("save")}};
+               formats.contains("timestamp") && operation == 'E', formats.contains("save"),
+               formats.contains("id")}};
   std::uint8_t event_mask = 0;
   try {
     if (creates_record) {
@@ -217,7 +218,7 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
   command->add_option("-o,--output", arguments->output_formats, "List of output formats")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"extended", "timestamp", "json", "save"}));
+      ->check(CLI::IsMember({"extended", "timestamp", "json", "save", "id"}));
   command->add_flag_callback(
       "--json", [arguments] { arguments->output_formats.insert("json"); },
       "Print one JSON value per line");

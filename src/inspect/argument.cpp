@@ -1,6 +1,7 @@
 #include "inspect/argument.h"
 
 #include <arpa/inet.h>
+#include <netdb.h>
 
 #include <algorithm>
 #include <charconv>
@@ -9,6 +10,18 @@
 #include <fmt/format.h>
 
 namespace flowring {
+namespace {
+
+/// Ignores case. Returns nullptr if `text` is none of the names.
+const NamedValue* find_named_value(std::span<const NamedValue> names, std::string_view text) {
+  const auto found = std::ranges::find_if(names, [&](const NamedValue& named) {
+    return named.name.size() == text.size() &&
+           ::strncasecmp(named.name.data(), text.data(), text.size()) == 0;
+  });
+  return found == names.end() ? nullptr : &*found;
+}
+
+}  // namespace
 
 void Argument::throw_error(std::string_view requirement) const {
   // `text` can come from any file.
@@ -42,11 +55,8 @@ std::uint32_t Argument::parse_number(std::uint32_t maximum) const {
 }
 
 std::uint8_t Argument::parse_name(std::span<const NamedValue> names) const {
-  for (const NamedValue& named : names) {
-    if (named.name.size() == text.size() &&
-        ::strncasecmp(named.name.data(), text.data(), text.size()) == 0) {
-      return named.value;
-    }
+  if (const NamedValue* named = find_named_value(names, text)) {
+    return named->value;
   }
   std::string choices;
   for (const NamedValue& named : names) {
@@ -56,12 +66,17 @@ std::uint8_t Argument::parse_name(std::span<const NamedValue> names) const {
 }
 
 std::uint8_t Argument::parse_protocol() const {
-  const bool is_number = !text.empty() && text[0] >= '0' && text[0] <= '9';
-  // Tracked by their addresses alone, and listed as "unknown".
-  if (text == "udplite" || text == "dccp") {
-    return text == "dccp" ? IPPROTO_DCCP : IPPROTO_UDPLITE;
+  if (!text.empty() && text[0] >= '0' && text[0] <= '9') {
+    return parse_number(UINT8_MAX);
   }
-  return is_number ? parse_number(UINT8_MAX) : parse_name(kProtocolNames);
+  if (const NamedValue* named = find_named_value(kProtocolNames, text)) {
+    return named->value;
+  }
+  // The other protocols are tracked by their addresses alone, and listed as "unknown".
+  const protoent* entry = ::getprotobyname(std::string(text).c_str());
+  check_condition(entry != nullptr && entry->p_proto <= UINT8_MAX,
+                  "must be a number, or a name in /etc/protocols");
+  return entry->p_proto;
 }
 
 Ipv6Address Argument::parse_address() const {

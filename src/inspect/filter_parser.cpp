@@ -19,11 +19,15 @@ constexpr FilterOption kFilterOptions[] = {
     {"--mask-src", "", "Address mask for --src"},
     {"--mask-dst", "", "Address mask for --dst"},
     {"--family", "-f,", "ipv4 or ipv6"},
-    {"--proto", "-p,--protonum,", "tcp, udp, icmp, icmpv6, sctp, gre or a number"},
+    {"--proto", "-p,--protonum,", "A protocol's name or number"},
     {"--sport", "--orig-port-src,", "Source port of the original direction"},
     {"--dport", "--orig-port-dst,", "Destination port of the original direction"},
     {"--reply-port-src", "", "Source port of the reply direction"},
     {"--reply-port-dst", "", "Destination port of the reply direction"},
+    {"--srckey", "--orig-key-src,", "GRE source key of the original direction"},
+    {"--dstkey", "--orig-key-dst,", "GRE destination key of the original direction"},
+    {"--reply-key-src", "", "GRE source key of the reply direction"},
+    {"--reply-key-dst", "", "GRE destination key of the reply direction"},
     {"--icmp-type", "--icmpv6-type,", "ICMP type of the request"},
     {"--icmp-code", "--icmpv6-code,", "ICMP code"},
     {"--icmp-id", "--icmpv6-id,", "ICMP identifier"},
@@ -33,10 +37,19 @@ constexpr FilterOption kFilterOptions[] = {
     {"--mark", "-m,", "MARK[/MASK]; every record has the mark 0"},
 };
 
-constexpr NamedValue kStatusNames[] = {{"ASSURED", RecordSummary::kAssuredFlag},
-                                       {"SEEN_REPLY", RecordSummary::kReplySeenFlag},
-                                       {"UNREPLIED", 0},
-                                       {"UNSET", 0}};
+/// Stands for the flags of Linux that no record has.
+constexpr std::uint8_t kAbsentStatus = UINT8_MAX;
+
+constexpr NamedValue kStatusNames[] = {
+    {"ASSURED", RecordSummary::kAssuredFlag},
+    {"SEEN_REPLY", RecordSummary::kReplySeenFlag},
+    {"UNREPLIED", 0},
+    {"UNSET", 0},
+    {"EXPECTED", kAbsentStatus},
+    {"FIXED_TIMEOUT", kAbsentStatus},
+    {"OFFLOAD", kAbsentStatus},
+    {"HW_OFFLOAD", kAbsentStatus},
+};
 
 class FilterBuilder {
  public:
@@ -57,6 +70,7 @@ class FilterBuilder {
     visit_argument("--status", [&](const Argument& list) {
       for (const Argument& status : list.split_text(',')) {
         const std::uint8_t flag = status.parse_name(kStatusNames);
+        is_contradictory_ |= flag == kAbsentStatus;
         add_integer(&RecordSummary::status, flag, flag != 0 ? flag : RecordSummary::kReplySeenFlag);
       }
     });
@@ -133,6 +147,8 @@ class FilterBuilder {
       visit_argument(name, [&](const Argument& argument) {
         if (name.starts_with("--icmp")) {
           argument.check_condition(is_icmp(protocol), "requires --proto icmp or icmpv6");
+        } else if (name.find("key") != std::string_view::npos) {
+          argument.check_condition(protocol == ip_protocol::kGre, "requires --proto gre");
         } else {
           argument.check_condition(has_ports(protocol), "requires --proto tcp, udp or sctp");
         }
@@ -143,6 +159,10 @@ class FilterBuilder {
     add_port_bits("--dport", &RecordSummary::destination_port);
     add_port_bits("--reply-port-dst", &RecordSummary::source_port);
     add_port_bits("--reply-port-src", &RecordSummary::destination_port);
+    add_port_bits("--srckey", &RecordSummary::source_port);
+    add_port_bits("--dstkey", &RecordSummary::destination_port);
+    add_port_bits("--reply-key-dst", &RecordSummary::source_port);
+    add_port_bits("--reply-key-src", &RecordSummary::destination_port);
     add_port_bits("--icmp-id", &RecordSummary::source_port);
     add_port_bits("--icmp-type", &RecordSummary::destination_port, UINT8_MAX, 8);
     add_port_bits("--icmp-code", &RecordSummary::destination_port, UINT8_MAX);

@@ -27,11 +27,17 @@ inline constexpr NamedValue kProtocolNames[] = {
 };
 
 inline constexpr NamedValue kTcpStateNames[] = {
-    {"ESTABLISHED", RecordState::kEstablished}, {"SYN_SENT", RecordState::kSynSent},
-    {"SYN_RECV", RecordState::kSynReceived},    {"FIN_WAIT", RecordState::kFinWait},
-    {"CLOSE_WAIT", RecordState::kCloseWait},    {"LAST_ACK", RecordState::kLastAck},
-    {"TIME_WAIT", RecordState::kTimeWait},      {"CLOSE", RecordState::kClosed},
-    {"SYN_SENT2", RecordState::kSynSent2},      {"NONE", RecordState::kEmpty},
+    {"ESTABLISHED", RecordState::kEstablished},
+    {"SYN_SENT", RecordState::kSynSent},
+    {"SYN_RECV", RecordState::kSynReceived},
+    {"FIN_WAIT", RecordState::kFinWait},
+    {"CLOSE_WAIT", RecordState::kCloseWait},
+    {"LAST_ACK", RecordState::kLastAck},
+    {"TIME_WAIT", RecordState::kTimeWait},
+    {"CLOSE", RecordState::kClosed},
+    {"SYN_SENT2", RecordState::kSynSent2},
+    {"LISTEN", RecordState::kSynSent2},
+    {"NONE", RecordState::kEmpty},
 };
 
 inline constexpr NamedValue kSctpStateNames[] = {

@@ -1,6 +1,7 @@
 #include "inspect/record_formatter.h"
 
 #include <fmt/format.h>
+#include <boost/container_hash/hash.hpp>
 #include <nlohmann/json.hpp>
 
 #include "inspect/line_writer.h"
@@ -31,14 +32,20 @@ void append_transport_text(LineWriter& line, const RecordSummary& record, bool i
   }
 }
 
+std::uint32_t hash_tuple(const RecordSummary& record) {
+  return boost::hash_value(std::tie(record.source_address, record.destination_address,
+                                    record.source_port, record.destination_port, record.zone,
+                                    record.protocol));
+}
+
 [[gnu::flatten]] LineWriter append_text_line(LineWriter line, const RecordSummary& record,
-                                             bool is_extended) {
+                                             const OutputFormat& format) {
   if (record.event != RecordEvent::kNone) {
     const std::string_view event_name = find_name(kEventNames, record.event);
     line.append_spaces(7 - event_name.size());
     line.append_parts("[", event_name, "] ");
   }
-  if (is_extended) {
+  if (format.is_extended) {
     line.append_parts(record.ip_version == 4 ? "ipv4     2 " : "ipv6     10 ");
   }
   const std::string_view protocol_name = find_name(kProtocolNames, record.protocol);
@@ -74,6 +81,9 @@ void append_transport_text(LineWriter& line, const RecordSummary& record, bool i
   }
   if (record.event == RecordEvent::kNone) {
     line.append_parts(" use=1");
+  }
+  if (format.has_id) {
+    line.append_parts(" id=", hash_tuple(record));
   }
   line.append_parts("\n");
   return line;
@@ -186,7 +196,7 @@ std::string_view RecordFormatter::format_records(
       line = append_json_line(line, record);
     } else {
       line = format_.is_command ? append_command_line(line, record)
-                                : append_text_line(line, record, format_.is_extended);
+                                : append_text_line(line, record, format_);
     }
   }
   return {buffer_.data(), line.get_end()};

@@ -19,6 +19,8 @@ struct OutputFormat {
   bool has_timestamp = false;
   /// A text line holds the options of the command that recreates the record or repeats the event.
   bool is_command = false;
+  /// A text line ends with a hash of its tuple.
+  bool has_id = false;
 };
 
 /// Formats records and events, one per line. Not thread-safe.

@@ -35,10 +35,6 @@ enum Field : std::uint8_t {
 
 constexpr FilterOption kRecordOptions[] = {
     {"--timeout", "-t,", "Seconds until the record expires, at most its state's timeout"},
-    {"--srckey", "", "GRE source key of the original direction"},
-    {"--dstkey", "", "GRE destination key of the original direction"},
-    {"--reply-key-src", "", "GRE source key of the reply direction"},
-    {"--reply-key-dst", "", "GRE destination key of the reply direction"},
     {"--orig-vtag", "", "Ignored: SCTP tags are learned from packets"},
     {"--reply-vtag", "", "Ignored"},
 };
