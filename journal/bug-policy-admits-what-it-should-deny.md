@@ -13,7 +13,7 @@ A `policy` without a hook is an error, and so is `flow add` with a verdict.
 
 These are errors of new text only (`ErrorList::add_load_error`). Cards compile the stored text at every start, so an error there would have kept an upgraded cluster from starting. In a stored policy, `flow add` with a verdict matches only established packets.
 
-**Not fixed.** A misspelled word within a skipped rule still loads, although `nft` rejects it. It changes no verdict. Finding it needs the whole nftables grammar.
+Other [syntax errors in skipped text](bug-syntax-error-in-skipped-rule-loads.md) change no verdict.
 
 **Tests.** `FailClosedTest`: `skipped_statement_*`, `forward_chain_with_a_wrong_type_line_is_not_skipped`, `flow_add_takes_no_verdict`.
 

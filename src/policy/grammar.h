@@ -18,15 +18,11 @@ struct Apply : seq<Skip, Capture<kAction, Rules...>> {};
 
 /// Throws a PolicyError that names the next word and gives `Rule::kError` as the reason.
 template <typename Rule>
-struct UnexpectedWord
-    : sor<plus<not_one<' ', '\t', '\r', '\n', ';', ',', '{', '}'>>, opt<not_at<eolf>, any>> {};
+struct UnexpectedWord : NextWord {};
 template <typename Rule>
 struct Require : sor<Rule, seq<Skip, UnexpectedWord<Rule>>> {};
 
 // Tokens.
-template <StringLiteral kText>
-struct Keyword : seq<Skip, ExactText<kText>, not_at<WordCharacter>> {};
-
 template <char kCharacter>
 struct Punctuation : seq<Skip, one<kCharacter>> {
   static inline const std::string kError = std::string("expected '") + kCharacter + "'";
@@ -119,16 +115,6 @@ struct FlowOffload : Apply<&Builder::add_offload_warning, Keyword<"flow">,
 struct Annotation : sor<NamedCounter, Counter, Log, RateLimit, FlowOffload> {};
 
 // Expressions.
-struct SimpleVerdict
-    : sor<Keyword<"accept">, Keyword<"drop">, Keyword<"return">, Keyword<"continue">> {};
-struct ChainVerdict : sor<Keyword<"jump">, Keyword<"goto">> {};
-/// Not the colon of `22: accept`.
-struct AddressColon
-    : sor<two<':'>,
-          seq<one<':'>, sor<at<digit>, seq<at<alpha>, not_at<sor<SimpleVerdict, ChainVerdict>>>>>> {
-};
-struct Ipv6Literal : seq<star<xdigit>, plus<AddressColon, star<sor<alnum, one<'.'>>>>> {};
-struct NumericLiteral : seq<opt<one<'-'>>, digit, star<sor<alnum, one<'.'>>>> {};
 struct Value
     : sor<Apply<&Builder::push_literal, sor<Ipv6Literal, NumericLiteral, seq<Word, opt<one<'*'>>>>>,
           Apply<&Builder::push_variable, one<'$'>, Word>,

@@ -31,6 +31,21 @@ struct SkipLines : seq<Skip, star<eol, Skip>> {};
 struct WordCharacter : sor<alnum, one<'_', '-', '.', '/'>> {};
 struct Word : seq<identifier_first, star<WordCharacter>> {};
 struct StringContent : star<not_one<'"', '\r', '\n'>> {};
+template <StringLiteral kText>
+struct Keyword : seq<Skip, ExactText<kText>, not_at<WordCharacter>> {};
+struct SimpleVerdict
+    : sor<Keyword<"accept">, Keyword<"drop">, Keyword<"return">, Keyword<"continue">> {};
+struct ChainVerdict : sor<Keyword<"jump">, Keyword<"goto">> {};
+/// Not the colon of `22: accept`.
+struct AddressColon
+    : sor<two<':'>,
+          seq<one<':'>, sor<at<digit>, seq<at<alpha>, not_at<sor<SimpleVerdict, ChainVerdict>>>>>> {
+};
+struct Ipv6Literal : seq<star<xdigit>, plus<AddressColon, star<sor<alnum, one<'.'>>>>> {};
+struct NumericLiteral : seq<opt<one<'-'>>, digit, star<sor<alnum, one<'.'>>>> {};
+/// What an error message quotes. It is empty at the end of a line.
+struct NextWord
+    : sor<plus<not_one<' ', '\t', '\r', '\n', ';', ',', '{', '}'>>, opt<not_at<eolf>, any>> {};
 /// A character, or a longer text whose braces and separators have no meaning.
 struct OpaqueText : sor<seq<one<'"'>, StringContent, opt<one<'"'>>>, Comment, Continuation, any> {};
 

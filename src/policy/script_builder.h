@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "policy/script.h"
+#include "policy/skipped_statement.h"
 
 namespace flowring::policy {
 
@@ -19,7 +20,7 @@ class ScriptBuilder {
   void add_error(const PolicyMessage& error, const Token& statement);
   void add_rule_error(const PolicyMessage& error, const Token& statement);
   void add_set_error(const PolicyMessage& error, const Token& statement);
-  void skip_object(const Token& remainder) { report_structure_error(remainder, true); }
+  void skip_object(const Token& remainder);
   void report_stray_brace(const Token& token);
 
   // Expressions, built on a stack.
@@ -87,8 +88,10 @@ class ScriptBuilder {
   void add_rule(const Token& token);
 
  private:
-  /// Returns true if it has recorded an error.
-  bool report_structure_error(const Token& statement, bool allows_hook);
+  /// Records the error of a statement that nftables would reject, and returns true if there is one.
+  /// `parser_error` says why the statement is skipped, and is preferred if it names the same word.
+  bool report_syntax_error(const Token& statement, StatementKind kind,
+                           const PolicyMessage& parser_error = {});
   const Expression* pop_expression();
   void reduce_expression(Expression::Kind kind, const Token& source, std::size_t operand_count);
   void reduce_binary_expression(Expression::Kind kind, const Token& suffix);

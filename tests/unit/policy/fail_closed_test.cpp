@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "policy/policy_source.h"
-#include "support/known_issue.h"
 #include "unit/policy/synthetic_policy.h"
 
 namespace flowring::policy {
@@ -51,8 +50,7 @@ TEST(FailClosedTest, forward_chain_with_a_wrong_type_line_is_not_skipped) {
 }
 
 TEST(FailClosedTest, misspelled_word_in_a_skipped_rule_is_an_error) {
-  EXPECT_KNOWN_ISSUE(EXPECT_THROW(
-      check_policy(make_commands("add rule inet t i tcp dprot 22 accept\n")), PolicyError));
+  expect_load_error(make_commands("add rule inet t i tcp dprot 22 accept\n"), "dprot'");
 }
 
 TEST(FailClosedTest, flow_add_takes_no_verdict) {
