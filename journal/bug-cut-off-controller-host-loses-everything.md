@@ -2,17 +2,21 @@
 
 **Found by** an independent test of the control plane's fixes.
 
-**How it showed.** Two hosts had 2 + 1 and 2 + 2 cards. The first, with the controller, lost its link and was rebooted 4 s later. All 1,000 connections were lost; the previous release lost none.
+**How it showed.** Two hosts had 2 + 1 and 2 + 2 cards. The first, with the controller, lost its link and was rebooted 4 s later. All 1,000 connections were lost. With equal hosts, every earlier release did the same.
 
-**Cause.** The [rule for a single host's failure](bug-large-host-is-never-failed-over.md) also held for a controller that heard only its own host. It repaired every partition onto that host, and dropped the healthy host's copies. Leaving drained cards out of the count could give it a quorum too.
+**Cause.** Two hosts cannot tell a cut from a crash. The controller repaired every partition onto its own host, and the end of each repair dropped the healthy host's copy. There were two twins: a reboot before the repair had ended declared the loss although the retired copy was whole, and `up` started an empty table without waiting for cards that held only retired copies.
 
-**Fix.** The rule needs a witness: a member outside the controller's host, even a drained one, that was heard after the silent host. A controller that may be cut off counts drained cards again, as the previous release did.
+**A first fix** required a witness outside the controller's host before it failed over a larger host. That left equal hosts exposed, and [a larger host's crash without a failover](bug-large-host-is-never-failed-over.md).
 
-**Test.** `tests/unit/controller/two_host_test.cpp`.
+**Fix.** A step that leaves all live copies on one host keeps the last complete copy of another host as the partition's [backup](../docs/protocol.md#backups). When all newer copies are dead, `restore_copy` merges it in place of `declare_loss`. `up` waits for the cards of retired copies and backups. The witness is no longer required. The steps name the backup, so the entries of earlier releases apply as before.
 
-**Cost.** Availability: the first case below is open again.
+**What is still lost.** The changes during the cut existed only on the rebooted host: its new connections are unknown, and those that it closed, deleted, or denied under a policy that has since been replaced, return. No controller can know whether there were any, so each restored partition counts in `lost_partition_count`. Avoiding that would mean refusing every change while one of two hosts is down.
 
-**Still open.** Two hosts cannot tell a cut from a crash. Both cases are expected failures in that file, and the previous release has both.
+**Cost.**
 
-- `crash_of_the_larger_host_is_failed_over`: a controller that hears under half of the cards does not act on silence, and under a third not on reports.
-- `reboot_of_a_cut_off_equal_host_loses_no_partition`: one that hears at least half fails the other host over, so its reboot loses everything. A strict majority would instead leave an equal host's crash without a failover. A fix must keep the suspected host's copies, and revive them once all newer ones are dead; that was not attempted.
+- After such a reboot the partitions wait for the other host, or for its forced removal, even if it has long been off.
+- A returning card holds its backups until each partition is back, so its limit on copies paces that return.
+- A cut-off host that has a copy of every partition now fails over the other of two hosts even if that is larger. Before, neither host served during such a cut.
+- Two new steps and a snapshot field, which earlier releases cannot read.
+
+**Tests.** `test_two_hosts.py` on real processes, `backup_copy_test.cpp` and `two_host_test.cpp`. The former test expected `lost_partition_count=0`, which would hide the undone changes; the new ones check the records.

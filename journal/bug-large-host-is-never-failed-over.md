@@ -13,4 +13,4 @@
 
 **Test.** `tests/unit/controller/large_host_test.cpp`.
 
-**Cost.** With two hosts, a cut and a crash look alike, so this fix let the controller's host fail over the other one even if that was larger. The guess that this costs no records was wrong, and [that part was undone](bug-cut-off-controller-host-loses-everything.md). A controller whose store lost entries may now take over without hearing half of the cards; an entry that only the failed host has is then lost.
+**Cost.** With two hosts, a cut and a crash look alike, so this fix let the controller's host fail over the other one even if that was larger. The guess that this costs no records was wrong, so the other host now [keeps its copies as backups](bug-cut-off-controller-host-loses-everything.md) (`crash_of_the_larger_host_is_failed_over`). A controller whose store lost entries may now take over without hearing half of the cards; an entry that only the failed host has is then lost.

@@ -43,6 +43,9 @@ struct Assignment {
   /// The entry that gives it a replica again counts as a repair.
   boost::container::static_vector<Copy, 2> replicas;
   std::vector<RetiredCopy> retired_copies;
+  /// A copy that was complete when it stopped taking writes. It is kept while all live copies are
+  /// on one other host. `holder` is kNoNode if there is none.
+  Copy backup = {};
   /// A rollback has counted the partition as lost, and its recovery has not ended yet.
   bool is_rolled_back = false;
 

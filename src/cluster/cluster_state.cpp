@@ -23,7 +23,8 @@ void check_member_update(const Member& member, const MemberTable& members) {
 /// Returns how many partitions lose records by `step` for the first time in their recovery.
 std::uint32_t count_lost_partitions(const PartitionStep& step, const AssignmentTable& assignments) {
   std::uint32_t count = 0;
-  if (step.kind == StepKind::kDeclareLoss || step.kind == StepKind::kRollBack) {
+  if (step.kind == StepKind::kDeclareLoss || step.kind == StepKind::kRollBack ||
+      step.kind == StepKind::kRestoreCopy) {
     assignments.visit_range(step.range, [&](PartitionRange range, const Assignment& assignment) {
       count += assignment.is_rolled_back ? 0 : range.end - range.begin;
     });

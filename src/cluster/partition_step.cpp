@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/check.h"
 
@@ -115,16 +116,41 @@ RingVersion find_first_replicated_version(const Assignment& assignment, RingVers
   return result;
 }
 
+void restart_recovery(RingVersion version, const MemberTable& members, Assignment& assignment) {
+  assignment.is_rolled_back = true;
+  // The new term discards writes in flight, so the replica starts a new copy, as in any repair.
+  const NodeId replica = assignment.replicas.empty() ? kNoNode : assignment.replicas.front().holder;
+  apply_repair({StepKind::kRepair, {}, replica, replica}, version, members, assignment);
+}
+
 void apply_rollback(RingVersion version, const MemberTable& members, Assignment& assignment) {
   const Assignment previous = assignment;
-  assignment.is_rolled_back = true;
   for (RetiredCopy& retired : assignment.retired_copies) {
     retired.retired_version =
         find_first_replicated_version(previous, retired.retired_version, version);
   }
-  // The new term discards writes in flight, so the replica starts a new copy, as in any repair.
-  const NodeId replica = assignment.replicas.empty() ? kNoNode : assignment.replicas.front().holder;
-  apply_repair({StepKind::kRepair, {}, replica, replica}, version, members, assignment);
+  restart_recovery(version, members, assignment);
+}
+
+void apply_restoration(NodeId node, RingVersion version, const MemberTable& members,
+                       Assignment& assignment) {
+  const Copy copy = *find_restorable_copy(assignment, node);
+  auto retired = std::ranges::find(assignment.retired_copies, copy, &RetiredCopy::copy);
+  if (retired == assignment.retired_copies.end()) {
+    retired = assignment.retired_copies.insert(retired, {std::exchange(assignment.backup, {})});
+  }
+  // A copy that is created at `version` must merge the present owner's newer entries first.
+  retired->retired_version = version - 1;
+  restart_recovery(version, members, assignment);
+}
+
+/// `backup_holder` may be kNoNode.
+void finish_recovery(NodeId backup_holder, Assignment& assignment) {
+  const Copy* backup = find_restorable_copy(assignment, backup_holder);
+  assignment.backup = backup != nullptr ? *backup : Copy{};
+  assignment.owner.is_complete = true;
+  assignment.retired_copies.clear();
+  assignment.is_rolled_back = false;
 }
 
 }  // namespace
@@ -140,6 +166,17 @@ const Copy* find_replica(const Assignment& assignment, NodeId node) {
 
 bool holds_live_copy(const Assignment& assignment, NodeId node) {
   return assignment.owner.holder == node || find_replica(assignment, node) != nullptr;
+}
+
+const Copy* find_restorable_copy(const Assignment& assignment, NodeId node) {
+  const auto is_restorable = [&](const Copy& copy) {
+    return copy.holder == node && copy.is_complete;
+  };
+  const Copy* newest = is_restorable(assignment.backup) ? &assignment.backup : nullptr;
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    newest = is_restorable(retired.copy) ? &retired.copy : newest;
+  }
+  return newest;
 }
 
 std::size_t count_complete_copies(const Assignment& assignment) {
@@ -184,6 +221,11 @@ bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
       return assignment.term != 0 && !assignment.owner.is_complete;
     case StepKind::kRollBack:
       return !assignment.owner.is_complete && has_rollback_source(assignment, members);
+    case StepKind::kRestoreCopy:
+      return !assignment.owner.is_complete &&
+             find_restorable_copy(assignment, step.node) != nullptr;
+    case StepKind::kDropBackup:
+      return assignment.backup.holder != kNoNode;
   }
   return false;
 }
@@ -222,9 +264,7 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
       get_replica_position(assignment, step.node)->is_complete = true;
       [[fallthrough]];
     case StepKind::kDeclareLoss:
-      assignment.owner.is_complete = true;
-      assignment.retired_copies.clear();
-      assignment.is_rolled_back = false;
+      finish_recovery(step.new_replica, assignment);
       break;
     case StepKind::kTransfer:
       apply_transfer(step.node, version, assignment);
@@ -233,6 +273,9 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
       assignment.transfer_source = kNoNode;
       break;
     case StepKind::kRemoveReplica:
+      if (step.new_replica == step.node) {
+        assignment.backup = *find_replica(assignment, step.node);
+      }
       assignment.replicas.erase(get_replica_position(assignment, step.node));
       break;
     case StepKind::kRepair:
@@ -240,6 +283,12 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
       break;
     case StepKind::kRollBack:
       apply_rollback(version, members, assignment);
+      break;
+    case StepKind::kRestoreCopy:
+      apply_restoration(step.node, version, members, assignment);
+      break;
+    case StepKind::kDropBackup:
+      assignment.backup = {};
       break;
   }
 }

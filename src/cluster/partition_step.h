@@ -23,6 +23,10 @@ enum class StepKind : std::uint8_t {
   /// The last reachable card died. The copies that were retired when it became the last one count
   /// as current for the time in which it had no replica, and recovery starts again.
   kRollBack,
+  /// All newer copies are dead. The backup or the complete retired copy of `node` becomes a source,
+  /// and recovery starts again.
+  kRestoreCopy,
+  kDropBackup,
 };
 
 /// One change to the assignments of a run of partitions. docs/protocol.md lists the steps.
@@ -30,6 +34,7 @@ struct PartitionStep {
   StepKind kind{};
   PartitionRange range;
   NodeId node = kNoNode;
+  /// In kMarkComplete and kRemoveReplica: the card whose copy is kept as the backup, or kNoNode.
   NodeId new_replica = kNoNode;
 
   bool operator==(const PartitionStep&) const = default;
@@ -40,6 +45,9 @@ const Copy* find_replica(const Assignment& assignment, NodeId node);
 
 /// Returns whether `node` holds the owner's copy or a replica.
 bool holds_live_copy(const Assignment& assignment, NodeId node);
+
+/// Returns the newest complete copy of `node` that is retired or the backup, or nullptr.
+const Copy* find_restorable_copy(const Assignment& assignment, NodeId node);
 
 /// Counts the owner's copy and the replicas.
 std::size_t count_complete_copies(const Assignment& assignment);

@@ -4,7 +4,8 @@
 // message each. A run is: partition count, term, previous term, repair version, transfer source,
 // owner copy, replica count, replica copies, retired count, and for each retired copy: the copy,
 // retired version, was_owner. A copy is: node, created version, is_complete. A node is its index
-// in the member list plus one, or 0 for none.
+// in the member list plus one, or 0 for none. A second array has the first partition, the end and
+// the backup copy of each run that has one.
 
 #include <fmt/core.h>
 
@@ -40,6 +41,14 @@ class AssignmentWriter {
     }
   }
 
+  void write_backup(PartitionRange range, const Copy& backup) {
+    if (backup.holder != kNoNode) {
+      words_.Add(range.begin);
+      words_.Add(range.end);
+      write_copy(backup);
+    }
+  }
+
  private:
   void write_node(NodeId node) {
     const Member* member = members_.find_member(node);
@@ -72,6 +81,16 @@ class AssignmentReader {
       begin = end;
     }
     return table;
+  }
+
+  void read_backups(AssignmentTable& table) {
+    while (offset_ < words_.size()) {
+      const PartitionRange range{read_word(), read_word()};
+      check_log_field(range.begin < range.end && range.end <= table.get_partition_count(),
+                      "backup range");
+      const Copy backup = read_copy();
+      table.update_range(range, [&](Assignment& assignment) { assignment.backup = backup; });
+    }
   }
 
  private:
@@ -174,9 +193,11 @@ std::string ClusterState::serialize_snapshot() const {
     *snapshot.add_device_paths() = encode_device_path(path);
   }
   AssignmentWriter writer(members_, *snapshot.mutable_assignment_words());
+  AssignmentWriter backup_writer(members_, *snapshot.mutable_backup_words());
   assignments_.visit_range(
       {0, get_partition_count()}, [&](PartitionRange range, const Assignment& assignment) {
         writer.write_run(range, assignment);
+        backup_writer.write_backup(range, assignment.backup);
         for (PartitionId id = range.begin; assignment.is_rolled_back && id < range.end; ++id) {
           snapshot.add_rolled_back_partitions(id);
         }
@@ -236,6 +257,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
                          decode_device_path);
   state.assignments_ = AssignmentReader(state.members_, snapshot.assignment_words())
                            .read_table(snapshot.start().partition_count());
+  AssignmentReader(state.members_, snapshot.backup_words()).read_backups(state.assignments_);
   for (const PartitionId id : snapshot.rolled_back_partitions()) {
     check_log_field(id < state.get_partition_count(), "rolled-back partition");
     state.assignments_.update_range(

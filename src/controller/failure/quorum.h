@@ -27,7 +27,8 @@ class HostTally {
   void add_witness(const Member& member, bool is_heard);
 
   /// Returns whether exactly one host is silent, each other one was heard well after it, and the
-  /// heard cards have a complete copy of every partition. A witness outside `own_host` is required.
+  /// heard cards have a complete copy of every partition. Of two hosts, `own_host` may be the one
+  /// that is cut off. The other one then keeps its copies as backups.
   bool has_single_host_failure() const;
   /// Returns whether a controller on another host would find has_single_host_failure() for this
   /// one.
@@ -47,8 +48,8 @@ class HostTally {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   std::string_view own_host_;
-  /// The latest message of a heard member outside `own_host_`.
-  TimePoint witness_time_ = TimePoint::min();
+  /// A member outside `own_host_` is heard.
+  bool has_witness_ = false;
   std::map<std::string_view, Host> hosts_;
   std::vector<NodeId> heard_nodes_;
   std::vector<NodeId> silent_nodes_;

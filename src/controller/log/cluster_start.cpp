@@ -108,6 +108,10 @@ std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
     for (const Copy& replica : assignment.replicas) {
       holders.insert(replica.holder);
     }
+    for (const RetiredCopy& retired : assignment.retired_copies) {
+      holders.insert(retired.copy.holder);
+    }
+    holders.insert(assignment.backup.holder);
   }
   // Only one process can listen on a port.
   std::set<std::pair<std::string, std::uint16_t>> reused_endpoints{

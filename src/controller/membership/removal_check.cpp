@@ -99,7 +99,8 @@ std::uint32_t count_last_copies(const AssignmentTable& assignments,
   };
   std::uint32_t count = 0;
   for (const auto& [range, assignment] : assignments.get_runs()) {
-    if ((is_stopping(assignment.owner) || std::ranges::any_of(assignment.replicas, is_stopping) ||
+    if ((is_stopping(assignment.owner) || is_stopping(assignment.backup) ||
+         std::ranges::any_of(assignment.replicas, is_stopping) ||
          std::ranges::any_of(assignment.retired_copies, is_stopping, &RetiredCopy::copy)) &&
         !is_surviving(assignment.owner) &&
         std::ranges::none_of(assignment.replicas, is_surviving)) {

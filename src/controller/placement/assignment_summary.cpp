@@ -35,6 +35,10 @@ void AssignmentSummary::add_usage(const Assignment& assignment, std::int32_t cou
     usage_by_node[retired.copy.holder].retired_owner_count += retired.was_owner ? count : 0;
     add_copy(retired.copy.holder);
   }
+  if (assignment.backup.holder != kNoNode) {
+    usage_by_node[assignment.backup.holder].backup_count += count;
+    add_copy(assignment.backup.holder);
+  }
   add_copy(owner);
 }
 

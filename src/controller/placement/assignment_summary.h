@@ -8,7 +8,7 @@ namespace flowring {
 
 /// One card's part in the assignments, in partitions.
 struct CardUsage {
-  /// Live and retired copies.
+  /// Live, retired and backup copies.
   std::uint32_t copy_count = 0;
   std::uint32_t owned_count = 0;
   /// Open transfers in which it is the old owner.
@@ -21,6 +21,7 @@ struct CardUsage {
   std::uint32_t incoming_backfill_count = 0;
   /// Retired copies from which it could answer, if it has not applied their repair.
   std::uint32_t retired_owner_count = 0;
+  std::uint32_t backup_count = 0;
 
   bool operator==(const CardUsage&) const = default;
 };
@@ -29,7 +30,7 @@ struct AssignmentSummary {
   /// Adds `count` partitions with `assignment` to `usage_by_node`. A negative count removes them.
   void add_usage(const Assignment& assignment, std::int32_t count);
 
-  /// Has exactly the nodes that hold a live or retired copy.
+  /// Has exactly the nodes that hold a live, retired or backup copy.
   boost::unordered_flat_map<NodeId, CardUsage> usage_by_node;
   /// Partitions without two complete copies on reachable cards.
   std::uint32_t degraded_partition_count = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/placement/backup_steps.h"
 #include "controller/placement/move_steps.h"
 #include "controller/placement/repair_steps.h"
 
@@ -32,6 +33,11 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, Tim
   // The preparation of a policy distorts the cards' busy times.
   const bool is_settled = moving_partition_count_ == 0 && state_.get_staged_policy().version == 0;
   ring_manager_.shift_load(peers_, get_summary(), is_settled, builder, now);
+  if (!builder.has_member_update()) {
+    targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
+                            state_.get_partition_count());
+    add_backup_drops(state_, targets_, get_summary(), builder);
+  }
   if (reports_.is_empty() && moving_partition_count_ == 0) {
     return;
   }
@@ -41,8 +47,6 @@ void Rebalancer::add_planned_steps(EntryBuilder& builder, bool allows_moves, Tim
   // A member update can change the targets, and stale tokens would move partitions twice.
   if (allows_moves && !is_repairing && !builder.has_member_update() &&
       !ring_manager_.has_stale_tokens()) {
-    targets_.update_targets(state_.get_member_table(), state_.get_tokens(),
-                            state_.get_partition_count());
     promotion_pacer_.advance_time(now);
     add_move_steps(state_, targets_, tracker_, peers_, promotion_pacer_, summary, builder);
   }

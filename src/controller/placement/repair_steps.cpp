@@ -4,6 +4,8 @@
 #include <array>
 #include <tuple>
 
+#include "controller/placement/backup_steps.h"
+
 namespace flowring {
 namespace {
 
@@ -34,8 +36,10 @@ class RepairPlanner {
       const Copy* survivor = select_surviving_copy(assignment, node, members_);
       const NodeId new_replica =
           select_new_replica(survivor != nullptr ? survivor->holder : node, target);
+      const NodeId backup_holder =
+          is_replica_needed_as_backup(assignment, node, members_) ? node : kNoNode;
       for (const PartitionStep& step :
-           {PartitionStep{StepKind::kRemoveReplica, target.range, node},
+           {PartitionStep{StepKind::kRemoveReplica, target.range, node, backup_holder},
             PartitionStep{StepKind::kRepair, target.range, node, new_replica}}) {
         if (can_apply_step(step, assignment, members_)) {
           return step;

@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/placement/backup_steps.h"
+
 namespace flowring {
 namespace {
 
 constexpr std::size_t kMaxQueuedItemCount = std::size_t{4} * kPartitionCount;
 
-PartitionStep make_step(StepKind kind, PartitionId partition, NodeId node = kNoNode) {
-  return {kind, {partition, partition + 1}, node};
+PartitionStep make_step(StepKind kind, PartitionId partition, NodeId node = kNoNode,
+                        NodeId backup_holder = kNoNode) {
+  return {kind, {partition, partition + 1}, node, backup_holder};
 }
 
 }  // namespace
@@ -51,7 +54,8 @@ void ReportQueue::add_completion_steps(const QueuedReport& queued, EntryBuilder&
         assignment != nullptr ? find_replica(*assignment, item.holder()) : nullptr;
     if (replica != nullptr && replica->created_version == item.created_version() &&
         !replica->is_complete) {
-      builder.add_step(make_step(StepKind::kMarkComplete, item.partition(), item.holder()));
+      builder.add_step(make_step(StepKind::kMarkComplete, item.partition(), item.holder(),
+                                 select_backup_holder(*assignment, state_.get_member_table())));
       if (assignment->owner.is_complete) {
         --summary.usage_by_node[queued.sender].backfill_count;
         --summary.usage_by_node[item.holder()].incoming_backfill_count;
@@ -95,9 +99,13 @@ void ReportQueue::add_loss_steps(const QueuedReport& queued, EntryBuilder& build
                      has_stopped_answering)) {
       continue;
     }
-    const bool has_source = has_rollback_source(*assignment, builder.get_members());
-    builder.add_step(
-        make_step(has_source ? StepKind::kRollBack : StepKind::kDeclareLoss, item.partition()));
+    if (has_rollback_source(*assignment, builder.get_members())) {
+      builder.add_step(make_step(StepKind::kRollBack, item.partition()));
+      continue;
+    }
+    const NodeId source = select_restoration_source(*assignment, builder.get_members());
+    builder.add_step(make_step(source != kNoNode ? StepKind::kRestoreCopy : StepKind::kDeclareLoss,
+                               item.partition(), source));
   }
 }
 

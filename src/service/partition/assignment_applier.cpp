@@ -42,9 +42,11 @@ void AssignmentApplier::apply_change(const StateChange& change, TimePoint now) {
 
 bool AssignmentApplier::is_retired(RingVersion created_version,
                                    const Assignment& assignment) const {
-  return std::ranges::any_of(assignment.retired_copies, [&](const RetiredCopy& retired) {
-    return retired.copy.holder == node_id_ && retired.copy.created_version == created_version;
-  });
+  const auto is_own_copy = [&](const Copy& copy) {
+    return copy.holder == node_id_ && copy.created_version == created_version;
+  };
+  return is_own_copy(assignment.backup) ||
+         std::ranges::any_of(assignment.retired_copies, is_own_copy, &RetiredCopy::copy);
 }
 
 void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assignment,

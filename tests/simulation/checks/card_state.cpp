@@ -144,7 +144,7 @@ std::string find_unfinished_recovery(const Cluster& cluster) {
   for (const AssignmentRun& run : state.get_assignments().get_runs()) {
     const Assignment& assignment = run.assignment;
     if (!is_settled(assignment) || assignment.replicas.size() != 1 || !is_alive(assignment.owner) ||
-        !is_alive(assignment.replicas[0])) {
+        !is_alive(assignment.replicas[0]) || assignment.backup.holder != kNoNode) {
       return fmt::format("partition {} does not have exactly two complete copies:{}",
                          run.range.begin, format_live_copies(cluster, run.range.begin));
     }

@@ -153,7 +153,8 @@ class Checker {
         step.activity_end_time = activity_end;
         step.follows_denial =
             context_.policy.permissions.has_gap(activity_end, step.start_time) &&
-            !context_.partition.single_copy.has_overlap(activity_end, step.end_time);
+            !context_.partition.single_copy.has_overlap(activity_end, step.end_time) &&
+            !context_.partition.restorations.has_overlap(activity_end, step.end_time);
       }
       if (step.packet.kind != PacketKind::kRelatedLookup &&
           step.packet.kind != PacketKind::kLaterFragment) {
@@ -203,13 +204,20 @@ class Checker {
   }
 
   /// A rollback can restore any state that was possible at a result of the last reachable card.
+  /// A restoration does the same for the results since the copy stopped taking writes.
   void add_rollback_candidates(const Step& result) {
-    if (!context_.partition.rollbacks.has_overlap(
-            std::exchange(previous_start_time_, result.start_time), now_)) {
-      return;
+    const TimePoint start_time = std::exchange(previous_start_time_, result.start_time);
+    if (context_.partition.rollbacks.has_overlap(start_time, now_)) {
+      add_earlier_candidates(single_copy_candidates_);
     }
+    if (context_.partition.restorations.has_overlap(start_time, now_)) {
+      add_earlier_candidates(old_copy_candidates_);
+    }
+  }
+
+  void add_earlier_candidates(const Candidates& earlier_candidates) {
     for (const auto& [key, current] : Candidates(candidates_)) {
-      for (auto [earlier_key, earlier] : single_copy_candidates_) {
+      for (auto [earlier_key, earlier] : earlier_candidates) {
         earlier.applied_mask = current.applied_mask;
         insert_candidate(candidates_, earlier);
       }
@@ -220,6 +228,12 @@ class Checker {
     add_rollback_candidates(result);
     if (!result.may_lack_replica) {
       single_copy_candidates_.clear();  // The copies that held those states have been dropped.
+    }
+    const bool is_restorable =
+        context_.partition.old_copies.has_overlap(result.start_time, result.end_time) &&
+        context_.partition.restorations.has_overlap(result.start_time, TimePoint::max());
+    if (!is_restorable) {
+      old_copy_candidates_.clear();
     }
     for (const auto& [key, candidate] : candidates_) {
       unexpanded_.push_back(candidate);
@@ -235,6 +249,9 @@ class Checker {
     for (auto [key, candidate] : std::exchange(candidates_, {})) {
       if (result.may_lack_replica) {
         insert_candidate(single_copy_candidates_, {candidate.model, 0, candidate.activity_time});
+      }
+      if (is_restorable) {
+        insert_candidate(old_copy_candidates_, {candidate.model, 0, candidate.activity_time});
       }
       if ((candidate.applied_mask & result.bit) != 0) {
         candidate.applied_mask &= ~result.bit;
@@ -346,6 +363,7 @@ class Checker {
   TimePoint previous_start_time_;
   Candidates candidates_;
   Candidates single_copy_candidates_;
+  Candidates old_copy_candidates_;
   std::vector<Candidate> unexpanded_;
 };
 

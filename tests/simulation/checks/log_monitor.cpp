@@ -97,9 +97,11 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
   const TimePoint now = environment_.get_time();
   PartitionTimeline& timeline = timelines_[id];
   timeline.copying.set_condition(!is_settled(current), now);
+  timeline.old_copies.set_condition(
+      current.backup.holder != kNoNode || !current.retired_copies.empty(), now);
   if (is_settled(current)) {
     for (Periods* periods : {&timeline.handoffs, &timeline.repairs, &timeline.single_copy,
-                             &timeline.losses, &timeline.rollbacks}) {
+                             &timeline.losses, &timeline.rollbacks, &timeline.restorations}) {
       periods->set_condition(false, now);
     }
   } else if (current.term != previous.term) {
@@ -107,11 +109,15 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
     if (current.replicas.empty()) {
       timeline.single_copy.set_condition(true, now);
     }
-    // Only a rollback changes a copy that is already retired.
-    if (!std::equal(previous.retired_copies.begin(), previous.retired_copies.end(),
+    // Only a rollback or a restoration changes a copy that is already retired.
+    if (previous.backup != current.backup ||
+        !std::equal(previous.retired_copies.begin(), previous.retired_copies.end(),
                     current.retired_copies.begin())) {
-      check_loss(id, previous, 1);
-      environment_.count_probe("rollback");
+      const bool is_restoration =
+          !has_rollback_source(previous, cluster_.get_state().get_member_table());
+      check_loss(id, previous, is_restoration && !timeline.losses.is_open() ? 2 : 1);
+      environment_.count_probe(is_restoration ? "restoration" : "rollback");
+      timeline.restorations.set_condition(is_restoration || timeline.restorations.is_open(), now);
       timeline.rollbacks.set_condition(true, now);
     }
     if (current.transfer_source == kNoNode) {
@@ -171,6 +177,9 @@ std::string LogMonitor::format_assignment(const Assignment& assignment) const {
   }
   for (const RetiredCopy& retired : assignment.retired_copies) {
     text += fmt::format(" retired={}-{}", format_copy(retired.copy), retired.retired_version);
+  }
+  if (assignment.backup.holder != kNoNode) {
+    text += " backup=" + format_copy(assignment.backup);
   }
   return text;
 }

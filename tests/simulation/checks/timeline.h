@@ -65,6 +65,10 @@ struct PartitionTimeline {
   Periods losses;
   /// From a rollback: a write that was in flight when `single_copy` began may be undone or redone.
   Periods rollbacks;
+  /// While a backup or a retired copy exists, even if the live copies are complete.
+  Periods old_copies;
+  /// From a restoration of such a copy: a change since `old_copies` began may be undone.
+  Periods restorations;
 };
 
 /// When some card may have applied each decision to new connections to one port. Both are possible

@@ -1,6 +1,5 @@
 // With two hosts, a controller cannot tell its own isolation from the other host's crash.
 
-#include "support/known_issue.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring::test {
@@ -24,6 +23,21 @@ class TwoHostQuorumTest : public ClusterFixture {
     start_card(kAddedCardId);
     wait_until_balanced({kAddedCardId});
     network_.run_for(2s);
+  }
+
+  /// With three of the five service cards, the other host has both copies of some partitions.
+  void add_remote_service_card() {
+    start_card(6);
+    wait_until_balanced({6});
+    network_.run_for(2s);
+  }
+
+  void check_remote_backups() {
+    for (const AssignmentRun& run : get_state().get_assignments().get_runs()) {
+      const Member* holder = get_state().find_member(run.assignment.backup.holder);
+      ASSERT_NE(holder, nullptr);
+      EXPECT_EQ(holder->card_id % 2, 0);
+    }
   }
 
   void disconnect_hosts() {
@@ -50,15 +64,22 @@ class TwoHostQuorumTest : public ClusterFixture {
   }
 };
 
-TEST_F(TwoHostQuorumTest, cut_off_smaller_host_suspects_no_card) {
+TEST_F(TwoHostQuorumTest, cut_off_smaller_host_discards_no_copy_of_the_other) {
   add_remote_card();
+  disconnect_hosts();
+  check_remote_backups();
+}
+
+TEST_F(TwoHostQuorumTest, cut_off_host_without_every_partition_suspects_no_card) {
+  add_remote_service_card();
   disconnect_hosts();
   EXPECT_THAT(list_suspected_cards(), IsEmpty());
 }
 
 TEST_F(TwoHostQuorumTest, remote_drain_gives_a_cut_off_host_no_quorum) {
+  add_remote_service_card();
   add_remote_card();
-  drain_cards({kAddedCardId});
+  drain_cards({kAddedCardId, kInterfaceCardId + 1});
   disconnect_hosts();
   EXPECT_THAT(list_suspected_cards(), IsEmpty());
 }
@@ -81,24 +102,27 @@ TEST_F(TwoHostQuorumTest, crash_of_an_equal_host_is_failed_over) {
 TEST_F(TwoHostQuorumTest, crash_of_the_larger_host_is_failed_over) {
   add_remote_card();
   crash_remote_host();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_suspected_cards().size(), 4));
+  EXPECT_EQ(list_suspected_cards().size(), 4);
 }
 
-TEST_F(TwoHostQuorumTest, reboot_of_a_cut_off_equal_host_loses_no_partition) {
-  disconnect_hosts();
-  const std::vector<CardId> card_ids = {1, 3, kInterfaceCardId};
-  get_controller().crash_process(false);
-  for (const CardId card_id : card_ids) {
-    get_card(card_id).crash_process(false);
+TEST_F(TwoHostQuorumTest, backups_are_part_of_a_snapshot) {
+  crash_remote_host();
+  check_remote_backups();
+  ClusterState state;
+  state.apply_snapshot(get_state().serialize_snapshot());
+  for (const AssignmentRun& run : get_state().get_assignments().get_runs()) {
+    EXPECT_EQ(state.get_assignment(run.range.end - 1), run.assignment);
   }
-  network_.set_cut([](NodeId /*sender*/, NodeId /*receiver*/) { return false; });
-  start_controller();
-  for (const CardId card_id : card_ids) {
-    start_card(card_id);
-  }
-  network_.run_for(10s);
-  const ClusterStatus status = get_status();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(status.lost_partition_count, 0));
+}
+
+TEST_F(TwoHostQuorumTest, backups_block_no_removal_of_a_suspected_card) {
+  start_card(5);
+  start_card(6);
+  wait_until_balanced({5, 6});
+  crash_remote_host();
+  check_remote_backups();
+  EXPECT_EQ(run_command(RemoveCardsCommand{{2}, ""}).error_message, "");
+  EXPECT_EQ(get_state().find_card(2), nullptr);
 }
 
 }  // namespace

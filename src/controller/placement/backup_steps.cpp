@@ -1,0 +1,106 @@
+#include "controller/placement/backup_steps.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+
+#include "controller/placement/move_steps.h"
+
+namespace flowring {
+namespace {
+
+const std::string& get_host(const Copy& copy, const MemberTable& members) {
+  return members.find_member(copy.holder)->address.host;
+}
+
+/// Returns whether `copy` is complete, and all live copies except it share one other host.
+bool can_serve_as_backup(const Copy& copy, const Assignment& assignment,
+                         const MemberTable& members) {
+  if (!copy.is_complete || members.find_member(copy.holder)->state != MemberState::kActive) {
+    return false;
+  }
+  const std::string& owner_host = get_host(assignment.owner, members);
+  return get_host(copy, members) != owner_host &&
+         std::ranges::all_of(assignment.replicas, [&](const Copy& replica) {
+           return replica == copy || get_host(replica, members) == owner_host;
+         });
+}
+
+/// Returns whether the dead copies that outlasted `candidate` were all on one other host.
+bool is_outlasted_by_one_host(const RetiredCopy& candidate, const Assignment& assignment,
+                              const MemberTable& members) {
+  std::set<std::string_view> hosts;
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    if (retired.retired_version > candidate.retired_version &&
+        members.is_confirmed_dead(retired.copy.holder)) {
+      hosts.insert(get_host(retired.copy, members));
+    }
+  }
+  return hosts.size() == 1 && !hosts.contains(get_host(candidate.copy, members));
+}
+
+}  // namespace
+
+NodeId select_backup_holder(const Assignment& assignment, const MemberTable& members) {
+  NodeId holder = can_serve_as_backup(assignment.backup, assignment, members)
+                      ? assignment.backup.holder
+                      : kNoNode;
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    holder = can_serve_as_backup(retired.copy, assignment, members) ? retired.copy.holder : holder;
+  }
+  return holder;
+}
+
+bool is_replica_needed_as_backup(const Assignment& assignment, NodeId node,
+                                 const MemberTable& members) {
+  const Copy* replica = find_replica(assignment, node);
+  return replica != nullptr && can_serve_as_backup(*replica, assignment, members);
+}
+
+NodeId select_restoration_source(const Assignment& assignment, const MemberTable& members) {
+  const auto has_survived = [&](const Copy& copy) {
+    return copy.is_complete && !members.is_confirmed_dead(copy.holder);
+  };
+  NodeId source = has_survived(assignment.backup) ? assignment.backup.holder : kNoNode;
+  // The host can also fail before the repair has ended.
+  for (const RetiredCopy& retired : assignment.retired_copies) {
+    if (has_survived(retired.copy) && is_outlasted_by_one_host(retired, assignment, members)) {
+      source = retired.copy.holder;
+    }
+  }
+  return source;
+}
+
+void add_backup_drops(const ClusterState& state, const TargetMap& targets,
+                      const AssignmentSummary& summary, EntryBuilder& builder) {
+  const auto may_drop_backups = [&](const auto& item) {
+    const Member& holder = *state.find_member(item.first);
+    return item.second.backup_count != 0 &&
+           (!holder.is_suspected || holder.state != MemberState::kActive);
+  };
+  if (std::ranges::none_of(summary.usage_by_node, may_drop_backups)) {
+    return;
+  }
+  const auto is_obsolete = [&](const Assignment& assignment, const TargetRun& target) {
+    const Member& holder = *state.find_member(assignment.backup.holder);
+    return holder.state == MemberState::kDead ||
+           (!is_degraded(assignment, state.get_member_table()) &&
+            (holder.state == MemberState::kDraining ||
+             (!holder.is_suspected && is_at_target(assignment, target))));
+  };
+  for (const TargetRun& target : targets.get_runs()) {
+    state.get_assignments().visit_range(
+        target.range, [&](PartitionRange range, const Assignment& assignment) {
+          if (assignment.backup.holder == kNoNode || !is_obsolete(assignment, target)) {
+            return;
+          }
+          for (PartitionId partition = range.begin; partition < range.end; ++partition) {
+            if (!builder.has_step(partition)) {
+              builder.add_step({StepKind::kDropBackup, {partition, partition + 1}});
+            }
+          }
+        });
+  }
+}
+
+}  // namespace flowring
