@@ -12,4 +12,17 @@
 
 **Cost.** One more request for such a run.
 
-**Open.** A duplicate and the next fragment that arrive within 2 ms form one run, and are dropped together, as in 0.2.0. `fragment_in_one_run_with_a_duplicate_reads_its_own_record` is expected to fail.
+## In one run with the duplicate
+
+**Symptom.** A duplicate and the next fragment that arrived within 2 ms were dropped together, as in 0.2.0. So was a fragment behind two duplicates.
+
+**Cause.** They formed one run, which read only the record before the duplicate.
+
+**Fix.** If a datagram still waits for a record after 20 ms, the waiting runs are split into single fragments, and each makes a non-blocking read.
+
+**Test.** `fragment_in_one_run_with_a_duplicate_reads_its_own_record`, `fragment_behind_several_duplicates_passes_its_verdict_on`.
+
+**Cost.** Such a fragment waits 20 ms. Each fragment of a split run has its own requests and record.
+
+**Rejected.** A split without the delay would let the record of an older, incomplete datagram win against the first fragment of the
+run's own: `run_ignores_an_older_datagrams_record_within_it`.

@@ -19,6 +19,5 @@ distinguishes the two.
 The keys of fragment records changed.
 
 **Rejected and remaining.** The whole path in the key would lose datagrams that are spread over parallel bridges with different
-device names. The group alone misses `iifname` rules, and a sender can cancel it with another identifier. Two bridges in series
-with the same zone and groups still share records, and lose spaced fragments: nothing tells them from parallel bridges that see a
-duplicate. Counting the writes in the record would let a duplicate leave a verdict for the next datagram.
+device names. The group alone misses `iifname` rules, and a sender can cancel it with another identifier.
+[Bridges in series](bug-firewalls-in-series-lose-fragments.md) with the same zone and groups still share records.

@@ -12,4 +12,4 @@
 
 **Cost.** One more request for such a run.
 
-**Open.** A fragment behind two consecutive duplicates joins the second one's run, as in [the case of one run](bug-duplicate-fragment-orphans-the-next.md).
+A fragment behind several duplicates is [the case of one run](bug-duplicate-fragment-orphans-the-next.md#in-one-run-with-the-duplicate).

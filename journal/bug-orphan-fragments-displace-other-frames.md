@@ -20,6 +20,19 @@ failover can be evicted. A reserved `sequence` marks the read.
 **Rejected and remaining.** Exempting the fragments that continue a datagram of this client would not help those whose first
 fragment reached another client.
 
-**Open.** An independent test of this fix measured that cost. With etcd, an orphan now waits 2.5 s, so 16,000 a second at one client fill its 32,768 waits, and a sixth of a saved connection's
-early fragments were refused. Version 0.2.0 refused none at that rate. The limit stays, because without it orphans displaced whole packets. Ending the oldest read in place of the newest is untried.
-`early_fragment_waits_for_its_first_among_many_orphans` is expected to fail.
+## The limit refused the wrong fragments
+
+**Found by.** An independent test of this fix.
+
+**Symptom.** With etcd, an orphan waits 2.5 s, so 16,000 a second at one client filled its 32,768 waits, and a sixth of a saved connection's
+early fragments were refused. Version 0.2.0 refused none at that rate.
+
+**Cause.** At the limits of the client and of the service card, the newest read was refused. The client also counted the fragments that only waited for a failover.
+
+**Fix.** Both end the oldest wait. The client sends a second read, with `kCancelFragmentReads`, which refuses those that wait for its record; so a read
+that a failover has delayed still finds its verdict. It counts only the fragments of datagrams that have a blocking read.
+
+**Test.** `early_fragment_waits_for_its_first_among_many_orphans`; `test_early_fragment_displaces_the_oldest_orphan` has one case for each limit.
+
+**Cost.** Beyond the client's limit, one more request for each orphan, which the cards count as a refused packet too. In a flood of R orphans a second, an early
+fragment can wait 32,768 / R seconds.

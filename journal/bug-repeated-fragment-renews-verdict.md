@@ -11,8 +11,3 @@
 **Test.** `repeated_fragment_does_not_renew_its_verdict` in `fragment_tracker_test.cpp`.
 
 **Cost.** None.
-
-**Remaining.** An IPv6 record's key combines the identifier with the high 8 bits of the offset. A sender that chooses both takes
-another datagram's verdict, and can probably pass it along an endless chain of fragments between the same addresses and devices. No
-receiver can reassemble those. `chosen_identifier_and_offset_find_no_record` is expected to fail. The key, the request and the record
-have no free bits; a fix could take them from the nonces, and was not built.

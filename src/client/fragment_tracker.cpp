@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "packet/aes.h"
 #include "packet/packet_parser.h"
 
 namespace flowring {
@@ -18,6 +19,12 @@ Result resize_address(const Address& address) {
 }
 
 constexpr Verdict kOrphanVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
+
+/// A one-way function of all three arguments (the Davies-Meyer construction).
+Ipv6Address hash_address(const Ipv6Address& address, std::uint32_t offset, std::uint32_t group) {
+  const auto block = std::bit_cast<__m128i>(address);
+  return std::bit_cast<Ipv6Address>(Aes128(make_block(offset, group)).encrypt_block(block) ^ block);
+}
 
 bool is_decided(Verdict verdict) { return get_action(verdict) <= Action::kDrop; }
 
@@ -51,7 +58,7 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
                       header.extent, descriptors);
   auto& [id, datagram] = *iterator;
   const HeldFragment fragment{header.extent, packet_id, origin.ingress_index};
-  ++pending_count_;
+  update_counts(datagram, 1);
   preceding_packet_id_.reset();
   const bool is_repeated = datagram.fragments.has_fragment(header.extent);
   datagram.is_invalid = !datagram.fragments.add_fragment(header);
@@ -96,19 +103,20 @@ bool FragmentTracker::add_to_run(DatagramIterator iterator, const HeldFragment& 
     if (run == datagram.runs.begin() || (--run)->second.extent.end < extent.end) {
       return false;
     }
-    run->second.packet_ids.push_back(fragment.packet_id);
+    run->second.fragments.push_back(fragment);
     return true;
   }
   Run* const preceding_run = find_preceding_run(datagram, extent.begin);
   if (preceding_run == nullptr) {
     return false;
   }
-  preceding_packet_id_ = preceding_run->packet_ids.front();
+  preceding_packet_id_ = preceding_run->fragments.front().packet_id;
   if (preceding_run->step == Run::Step::kPeek || preceding_run->step == Run::Step::kFollow) {
     preceding_run->extent = {preceding_run->extent.begin, extent.end, extent.has_more_fragments};
-    preceding_run->packet_ids.push_back(fragment.packet_id);
+    preceding_run->fragments.push_back(fragment);
+    start_split_timer(iterator);
   } else {
-    Run run{extent, fragment.ingress_index, {fragment.packet_id}, Verdict{}, false};
+    Run run{extent, fragment.ingress_index, {fragment}, Verdict{}, false};
     const bool may_follow_duplicate = preceding_run->is_awaiting_record();
     run.step = may_follow_duplicate ? Run::Step::kStart : Run::Step::kFollow;
     const auto run_iterator = datagram.runs.emplace(extent.begin, std::move(run));
@@ -169,7 +177,7 @@ void FragmentTracker::update_held_fragments(DatagramIterator iterator) {
   const auto close_datagram = [&](Verdict verdict) {
     for (HeldFragment& fragment : std::exchange(datagram.held_fragments, {})) {
       add_result(fragment.packet_id, verdict);
-      --pending_count_;
+      update_counts(datagram, -1);
     }
     datagram.held_prefix_end = 0;
     datagram.hold_end_time.reset();
@@ -193,7 +201,7 @@ void FragmentTracker::update_held_fragments(DatagramIterator iterator) {
     }
   }
   datagram.held_prefix_packet_id.reset();
-  if (pending_count_ > kMaxWaitingCount) {
+  if (pending_count_ > kMaxReusingCount) {
     close_datagram(make_verdict(Action::kRefused, Reason::kOverload));
   }
 }
@@ -214,6 +222,68 @@ void FragmentTracker::add_result(PendingPacketId& packet_id, Verdict verdict) {
   if (packet_id) {
     listener_.add_fragment_result(*packet_id, verdict);
     packet_id.reset();
+  }
+}
+
+void FragmentTracker::update_counts(Datagram& datagram, std::ptrdiff_t pending_change,
+                                    int read_change) {
+  waiting_count_ -= datagram.blocking_read_count != 0 ? datagram.pending_count : 0;
+  pending_count_ += pending_change;
+  datagram.pending_count += pending_change;
+  datagram.blocking_read_count += read_change;
+  waiting_count_ += datagram.blocking_read_count != 0 ? datagram.pending_count : 0;
+}
+
+/// A read that only waits for a failover still finds its record.
+void FragmentTracker::cancel_oldest_reads() {
+  while (waiting_count_ > kMaxWaitingCount) {
+    const auto [iterator, run_iterator] = requesters_.at(*blocking_reads_.begin());
+    blocking_reads_.erase(blocking_reads_.begin());
+    update_counts(iterator->second, 0, -1);
+    ++cancellation_count_;
+    const DatagramKey& key = iterator->first.key;
+    const Run& run = (*run_iterator)->second;
+    listener_.submit_fragment_request(
+        {run.ingress_index, key.device_path_index, key.input_group},
+        make_record_request(key, run.extent.begin, PacketKind::kLaterFragment,
+                            kCancelFragmentReads),
+        next_serial_number_++);
+  }
+}
+
+void FragmentTracker::start_split_timer(DatagramIterator iterator) {
+  Datagram& datagram = iterator->second;
+  if (datagram.blocking_read_count != 0 && datagram.pending_count > 1 &&
+      !std::exchange(datagram.has_split_timer, true)) {
+    split_timers_.push_back({iterator->first, now_ + kSplitDelay});
+  }
+}
+
+void FragmentTracker::split_waiting_runs(DatagramIterator iterator) {
+  using enum Run::Step;
+  Runs& runs = iterator->second.runs;
+  std::optional<std::uint32_t> waiting_end;
+  for (auto next = runs.begin(); next != runs.end();) {
+    Run& run = (next++)->second;
+    const bool follows_waiting_run =
+        !run.has_verdict && run.step != kProbe && run.extent.begin == waiting_end;
+    if (!run.is_awaiting_record() && !follows_waiting_run) {
+      continue;
+    }
+    waiting_end = run.extent.end;
+    std::vector<HeldFragment> fragments = std::exchange(run.fragments, {});
+    std::ranges::stable_sort(fragments, {},
+                             [](const HeldFragment& held) { return held.extent.begin; });
+    run.extent = fragments.front().extent;
+    Run* part = &run;
+    for (const HeldFragment& fragment : fragments) {
+      if (const std::uint32_t begin = fragment.extent.begin; begin != part->extent.begin) {
+        const auto position = runs.emplace(begin, Run{fragment.extent, fragment.ingress_index});
+        submit_step(iterator, position, kPeek, PacketKind::kLaterFragment, begin);
+        part = &position->second;
+      }
+      part->fragments.push_back(fragment);
+    }
   }
 }
 
@@ -249,7 +319,14 @@ TimePoint FragmentTracker::process_timeouts(TimePoint now, Duration max_hold) {
       update_datagram(iterator);
     }
   }
-  return std::min({hold_time, reuse_time, retry_time});
+  const TimePoint split_time = run_due_timers(split_timers_, now, [&](const HoldTimer& timer) {
+    if (const auto iterator = datagrams_.find(timer.datagram_id); iterator != datagrams_.end()) {
+      iterator->second.has_split_timer = false;
+      split_waiting_runs(iterator);
+    }
+  });
+  cancel_oldest_reads();
+  return std::min({hold_time, reuse_time, retry_time, split_time});
 }
 
 void FragmentTracker::check_waiting_datagram(const DatagramId& id) {
@@ -285,10 +362,11 @@ void FragmentTracker::start_runs(DatagramIterator iterator) {
     Run run{next->extent, next->ingress_index, {}, datagram.first_verdict, begin == 0};
     for (; next != fragments.end() && next->extent.begin <= run.extent.end; ++next) {
       run.extent = {begin, next->extent.end, next->extent.has_more_fragments};
-      run.packet_ids.push_back(next->packet_id);
+      run.fragments.push_back(*next);
     }
     advance_run(iterator, datagram.runs.emplace(begin, std::move(run)));
   }
+  start_split_timer(iterator);
 }
 
 FragmentTracker::Run* FragmentTracker::find_preceding_run(Datagram& datagram,
@@ -301,42 +379,55 @@ FragmentTracker::Run* FragmentTracker::find_preceding_run(Datagram& datagram,
   return run.extent.end == offset ? &run : nullptr;
 }
 
-void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_iterator) {
+void FragmentTracker::submit_step(DatagramIterator iterator, Runs::iterator run_iterator,
+                                  Run::Step step, PacketKind kind, std::uint32_t offset) {
   using enum Run::Step;
   const DatagramKey& key = iterator->first.key;
   Datagram& datagram = iterator->second;
   Run& run = run_iterator->second;
-  const auto submit_step = [&](Run::Step step, PacketKind kind, std::uint32_t offset) {
-    run.step = step;
-    last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
-    const FragmentChange change{static_cast<std::uint32_t>(run.verdict), last_nonce_};
-    const std::uint32_t sequence =
-        step == kPeek ||
-                (step == kRead && (run.follows_orphan || pending_count_ > kMaxWaitingCount))
-            ? kNonBlockingFragmentRead
-            : std::bit_cast<std::uint32_t>(change);
-    requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
-    listener_.submit_fragment_request({run.ingress_index, key.device_path_index, key.input_group},
-                                      make_record_request(key, offset, kind, sequence),
-                                      next_serial_number_++);
-  };
+  run.step = step;
+  last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
+  const bool is_by_writer =
+      step != kWrite && offset == datagram.record_offset && now_ < datagram.verdict_expiry_time;
+  const Verdict verdict = step == kRead ? datagram.first_verdict : run.verdict;
+  const FragmentChange change{static_cast<std::uint32_t>(verdict), is_by_writer ? 1U : 0U,
+                              last_nonce_};
+  const bool is_non_blocking = step == kPeek || (step == kRead && run.follows_orphan);
+  if (step == kRead && !is_non_blocking) {
+    blocking_reads_.insert(next_serial_number_);
+    update_counts(datagram, 0, 1);
+    start_split_timer(iterator);
+  }
+  requesters_.emplace(next_serial_number_, Requester{iterator, run_iterator});
+  const std::uint32_t sequence =
+      is_non_blocking ? kNonBlockingFragmentRead : std::bit_cast<std::uint32_t>(change);
+  listener_.submit_fragment_request({run.ingress_index, key.device_path_index, key.input_group},
+                                    make_record_request(key, offset, kind, sequence),
+                                    next_serial_number_++);
+}
+
+void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_iterator) {
+  using enum Run::Step;
+  Datagram& datagram = iterator->second;
+  Run& run = run_iterator->second;
   const auto [begin, end, has_more_fragments] = run.extent;
   if (!run.has_verdict && run.step == kStart && begin < datagram.record_offset &&
       now_ < datagram.verdict_expiry_time) {
     // The run is a duplicate if no client has taken that record. It then writes it again.
     run.probe_offset = datagram.record_offset;
-    submit_step(kProbe, PacketKind::kDeleteFragmentRecord, run.probe_offset);
+    submit_step(iterator, run_iterator, kProbe, PacketKind::kDeleteFragmentRecord,
+                run.probe_offset);
   } else if (const Run* const preceding_run =
                  run.has_verdict ? nullptr : find_preceding_run(datagram, begin)) {
     if (run.step < kPeek && preceding_run->is_awaiting_record()) {
-      submit_step(kPeek, PacketKind::kLaterFragment, begin);
+      submit_step(iterator, run_iterator, kPeek, PacketKind::kLaterFragment, begin);
     } else {
       run.step = kFollow;
     }
   } else if (!run.has_verdict) {
-    submit_step(kRead, PacketKind::kLaterFragment, begin);
+    submit_step(iterator, run_iterator, kRead, PacketKind::kLaterFragment, begin);
   } else if (run.step == kRead || run.step == kPeek || run.step == kFollow) {
-    submit_step(kDelete, PacketKind::kDeleteFragmentRecord, begin);
+    submit_step(iterator, run_iterator, kDelete, PacketKind::kDeleteFragmentRecord, begin);
   } else if (run.step != kWrite && has_more_fragments &&
              // An orphan's write would replace the record that this client's next run is about to
              // read.
@@ -344,7 +435,7 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
     if (begin <= datagram.record_offset) {
       datagram.record_offset = std::max(datagram.record_offset, end);
     }
-    submit_step(kWrite, PacketKind::kFragmentVerdict,
+    submit_step(iterator, run_iterator, kWrite, PacketKind::kFragmentVerdict,
                 run.step == kProbe ? std::max(run.probe_offset, end) : end);
   } else {
     finish_run(iterator, run_iterator);
@@ -354,10 +445,10 @@ void FragmentTracker::advance_run(DatagramIterator iterator, Runs::iterator run_
 void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_iterator) {
   Runs& runs = iterator->second.runs;
   Run& run = run_iterator->second;
-  for (PendingPacketId& packet_id : run.packet_ids) {
-    add_result(packet_id, run.verdict);
+  for (HeldFragment& fragment : run.fragments) {
+    add_result(fragment.packet_id, run.verdict);
   }
-  pending_count_ -= run.packet_ids.size();
+  update_counts(iterator->second, -std::ssize(run.fragments));
   const Verdict verdict = run.verdict;
   const std::uint32_t end_offset = run.extent.end;
   runs.erase(run_iterator);
@@ -375,18 +466,22 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
 
 /// The ports hold the identifier, and the protocol field the direction, which keys ignore but
 /// identifiers do not. Five bits of the offset fit there too, above the assigned protocol
-/// numbers. The other eight change every byte of the identifier: IPv4's highest byte is free, and
-/// two IPv6 datagrams then collide only as often as random identifiers do. The input group changes
-/// the identifier too, so a datagram that crosses the firewall twice has two sets of records.
+/// numbers. The other eight take the free byte of IPv4's identifier. The input group changes that
+/// identifier too, so a datagram that crosses the firewall twice has two sets of records. IPv6's
+/// identifier has no free bit, so the offset and the group are hashed into the destination.
 AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std::uint32_t offset,
                                                     PacketKind kind, std::uint32_t sequence) {
   const std::uint32_t ports =
-      key.datagram_id ^ (offset >> 8U) * 0x01010101U ^ (key.input_group + 1) * 0x9E3779B1U;
+      key.datagram_id ^
+      (key.is_ipv6 ? 0 : (offset >> 8U) * 0x01010101U ^ (key.input_group + 1) * 0x9E3779B1U);
+  const Ipv6Address destination =
+      key.is_ipv6 ? hash_address(key.destination_address, offset, key.input_group)
+                  : key.destination_address;
   const std::uint32_t protocol =
       (key.source_address < key.destination_address ? 0xC0U : 0xE0U) | (offset & 0xFFU) >> 3U;
   const auto make_steps = [&]<typename Address>(Descriptor<Address> descriptor) -> AnyPacketSteps {
     descriptor.source_address = resize_address<Address>(key.source_address);
-    descriptor.destination_address = resize_address<Address>(key.destination_address);
+    descriptor.destination_address = resize_address<Address>(destination);
     descriptor.source_port = static_cast<std::uint16_t>(ports >> 16U);
     descriptor.destination_port = static_cast<std::uint16_t>(ports);
     descriptor.zone = key.zone;
@@ -399,9 +494,17 @@ AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std:
 }
 
 void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict) {
-  const auto [iterator, run_iterator] = requesters_.at(request_id);
-  requesters_.erase(request_id);
+  const auto requester = requesters_.find(request_id);
+  if (requester == requesters_.end()) {
+    --cancellation_count_;  // The cancelled read has its own verdict.
+    return;
+  }
+  const auto [iterator, run_iterator] = requester->second;
+  requesters_.erase(requester);
   Datagram& datagram = iterator->second;
+  if (blocking_reads_.erase(request_id) != 0) {
+    update_counts(datagram, 0, -1);
+  }
   if (!run_iterator) {
     // The failure of a duplicate does not undo the effect of the original.
     if (is_decided(verdict) || get_action(datagram.first_verdict) == Action::kRefused) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -35,7 +36,8 @@ namespace flowring {
 /// Writes and deletions carry a nonce, so each takes effect once even if it is sent again.
 /// A fragment that overlaps another client's therefore finds no record, and is an orphan.
 /// So is one from a device that the policy distinguishes from the writer's. A run that follows a
-/// pending run of this client takes that run's verdict, in place of step 2.
+/// pending run of this client takes that run's verdict, in place of step 2. Firewalls in series
+/// share their records, and each gets its own verdict back: see FragmentHistory::keeps_verdict().
 /// See journal/fragments.md.
 class FragmentTracker {
  public:
@@ -43,9 +45,14 @@ class FragmentTracker {
   static constexpr Duration kHoldTime = std::chrono::milliseconds(2);
   /// The limit on fragments that are remembered after their results.
   static constexpr std::size_t kMaxRememberedCount = std::size_t{1} << 16U;
-  /// Beyond this many pending fragments, no further one waits for a missing fragment or for an
-  /// older datagram. Orphans thus leave most of the client's batches to other packets.
+  /// Beyond this many fragments of datagrams that wait for a record, the oldest waits end. Orphans
+  /// thus leave most of the client's batches to other packets, and displace no early fragment.
   static constexpr std::size_t kMaxWaitingCount = std::size_t{1} << 15U;
+  /// Beyond this many pending fragments, no further one waits for an older datagram.
+  static constexpr std::size_t kMaxReusingCount = 2 * kMaxWaitingCount;
+  /// A run that still waits for its record after this time may begin with duplicates, so each of
+  /// its fragments then reads its own record. A record within a run is otherwise an older one.
+  static constexpr Duration kSplitDelay = std::chrono::milliseconds(20);
   /// How long a datagram waits for an older one with its identifier that lacks a fragment. It is
   /// below the fragment timeout, since the older one may be waiting for a record of this one.
   static constexpr Duration kMaxReuseDelay = std::chrono::milliseconds(250);
@@ -85,8 +92,9 @@ class FragmentTracker {
   /// Returns the latest time for the next call.
   TimePoint process_timeouts(TimePoint now, Duration max_hold);
 
-  /// Returns the number of unfinished fragments. Each has at most one outstanding request.
-  std::size_t get_pending_count() const { return pending_count_; }
+  /// Returns the number of unfinished fragments and cancellations. Each has at most one outstanding
+  /// request.
+  std::size_t get_pending_count() const { return pending_count_ + cancellation_count_; }
   std::size_t get_datagram_count() const { return datagrams_.size(); }
 
  private:
@@ -129,9 +137,9 @@ class FragmentTracker {
 
     FragmentExtent extent;
     std::size_t ingress_index;
-    std::vector<PendingPacketId> packet_ids;
-    Verdict verdict;
-    bool has_verdict;
+    std::vector<HeldFragment> fragments{};
+    Verdict verdict{};
+    bool has_verdict = false;
     Step step = Step::kStart;
     std::uint32_t probe_offset = 0;
     /// The preceding run may have been a duplicate, so this one reads its own record, without a
@@ -168,6 +176,10 @@ class FragmentTracker {
     std::optional<TimePoint> hold_end_time;
     /// The held fragments that were examined during the wait for an older datagram.
     std::size_t visited_count = 0;
+    /// Its unfinished fragments, and its entries in `blocking_reads_`.
+    std::size_t pending_count = 0;
+    std::size_t blocking_read_count = 0;
+    bool has_split_timer = false;
     bool is_first_undecided = false;
     bool is_shared = false;
     bool is_invalid = false;
@@ -210,6 +222,11 @@ class FragmentTracker {
   void update_held_fragments(DatagramIterator iterator);
   bool awaits_older_datagram(DatagramIterator iterator, Duration delay) const;
   void add_result(PendingPacketId& packet_id, Verdict verdict);
+  /// Adds to the counts of `datagram`, and to the totals.
+  void update_counts(Datagram& datagram, std::ptrdiff_t pending_change, int read_change = 0);
+  void cancel_oldest_reads();
+  void start_split_timer(DatagramIterator iterator);
+  void split_waiting_runs(DatagramIterator iterator);
   Duration get_reuse_delay() const { return std::min(max_hold_ / 4, kMaxReuseDelay); }
   /// Updates a datagram whose hold time has ended, and starts a reuse timer if it still waits.
   void check_waiting_datagram(const DatagramId& id);
@@ -217,6 +234,8 @@ class FragmentTracker {
   void start_runs(DatagramIterator iterator);
   /// Returns nullptr if no run ends at `offset`.
   static Run* find_preceding_run(Datagram& datagram, std::uint32_t offset);
+  void submit_step(DatagramIterator iterator, Runs::iterator run_iterator, Run::Step step,
+                   PacketKind kind, std::uint32_t offset);
   /// Submits the next request of the run, or answers its fragments.
   void advance_run(DatagramIterator iterator, Runs::iterator run_iterator);
   void finish_run(DatagramIterator iterator, Runs::iterator run_iterator);
@@ -230,15 +249,21 @@ class FragmentTracker {
   std::map<DatagramId, Datagram> datagrams_;
   /// By request id.
   boost::unordered_flat_map<std::uint64_t, Requester> requesters_;
+  /// The ids of the reads that may wait on their service card, and have not been cancelled.
+  std::set<std::uint64_t> blocking_reads_;
   /// The datagrams whose hold timer starts at the next process_timeouts().
   std::vector<DatagramId> unstarted_timers_;
   Fifo<HoldTimer> hold_timers_;
   Fifo<HoldTimer> reuse_timers_;
+  Fifo<HoldTimer> split_timers_;
   Fifo<RetryTimer> retry_timers_;
   Fifo<SharedFragments> shared_fragments_;
   /// The sum of the counts in `shared_fragments_`.
   std::size_t remembered_count_ = 0;
   std::size_t pending_count_ = 0;
+  /// The pending fragments of the datagrams that have a blocking read.
+  std::size_t waiting_count_ = 0;
+  std::size_t cancellation_count_ = 0;
   std::optional<std::uint64_t> preceding_packet_id_;
   /// The arguments of the last process_timeouts().
   TimePoint now_;

@@ -498,12 +498,18 @@ class PacketDecider {
         is_new || is_repeated ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
-  /// A verdict holds only for the device paths that the policy treats as it does the writer's.
+  /// A fragment record holds only for the device paths that have its input group, and that the
+  /// policy treats as it does its own. IPv4 keys of different groups can be equal.
+  bool matches_fragment_path() const {
+    const DevicePath& record_path = rules_.get_device_path(decision_.device_path_id);
+    const DevicePath& path = rules_.get_device_path(path_id_);
+    return record_path.input.group == path.input.group &&
+           !rules_.policy->distinguishes_paths(std::is_same_v<Address, Ipv6Address>, record_path,
+                                               path);
+  }
+
   bool has_fragment_verdict() const {
-    return decision_.value.shared_flags != kNoFragmentVerdict &&
-           !rules_.policy->distinguishes_paths(std::is_same_v<Address, Ipv6Address>,
-                                               rules_.get_device_path(decision_.device_path_id),
-                                               rules_.get_device_path(path_id_));
+    return decision_.value.shared_flags != kNoFragmentVerdict && matches_fragment_path();
   }
 
   void change_fragment_verdict(const RecordValue* existing) {
@@ -522,15 +528,20 @@ class PacketDecider {
     } else if (!deletes_verdict || (has_record && has_fragment_verdict())) {
       create_record(existing, RecordState::kFragment,
                     deletes_verdict ? kNoFragmentVerdict : change.verdict);
-      history.add_change(deletes_verdict, change.nonce);
+      history.add_change(deletes_verdict, change);
       value.max_ack = std::bit_cast<decltype(value.max_ack)>(history);
       decision_.verdict = kFoundVerdict;
     }
   }
 
   void find_fragment_verdict(const RecordValue* existing) {
-    if (load_record(existing) && has_fragment_verdict()) {
+    const auto read = std::bit_cast<FragmentChange>(event_.sequence);
+    const bool has_record = load_record(existing) && matches_fragment_path();
+    if (has_record && decision_.value.shared_flags != kNoFragmentVerdict) {
       decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
+    } else if (has_record &&
+               std::bit_cast<FragmentHistory>(decision_.value.max_ack).keeps_verdict(read)) {
+      decision_.verdict = static_cast<Verdict>(read.verdict);
     } else {
       decision_.verdict = kOrphanFragmentVerdict;
       decision_.change = RecordChange::kAwaitFragment;

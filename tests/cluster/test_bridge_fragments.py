@@ -1,5 +1,7 @@
 """The devices, order and buffering of fragments in `flowring bridge`."""
 
+import sys
+
 import pytest
 
 from bridge_support import *  # noqa: F401,F403
@@ -9,6 +11,17 @@ from synthetic_packets import UDP, Direction
 from test_devices import load_rules
 
 FLOW = Direction("100.64.0.9", "203.0.113.9")
+
+# Sends 1,000 last fragments without a first from each of a range of addresses.
+ORPHAN_SENDER_SCRIPT = """
+import socket, struct, sys
+link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+frame = bytearray.fromhex(sys.argv[1])
+for host in range(int(sys.argv[2]), int(sys.argv[3])):
+    for identifier in range(1000):
+        frame[37], frame[58:62] = host, struct.pack("!I", identifier)
+        link.sendto(frame, ("eth0", 0))
+"""
 
 
 def build_fragment_frames(flow, identifier, words=(0x0800,)):
@@ -40,3 +53,29 @@ def test_threads_keep_fragmented_and_whole_datagrams_in_order(topology, cluster)
                            build_frame(flow.build_udp(), *tags, ether_type)]
             hosts = topology.subscriber, topology.server
             assert exchange_ordered_frames(*hosts, frames, len(frames)) == frames
+
+
+# The first case reaches the limit of a client, and the second that of the service cards.
+@pytest.mark.parametrize(("thread_count", "host_count"), [(1, 40), (4, 60)])
+@pytest.mark.parametrize("backend", ["socket"])
+def test_early_fragment_displaces_the_oldest_orphan(
+        topology, create_cluster, thread_count, host_count):
+    cluster = create_cluster(topology.firewall.command_prefix)
+    cluster.bridge_options = ()
+    cluster.run_up("--service-cards", 3)
+    cluster.run("settings", "set", "fragment_timeout_ms=29000", "max_hold_ms=30000",
+                *(f"{name}_timeout_ms=600000" for name in (
+                    "fragment_record", "tcp_half_open", "tcp_half_closed", "tcp_closed",
+                    "udp_unreplied", "udp_replied", "icmp", "other", "dns")))
+    load_rules(cluster, "iifgroup 1 accept")
+    start_bridge(cluster, "--threads", thread_count)
+    orphan = build_fragment_frames(Direction("2001:db8::1", "2001:db8::2"), 0, [0x86DD])[1]
+    for host in range(0, host_count, 10):
+        topology.subscriber.run(
+            sys.executable, "-c", ORPHAN_SENDER_SCRIPT, orphan.hex(), host, host + 10)
+    wait_for_frame_count(cluster, 0, ["refused"], 3000)
+    first, last = build_fragment_frames(FLOW, 1)
+    hosts = topology.subscriber, topology.server
+    marker = build_frame(FLOW._replace(source_port=1).build_udp(), 0x0800)
+    assert exchange_frames(*hosts, [last, marker], 1) == {marker}
+    assert exchange_frames(*hosts, [first], 2) == {first, last}

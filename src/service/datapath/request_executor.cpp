@@ -348,12 +348,22 @@ template <typename Address>
                        has_expired(staged, now) ? RecordChange::kDelete : RecordChange::kNone};
     return std::nullopt;
   }
-  if (fragments_.get_request_count() >= kMaxHeldFragmentCount ||
-      staged.request.sequence == kNonBlockingFragmentRead) {
-    return make_verdict(Action::kRefused, Reason::kOverload);
+  constexpr Verdict kRefusal = make_verdict(Action::kRefused, Reason::kOverload);
+  const FlowHash hash = staged.request.id.get_hash();
+  const std::uint32_t sequence = staged.request.sequence;
+  const bool is_blocking = sequence != kNonBlockingFragmentRead && sequence != kCancelFragmentReads;
+  std::vector<HeldRequest> refused_requests;
+  if (sequence == kCancelFragmentReads) {
+    fragments_.extract_group(hash, refused_requests);
+  } else if (is_blocking) {
+    // Orphans wait longest, so they cannot keep out a fragment whose record is on its way.
+    fragment_order_.make_room(fragments_, kMaxHeldFragmentCount, refused_requests);
+    fragment_order_.add_request(fragments_, hash, {staged.origin, staged.request});
   }
-  fragments_.add_request(staged.request.id.get_hash(), {staged.origin, staged.request});
-  return kDeferredReply;
+  for (const HeldRequest& held : refused_requests) {
+    replies_.add_deferred_reply(held.origin.target, kRefusal);
+  }
+  return is_blocking ? kDeferredReply : kRefusal;
 }
 
 /// Applies the decision to the table, and defers its verdict if it depends on a dirty entry.

@@ -5,6 +5,7 @@
 
 #include "service/admission/admission_control.h"
 #include "service/admission/refusal_sampler.h"
+#include "service/datapath/held_group_order.h"
 #include "service/datapath/staged_request.h"
 #include "service/datapath/unkeyed_requests.h"
 #include "service/policy/active_policy.h"
@@ -140,6 +141,7 @@ class RequestExecutor {
   HeldRequests held_;
   /// Later fragments without a fragment record, grouped by hash.
   HeldRequests fragments_;
+  HeldGroupOrder fragment_order_;
   /// Hashes of fragment records written since the last retry.
   std::vector<FlowHash> written_fragment_hashes_;
   UnkeyedRequests unkeyed_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "client/fragment_tracker.h"
 #include "support/map_tracker.h"
@@ -34,7 +35,7 @@ class FragmentClient final : private FragmentTracker::Listener {
         cluster_.device_path_id = request.device_path_id;
         const Decision decision = cluster_.apply_descriptor(steps.get_descriptor());
         if (decision.change == RecordChange::kAwaitFragment &&
-            steps.get_descriptor().sequence == kNonBlockingFragmentRead) {
+            !can_wait(steps.get_descriptor(), request.id)) {
           return make_verdict(Action::kRefused, Reason::kOverload);
         }
         const bool is_waiting = decision.change == RecordChange::kAwaitFragment &&
@@ -75,6 +76,17 @@ class FragmentClient final : private FragmentTracker::Listener {
     DevicePathId device_path_id;
   };
 
+  /// Call for a read that finds no verdict.
+  template <typename Address>
+  bool can_wait(const Descriptor<Address>& descriptor, std::uint64_t request_id) {
+    std::uint64_t& cancellation_id =
+        cancellation_ids_[cluster_.hasher.make_request(descriptor).id.words[0]];
+    if (descriptor.sequence == kCancelFragmentReads) {
+      cancellation_id = request_id + 1;
+    }
+    return descriptor.sequence != kNonBlockingFragmentRead && request_id >= cancellation_id;
+  }
+
   void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                std::uint64_t request_id) override {
     requests_.push_back(
@@ -87,6 +99,8 @@ class FragmentClient final : private FragmentTracker::Listener {
 
   MapTracker& cluster_;
   std::deque<PendingRequest> requests_;
+  /// By record: the reads with lower ids are cancelled.
+  std::unordered_map<std::uint64_t, std::uint64_t> cancellation_ids_;
   TimePoint now_;
 };
 

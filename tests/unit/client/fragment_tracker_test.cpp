@@ -487,7 +487,34 @@ TYPED_TEST(FragmentTrackerTest, datagram_can_cross_two_firewalls_with_the_same_z
   }
   const std::vector<Verdict> verdicts = this->take_verdicts();
   EXPECT_THAT(verdicts, ElementsAre(kAccepted, kAccepted, kAccepted, testing::_));
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[3], kAccepted));
+  EXPECT_EQ(verdicts[3], kAccepted);
+}
+
+TYPED_TEST(FragmentTrackerTest, firewalls_in_series_keep_the_verdicts_of_a_reused_identifier) {
+  for (int count = 0; count < 200; ++count) {
+    const Verdict verdict = this->draw_verdict();
+    for (const FragmentExtent& extent : {kFirst, kMiddle, kLast}) {
+      for (const std::size_t client_index : {0, 1}) {
+        this->submit_fragment(extent, verdict, client_index);
+        this->advance_time(this->random_() % 3 * 5ms);
+      }
+    }
+    this->advance_time(20ms);
+  }
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, writer_does_not_keep_a_verdict_that_another_client_has_taken) {
+  for (const std::size_t first_client_index : {0, 1}) {
+    this->submit_fragment(kFirst, kAccepted, first_client_index);
+    this->advance_time(10ms);
+    this->submit_fragment(kRemainder, kAccepted, 1);
+    this->advance_time(10ms);
+  }
+  this->submit_fragment(kRemainder, kDenied, 0);
+  this->advance_time(10ms);
+  this->submit_fragment(kFirst, kDenied, 1);
+  this->expect_datagram_verdicts();
 }
 
 TYPED_TEST(FragmentTrackerTest, no_order_of_fragments_delays_a_flow_or_loses_a_result) {
@@ -534,7 +561,22 @@ TEST_F(Ipv6FragmentTrackerTest, chosen_identifier_and_offset_find_no_record) {
   steps.fragment.datagram_id ^= 0x01010101;
   clients_[0].tracker.add_fragment({}, steps, 1);
   advance_time(1s);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(clients_[0].results.at(1), kOrphanFragmentVerdict));
+  EXPECT_EQ(clients_[0].results.at(1), kOrphanFragmentVerdict);
+}
+
+using Ipv4FragmentTrackerTest = FragmentTrackerTest<Ipv4Address>;
+
+TEST_F(Ipv4FragmentTrackerTest, chosen_identifier_finds_no_record_of_another_device_group) {
+  select_device("", 1);
+  submit_fragment(kFirst);
+  select_device("", 2);
+  fields_ = {.fragment_offset = kFirst.end};
+  auto steps =
+      std::get<Ipv4PacketSteps>(parse_bytes(make_ip_packet<Ipv4Address>(fields_, Bytes(8))));
+  steps.fragment.datagram_id ^= 2 * 0x9E3779B1U ^ 3 * 0x9E3779B1U;
+  clients_[0].tracker.add_fragment({0, path_index_, 2}, steps, 1);
+  advance_time(1s);
+  EXPECT_EQ(clients_[0].results.at(1), kOrphanFragmentVerdict);
 }
 
 TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_older_datagram) {
@@ -575,8 +617,37 @@ TYPED_TEST(FragmentTrackerTest, fragment_in_one_run_with_a_duplicate_reads_its_o
   this->advance_time(20ms);
   this->submit_fragment(kMiddle, kAccepted, 1);
   this->submit_fragment(kLast, kAccepted, 1);
-  const Verdict verdict = this->take_verdicts().back();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAccepted));
+  EXPECT_EQ(this->take_verdicts().back(), kAccepted);
+}
+
+TYPED_TEST(FragmentTrackerTest, fragment_behind_several_duplicates_passes_its_verdict_on) {
+  const auto submit_part = [&](std::uint32_t index, std::size_t client_index) {
+    this->submit_fragment({index * 1480, (index + 1) * 1480, index != 5}, kAccepted, client_index);
+  };
+  for (const Duration spacing : {0ms, 5ms, 50ms}) {
+    for (const std::uint32_t index : {0, 1, 2, 3, 5}) {
+      submit_part(index, 0);
+    }
+    this->advance_time(10ms);
+    for (const std::uint32_t index : {1, 2, 3, 4}) {
+      submit_part(index, 1);
+      this->advance_time(spacing);
+    }
+    const std::vector<Verdict> verdicts = this->take_verdicts();
+    EXPECT_EQ(verdicts[4], kAccepted);
+    EXPECT_EQ(verdicts.back(), kAccepted);
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, run_ignores_an_older_datagrams_record_within_it) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kMiddle);
+  this->advance_time(20ms);
+  this->submit_fragment(kMiddle, kDenied, 1);
+  this->submit_fragment(kLast, kDenied, 1);
+  this->advance_time(5ms);
+  this->submit_fragment(kFirst, kDenied);
+  this->expect_datagram_verdicts();
 }
 
 TYPED_TEST(FragmentTrackerTest, early_fragment_waits_for_its_first_among_many_orphans) {
@@ -590,7 +661,7 @@ TYPED_TEST(FragmentTrackerTest, early_fragment_waits_for_its_first_among_many_or
   this->submit_fragment(kFirst, kAccepted, 1);
   this->advance_time(10ms);
   const Verdict verdict = this->clients_[0].results.at(FragmentTracker::kMaxWaitingCount);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAccepted));
+  EXPECT_EQ(verdict, kAccepted);
 }
 
 }  // namespace
