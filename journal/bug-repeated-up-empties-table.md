@@ -10,7 +10,7 @@
 
 **Tests.** `tests/cluster/test_host_restarts.py`.
 
-**Cost.** `up` listens for 1 s on loopback and 3 s elsewhere, unless it has just generated the key. After a full stop, it waits for hosts that are still off, or for their forced removal. Linux limits ICMP errors to about one a second per destination, so a host with many cards that does not run `join` takes about that long per card. Two limits remain. A firewall that rejects with "port unreachable" looks like an exit. And a SQLite host with an empty disk that is also cut off, and has enough cards of its own, cannot tell its start from a first one; `test_isolated_host_with_an_empty_disk_rejoins` is expected to fail.
+**Cost.** `up` listens for 1 s on loopback and 3 s elsewhere, unless it has just generated the key. After a full stop, it waits for hosts that are still off, or for their forced removal. Linux limits ICMP errors to about one a second per destination, so a host with many cards that does not run `join` takes about that long per card. Two limits remain. A firewall that rejects with "port unreachable" looks like an exit. And a SQLite host with an empty disk that is also cut off, and has enough cards of its own, cannot tell its start from a first one, and [rejoins later](bug-isolated-host-starts-a-second-cluster.md).
 
 **Rejected and failed.** Letting `up` decide needs the member list, which an etcd member cannot read without the other hosts. Never starting a new generation would make a plain second `up` ignore `--policy` and report every partition as lost. At first, a forced removal during the wait continued the old log. An independent test showed that this ignored `--policy`, and that the ids which `join` had just received collided with the log's. The removal now counts as proof of an exit. A timeout for silent cards is the same bug with a cut link. The first run of the new tests, eight clusters on four cores, failed because healthy cards were failed over as slow; these tests now set `slow_delay_ms` to 10 s.
 
@@ -18,4 +18,4 @@
 
 - A directory that moved to another host name and address waited for its own old cards. A clean `down` under the old name now counts as proof (`test_stopped_directory_starts_under_another_name_and_address`).
 - More relays took the ports of old cards, which then stayed suspected. Those cards now return on other ports (`test_first_host_rejoins_with_more_relays`). `up` still takes the relay count from its own machine.
-- Open: if the network works only after `up` has stopped listening, and `up` names more cards than at the cluster's start, its ids collide with the log's. With SQLite nothing leads until `up` has failed and runs again (`test_first_host_rejoins_late_with_another_card_count`, expected to fail).
+- If the network worked only after `up` had stopped listening, its ids could collide with the log's. They are now [provisional](bug-isolated-host-starts-a-second-cluster.md).

@@ -6,10 +6,10 @@
 
 **Cause.** The file `NAME.restarting` outlived the drain that it described.
 
-**Fix.** `card resume` and `card drain` remove the markers of their local cards.
+**Fix.** The log records that `card drain` has named a member (`is_drained_by_operator`), and the marker counts only without that.
 
 **Test.** `tests/cluster/test_restart_marker.py`.
 
-**Cost.** None.
+**Cost.** One field of a member.
 
-**Still open.** If both commands run on another host, or through the HTTP API, the marker stays. `test_rolling_restart_keeps_a_later_remote_drain` is an expected failure. A fix must record the drain's origin in the log.
+**Failed attempt.** `card resume` and `card drain` removed the markers of their local cards. That missed commands on another host and the HTTP API.

@@ -15,6 +15,5 @@
 **Rejected.** A challenge before the request leaves a race, because each request has its own connection. A signed request can be replayed, and its reply forged.
 
 **Regression.** A bridge whose directory had the key but no `tls/ca.pem` could then no longer report, which `test_changed_key_is_named_as_the_cause_and_then_reloaded` showed.
-`ClusterDirectory::connect` now derives a missing or outdated authority from the key.
-
-**Open.** An independent test found that this fails in a read-only directory. `test_read_only_directory_needs_no_certificate` is expected to fail.
+Deriving a missing file from the key failed in a read-only directory, as an independent test found. `AdminClient` now derives the authority in memory, and reads no certificate file
+(`test_read_only_directory_needs_no_certificate`). cpp-httplib adds the system's authorities unless it is given a path, so it gets one that can hold no file; `test_other_server_on_the_loopback_port_gets_no_token` checks that.

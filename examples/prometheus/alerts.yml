@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of the metadata store is full."}
 
+      - alert: FlowringSecondCluster
+        expr: max by (job, host) (flowring_health_problem{kind="second_cluster"})
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Host {{ $labels.host }} runs cards of an earlier cluster."}
+
       - alert: FlowringPartitionsLost
         expr: max by (job) (flowring_health_problem{kind="partitions_lost"})
         labels: {severity: critical}
@@ -60,7 +66,7 @@ groups:
       - alert: FlowringRedundancyLost
         expr: >
           max by (job, kind) (flowring_health_problem{
-            kind=~"controller_missing|store_member_down|too_few_service_cards"})
+            kind=~"controller_missing|store_member_down|supervisor_down|too_few_service_cards"})
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "The next failure may not be repaired: {{ $labels.kind }}."}

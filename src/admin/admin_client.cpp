@@ -31,6 +31,15 @@ constexpr auto kRetryInterval = 50ms;
                                                 httplib::to_string(error)));
 }
 
+void set_trusted_authority(httplib::Client& client, X509& authority) {
+  X509_STORE* const store = X509_STORE_new();
+  if (store == nullptr) throw std::bad_alloc();
+  X509_STORE_add_cert(store, &authority);
+  client.set_ca_cert_store(store);  // Takes ownership.
+  // Without a path, the library adds the system's authorities. No file can exist under this one.
+  client.set_ca_cert_path("", "/dev/null");
+}
+
 /// The library writes without MSG_NOSIGNAL. This affects only the calling thread.
 void block_pipe_signal() {
   sigset_t signals;
@@ -51,11 +60,10 @@ std::string format_admin_url(const NodeAddress& controller) {
          format_endpoint(controller.ip_address, controller.port);
 }
 
-AdminClient::AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key,
-                         std::filesystem::path authority_file)
+AdminClient::AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key)
     : controllers_(std::move(controllers)),
       token_(derive_admin_token(key)),
-      authority_file_(std::move(authority_file)) {}
+      authority_(derive_authority_certificate(key)) {}
 
 json AdminClient::get(const std::string& path) {
   return call_leader(path, std::nullopt, kQueryTimeout);
@@ -90,7 +98,7 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
   // Also on loopback, where another user could bind the port of a stopped controller.
   const std::string url = "https://" + format_endpoint(controller.ip_address, controller.port);
   httplib::Client client(url);
-  client.set_ca_cert_path(authority_file_.string());
+  set_trusted_authority(client, *authority_);
   client.set_bearer_token_auth(token_);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(kProbeTimeout + 1s);

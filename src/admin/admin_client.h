@@ -1,7 +1,9 @@
 #pragma once
 
-#include <filesystem>
+#include <openssl/types.h>
+
 #include <functional>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -24,9 +26,8 @@ class AdminClient {
  public:
   static constexpr std::chrono::seconds kQueryTimeout{5};
 
-  /// `authority_file` is the only certificate authority that the client trusts.
-  AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key,
-              std::filesystem::path authority_file);
+  /// The client trusts only the certificate authority that follows from `key`.
+  AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key);
 
   // These find the leading controller, and repeat the request if the leader changes.
   nlohmann::json get(const std::string& path);
@@ -72,7 +73,7 @@ class AdminClient {
   /// From the last controller that find_leader() reached.
   std::string store_problem_;
   std::string token_;
-  std::filesystem::path authority_file_;
+  std::shared_ptr<X509> authority_;
 };
 
 }  // namespace flowring

@@ -66,6 +66,7 @@ json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
     const auto phase = static_cast<std::size_t>(controller.get_start_phase(Clock::now()));
     reply = {{"leader", controller.is_leader()},
              {"start_phase", kPhaseNames.at(phase)},
+             {"superseded", controller.is_superseded(Clock::now())},
              {"start_generation", controller.get_state().get_start_generation()},
              {"store_problem", controller.describe_store_problem(Clock::now())}};
   });

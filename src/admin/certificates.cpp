@@ -115,12 +115,8 @@ Certificate issue_authority(const PrivateKey& authority_key) {
 
 }  // namespace
 
-void write_authority_file(const ClusterKey& key, const std::filesystem::path& path) {
-  if (const PrivateKey authority_key = derive_authority_key(key);
-      !has_certificate(path, authority_key)) {
-    std::filesystem::create_directories(path.parent_path());
-    write_certificate(path, issue_authority(authority_key));
-  }
+std::shared_ptr<X509> derive_authority_certificate(const ClusterKey& key) {
+  return issue_authority(derive_authority_key(key));
 }
 
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "transport/cluster_key.h"
@@ -25,8 +28,8 @@ struct TlsFiles {
 /// std::runtime_error.
 void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files);
 
-/// The same for the authority alone, which is all that a client needs.
-void write_authority_file(const ClusterKey& key, const std::filesystem::path& path);
+/// Returns the certificate of that authority, which is all that a client needs.
+std::shared_ptr<X509> derive_authority_certificate(const ClusterKey& key);
 
 /// Returns whether the numeric `ip_address` is a loopback address, where HTTP needs no TLS.
 bool is_loopback_address(const std::string& ip_address);

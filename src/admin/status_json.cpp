@@ -40,7 +40,8 @@ void to_json(json& output, const Member& member) {
                  {"reachable", member.is_reachable()},
                  {"dead", member.state == MemberState::kDead},
                  {"leaving", member.is_leaving},
-                 {"draining", member.state == MemberState::kDraining}});
+                 {"draining", member.state == MemberState::kDraining},
+                 {"drained_by_operator", member.is_drained_by_operator}});
   if (member.role == MemberRole::kServiceCard) {
     output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});
   }

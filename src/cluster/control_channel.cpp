@@ -62,7 +62,7 @@ std::size_t ControlChannel::send_segments(NodeId peer, const std::string& bytes,
 }
 
 std::optional<proto::ControlMessage> ControlChannel::receive_segment(
-    const InboundMessage& segment) {
+    const InboundMessage& segment, const ForeignHandler& handle_foreign_message) {
   ByteReader reader(segment.bytes);
   const auto* header = reader.read_value<MessageHeader>();
   if (header == nullptr || header->type != MessageType::kControl ||
@@ -83,13 +83,14 @@ std::optional<proto::ControlMessage> ControlChannel::receive_segment(
   }
   bytes += payload;
   if ((header->flags & kLastSegmentFlag) != 0) {
-    return parse_message(bytes);
+    return parse_message(bytes, handle_foreign_message);
   }
   partial_inputs_[segment.sender] = std::move(bytes);
   return std::nullopt;
 }
 
-std::optional<proto::ControlMessage> ControlChannel::parse_message(std::string_view bytes) {
+std::optional<proto::ControlMessage> ControlChannel::parse_message(
+    std::string_view bytes, const ForeignHandler& handle_foreign_message) {
   proto::ControlMessage message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     ++malformed_count_;
@@ -98,6 +99,9 @@ std::optional<proto::ControlMessage> ControlChannel::parse_message(std::string_v
   if (message.ring_version() != 0 && state_.get_version() != 0 &&
       message.cluster_id() != state_.get_cluster_id()) {
     ++foreign_count_;
+    if (handle_foreign_message) {
+      handle_foreign_message(message);
+    }
     return std::nullopt;
   }
   return message;

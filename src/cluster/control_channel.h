@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,8 +28,11 @@ class ControlChannel {
     send_message({&peer, 1}, message);
   }
 
+  using ForeignHandler = std::function<void(const proto::ControlMessage&)>;
   /// Returns the message that `segment` completes, unless it is malformed or of another cluster.
-  std::optional<proto::ControlMessage> receive_segment(const InboundMessage& segment);
+  /// The latter goes to `handle_foreign_message`, if that is given.
+  std::optional<proto::ControlMessage> receive_segment(
+      const InboundMessage& segment, const ForeignHandler& handle_foreign_message = {});
 
   /// Returns whether output for `peer` is queued because its link is full.
   bool is_blocked(NodeId peer) const { return output_queues_.contains(peer); }
@@ -55,7 +59,8 @@ class ControlChannel {
   /// Sends `bytes` from `offset` until the link is full. Returns the new offset.
   std::size_t send_segments(NodeId peer, const std::string& bytes, std::size_t offset);
   void flush_queue(NodeId peer, OutputQueue& queue, TimePoint now);
-  std::optional<proto::ControlMessage> parse_message(std::string_view bytes);
+  std::optional<proto::ControlMessage> parse_message(std::string_view bytes,
+                                                     const ForeignHandler& handle_foreign_message);
 
   MessageSink& sink_;
   const ClusterState& state_;

@@ -175,6 +175,9 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_history_hash(state_.get_history_hash());
   heartbeat.set_is_seeking_leader(is_seeking_leader_);
+  if (is_seeking_leader_ && config_.role == MemberRole::kServiceCard) {
+    heartbeat.set_service_card_host(config_.address.host);
+  }
   heartbeat.set_highest_reserved_card_id(highest_reserved_card_id_);
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));

@@ -67,6 +67,7 @@ proto::Member encode_member(const Member& member) {
   message.set_is_leaving(member.is_leaving);
   message.set_joined_version(member.joined_version);
   message.set_failure_reason(member.failure_reason);
+  message.set_is_drained_by_operator(member.is_drained_by_operator);
   return message;
 }
 
@@ -94,6 +95,7 @@ Member decode_member(const proto::Member& message) {
       .is_leaving = message.is_leaving(),
       .joined_version = message.joined_version(),
       .failure_reason = message.failure_reason(),
+      .is_drained_by_operator = message.is_drained_by_operator(),
   };
 }
 

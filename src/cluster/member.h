@@ -45,6 +45,8 @@ struct Member {
   RingVersion joined_version = 0;
   /// Why it is suspected or dead.
   std::string failure_reason = {};
+  /// `card drain` has named it since it was last active. A restart's drain does not count.
+  bool is_drained_by_operator = false;
 
   /// An interface card inside a client.
   bool is_embedded() const { return is_embedded_card(card_id); }

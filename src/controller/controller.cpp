@@ -58,6 +58,7 @@ class Controller::Implementation {
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
   StartPhase get_start_phase(TimePoint now) const { return start_guard_.get_phase(now); }
+  bool is_superseded(TimePoint now) const { return start_guard_.is_superseded(now); }
   std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
 
   void reserve_card_ids(CardId highest_card_id) {
@@ -66,8 +67,12 @@ class Controller::Implementation {
   }
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+    const ControlChannel::ForeignHandler handle_foreign_message =
+        [&](const proto::ControlMessage& message) {
+          start_guard_.record_foreign_card(message.heartbeat().service_card_host(), now);
+        };
     for (const InboundMessage& segment : messages) {
-      if (std::optional<proto::ControlMessage> message = channel_.receive_segment(segment)) {
+      if (auto message = channel_.receive_segment(segment, handle_foreign_message)) {
         handle_control_message(segment.sender, *message, now);
       }
     }
@@ -516,6 +521,8 @@ const ChunkCache& Controller::get_chunk_cache() const { return implementation_->
 StartPhase Controller::get_start_phase(TimePoint now) const {
   return implementation_->get_start_phase(now);
 }
+
+bool Controller::is_superseded(TimePoint now) const { return implementation_->is_superseded(now); }
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }
 

@@ -125,6 +125,8 @@ class Controller : public StateMachine {
   const ChunkCache& get_chunk_cache() const;
   bool is_leader() const;
   StartPhase get_start_phase(TimePoint now) const;
+  /// See StartGuard::is_superseded().
+  bool is_superseded(TimePoint now) const;
   /// Returns "" for a healthy metadata store.
   std::string describe_store_problem(TimePoint now) const;
 

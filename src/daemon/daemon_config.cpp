@@ -80,6 +80,7 @@ void visit_config(Table& table, DaemonConfig& config) {
   table.visit_value("shared_cpus", config.shared_cpus, 0, CPU_SETSIZE - 1);
   table.visit_value("cpu_load_file", config.cpu_load_file);
   table.visit_value("background_cpus", config.background_cpus, 0, CPU_SETSIZE - 1);
+  table.visit_value("supervisor_pid_files", config.supervisor_pid_files);
   table.visit_value("log_level", config.log_level, Choices{"debug", "info", "warning", "error"});
   table.visit_tables("controllers", config.controllers, visit_controller_address<Table>);
   if (config.role != MemberRole::kInterfaceCard) {

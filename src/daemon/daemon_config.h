@@ -58,6 +58,8 @@ struct DaemonConfig {
   std::string cpu_load_file;
   /// Of the other threads, and of the polling thread if `cpus` is empty.
   std::vector<int> background_cpus;
+  /// While none of these names a running process, the daemon reports that its host is unsupervised.
+  std::vector<std::string> supervisor_pid_files;
   std::string log_level = "info";
   std::vector<NodeAddress> controllers;
   double weight = 1;

@@ -5,10 +5,12 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 
 #include "base/background_thread.h"
+#include "daemon/process_handle.h"
 #include "daemon/process_resources.h"
 
 namespace flowring {
@@ -109,6 +111,14 @@ void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {
     statistics.counters["stall_move_count"] = placement_ ? placement_->get_stall_move_count() : 0;
     statistics.counters.merge(transport_.get_counters());
     statistics.gauges.merge(transport_.get_gauges());
+    // A supervisor and its guard restart each other.
+    const auto names_running_process = [](const std::string& path) {
+      return is_running(read_pid_file(path));
+    };
+    if (!config_.supervisor_pid_files.empty() &&
+        std::ranges::none_of(config_.supervisor_pid_files, names_running_process)) {
+      statistics.gauges["supervisor_down"] = 1;
+    }
   }
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import json
 import os
+import shutil
 import signal
 import threading
 import time
@@ -11,7 +12,7 @@ import time
 import pytest
 
 from cluster import REPOSITORY_DIRECTORY, Cluster, finish_traffic, is_process_running, wait_until
-from mock_tls import enable_tls
+from mock_tls import enable_cluster_tls
 
 
 def test_add_and_remove_under_traffic(cluster):
@@ -131,14 +132,20 @@ class FailingLeaderHandler(http.server.BaseHTTPRequestHandler):
 def serve_mock_controller(directory, handler):
     """Yields the server, and a Cluster whose commands reach it."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
-        enable_tls(server, directory / "tls")
+        # Commands trust only the authority of their key, so a real cluster issues the certificate.
+        issuer = Cluster(directory / "issuer")
+        try:
+            issuer.run_up("--capacity", "100k", "--no-wait")
+        finally:
+            issuer.close()
+        enable_cluster_tls(server, issuer)
         server.card_ids = {1, 2, 3, 4, 5}
         for name in ("controller.toml", "client.toml"):
             text = (REPOSITORY_DIRECTORY / "examples/daemons" / name).read_text()
             text = text.replace("/var/lib/flowring", ".")
             (directory / name).write_text(text.replace("7400", str(server.server_port)))
         cluster = Cluster(directory)
-        cluster.run("key", "generate", directory / "cluster.key")
+        shutil.copy(issuer.directory / "cluster.key", directory)
         threading.Thread(target=server.serve_forever).start()
         try:
             yield server, cluster

@@ -20,7 +20,8 @@ class RecordingHandler(http.server.BaseHTTPRequestHandler):
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
-def test_other_server_on_the_loopback_port_gets_no_token(start_cluster, tmp_path, uses_tls):
+def test_other_server_on_the_loopback_port_gets_no_token(
+        start_cluster, tmp_path, monkeypatch, uses_tls):
     cluster = start_cluster("--capacity", "100k")
     controller = cluster.get_leader()
     os.kill(controller["pid"], signal.SIGTERM)
@@ -30,6 +31,8 @@ def test_other_server_on_the_loopback_port_gets_no_token(start_cluster, tmp_path
         server.authorizations = []
         if uses_tls:
             enable_tls(server, tmp_path / "other_tls")
+            # An authority that the system trusts does not count either.
+            monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "other_tls/ca.pem"))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         cluster.run_failing("status")
         server.shutdown()

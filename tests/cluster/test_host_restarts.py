@@ -1,13 +1,14 @@
 """The original `up` or `join`, run again as flowring.service does at every boot."""
 
 import contextlib
+import json
 import shutil
+import time
 
 import pytest
 
 from cluster import finish_traffic, wait_until
 from fault_scenario import STORES
-from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
 
 
@@ -177,19 +178,75 @@ def test_first_host_starts_alone_once_the_other_cards_have_exited(deployment):
     assert {member["host"] for member in deployment.hosts[0].get_members()} == {"host1"}
 
 
-@mark_known_issue("without a disk or a network, up cannot tell a restart from a first start")
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_isolated_host_with_an_empty_disk_rejoins(deployment):
-    start_without_total_card_count(deployment)
+@contextlib.contextmanager
+def start_second_cluster(deployment):
+    """Yields while the first host is cut off, and has started a cluster on an empty disk."""
     host = deployment.hosts[0]
     host.cut_power()
     host.replace_disk()
     with deployment.isolate_host(host):
-        command = host.start_unit()
-        command.communicate()
-    check_promise(command.returncode != 0, "up started a second cluster beside the running cards")
+        start_units([host])
+        assert {member["host"] for member in host.get_members()} == {"host1"}
+        yield
+
+
+def wait_until_rejoined(deployment):
+    host = deployment.hosts[0]
+    service_card_count = sum(other.service_card_count for other in deployment.hosts)
+
+    def has_rejoined():
+        result = host.run("status", "--json", check=False)
+        status = result.returncode == 0 and json.loads(result.stdout)
+        return (status and status["health"]["state"] == "healthy"
+                and len(status["service_cards"]) == service_card_count)
+
+    wait_until(has_rejoined)
+    assert host.get_status()["lost_partition_count"] == 0
+
+
+def create_connections(host, ports):
+    for port in ports:
+        host.run("conntrack", "-I", "-p", "tcp", "-s", "100.64.0.1", "-d", "198.51.100.1",
+                 "--sport", port, "--dport", 443, "--state", "ESTABLISHED", "-t", 3600)
+
+
+def count_connections(host):
+    return len(host.run("conntrack", "-L").stdout.splitlines())
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+@pytest.mark.parametrize("store, service_card_count", [("sqlite", 3), ("sqlite", 4), ("etcd", 3)])
+def test_isolated_host_with_an_empty_disk_rejoins(deployment, store, service_card_count):
+    host = deployment.hosts[0]
+    host.start_arguments.append(f"--metadata-store={store}")
+    start_without_total_card_count(deployment)
+    host.run("settings", "set", "unconfirmed_quota_percent=21")
+    create_connections(host, range(1000, 1020))
+    host.service_card_count = service_card_count
+    with start_second_cluster(deployment):
+        pass
+    wait_until_rejoined(deployment)
+    assert count_connections(host) == 20
+    assert host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_second_cluster_with_connections_is_reported_and_rejoins_on_request(deployment, tmp_path):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    create_connections(host, range(1000, 1020))
+    with start_second_cluster(deployment):
+        create_connections(host, [2000])
+    wait_until(lambda: {"host2", "host3"} == {
+        problem["labels"]["host"] for problem in host.get_status()["health"]["problems"]
+        if problem["kind"] == "second_cluster"})
+    time.sleep(3)  # The supervisor polls every second.
+    (tmp_path / "listing").write_text(host.run("conntrack", "-L").stdout)
+    host.run("down")
     start_units([host])
-    assert len(host.get_status()["service_cards"]) == 9
+    wait_until_rejoined(deployment)
+    host.run("conntrack", "--load-file", tmp_path / "listing")
+    assert count_connections(host) == 21
 
 
 @pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
@@ -218,14 +275,34 @@ def test_first_host_rejoins_with_more_relays(deployment):
 
 
 @pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-@mark_known_issue("up chooses its ids before a late network reveals the running cluster")
-def test_first_host_rejoins_late_with_another_card_count(deployment):
+@pytest.mark.parametrize("arguments", [[], ["--no-wait"]])
+def test_first_host_rejoins_late_with_another_card_count(deployment, arguments):
     start_without_total_card_count(deployment)
     host = deployment.hosts[0]
     host.service_card_count += 1
-    with restart_isolated_first_host(deployment) as command:
-        pass
-    wait_until(lambda: "continuing the cluster" in host.read_logs("controller"))
-    result = host.run("status", check=False)
-    check_promise(result.returncode == 0, result.stderr)
+    host.cut_power()
+    with deployment.isolate_host(host):
+        command = host.start_unit(*arguments)
+        wait_until(lambda: "may still hold connections" in host.read_logs("controller")
+                   and (host.directory / "client.toml").exists())
     finish_commands([command])
+    wait_until_rejoined(deployment)
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_hosts_that_joined_meanwhile_rejoin_late(deployment):
+    first_host, *other_hosts = deployment.hosts
+    start_without_total_card_count(deployment)
+    # The returning host is offered the ids of the one that keeps running.
+    last_name = first_host.get_status()["service_cards"][-1]["host"]
+    running_host, returning_host = sorted(other_hosts, key=lambda host: host.name == last_name)
+    first_host.cut_power()
+    returning_host.cut_power()
+    (returning_host.directory / "client.toml").unlink()
+    with deployment.isolate_host(running_host):
+        commands = [first_host.start_unit(), returning_host.start_unit()]
+        wait_until(lambda: (returning_host.directory / "client.toml").exists())
+    finish_commands(commands)
+    assert {card["state"] for card in first_host.wait_until_balanced()["service_cards"]} == {
+        "active"}
+    assert len(first_host.get_status()["service_cards"]) == 9

@@ -2,10 +2,8 @@
 
 import os
 import signal
-import time
 
 from cluster import wait_until
-from known_issue import check_promise, mark_known_issue
 
 
 def get_problem_kinds(cluster):
@@ -40,11 +38,15 @@ def test_missing_processes_are_reported_after_the_retention(start_cluster):
     wait_until(lambda: get_problem_kinds(cluster) == expected_kinds)
 
 
-@mark_known_issue("controllers know nothing of supervisors")
 def test_dead_supervisor_is_reported(create_cluster):
     cluster = create_cluster()
     cluster.run_up("--capacity", "100k", is_supervised=True)
-    os.kill(cluster.get_pids()["supervisor"], signal.SIGKILL)
-    time.sleep(5)
-    messages = [problem["message"] for problem in cluster.get_status()["health"]["problems"]]
-    check_promise(any("supervisor" in message for message in messages), f"problems={messages}")
+    assert not get_problem_kinds(cluster)
+    # Either of the two would restart the other.
+    pids = [cluster.get_pids()[name] for name in ("supervisor", "supervisor-guard")]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            os.kill(pid, signal_number)
+    wait_until(lambda: get_problem_kinds(cluster) == {"supervisor_down"})
+    cluster.run("restart", "--crashed")
+    assert not get_problem_kinds(cluster)

@@ -2,8 +2,6 @@
 
 import pytest
 
-from known_issue import check_promise, mark_known_issue
-
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -24,9 +22,8 @@ def test_rolling_restart_keeps_a_later_local_drain(cluster):
     assert is_drain_kept(cluster, cluster)
 
 
-@mark_known_issue("a command on another host cannot remove the restart marker")
 def test_rolling_restart_keeps_a_later_remote_drain(cluster, create_cluster):
     host = create_cluster()
     host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 0,
              "--interface-cards", 1)
-    check_promise(is_drain_kept(cluster, host), "the rolling restart ended the drain of card 5")
+    assert is_drain_kept(cluster, host)

@@ -61,6 +61,16 @@ void check_control_plane(const ClusterStatus& status, Problems& problems) {
          fmt::format("the controller at {} is configured, but is not a member", endpoint),
          {{"endpoint", endpoint}}});
   }
+  for (const std::string& host : status.foreign_hosts) {
+    problems.push_back(
+        {kCritical,
+         "second_cluster",
+         fmt::format("the service cards on host {} belong to an earlier cluster, which has no "
+                     "controller: to rejoin it, save `conntrack -L`, run `down` and `up` here, and "
+                     "load the listing; to end it, run `down --no-wait` there",
+                     host),
+         {{"host", host}}});
+  }
   if (status.has_lost_policy_sets) {
     problems.push_back({kCritical, "policy_sets_lost",
                         "neither the metadata store nor a member has the policy's large sets, so "
@@ -221,6 +231,23 @@ void check_members(const ClusterStatus& status, Problems& problems) {
   }
 }
 
+void check_supervisors(const ClusterStatus& status, Problems& problems) {
+  std::set<std::string> hosts;
+  for (const MemberStatus* card : status.list_members()) {
+    if (card->member.is_reachable() && card->get_gauge("supervisor_down") != 0) {
+      hosts.insert(card->member.address.host);
+    }
+  }
+  for (const std::string& host : hosts) {
+    problems.push_back({kWarning,
+                        "supervisor_down",
+                        fmt::format("host {} has no supervisor, so nothing restarts its processes: "
+                                    "run `flowring restart --crashed` there",
+                                    host),
+                        {{"host", host}}});
+  }
+}
+
 void check_bridge(const bridge::BridgeReport& report, Problems& problems) {
   if (report.state != "forwarding") {
     problems.push_back(
@@ -263,6 +290,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",
                   "the quota of half-open and unreplied connections", problems);
   check_members(status, problems);
+  check_supervisors(status, problems);
   for (const bridge::BridgeReport& report : bridges) check_bridge(report, problems);
   std::ranges::stable_sort(problems, std::greater(), &HealthProblem::severity);
 

@@ -252,8 +252,11 @@ void confirm_exits_of_leaving_cards(const ClusterDirectory& directory, AdminClie
   });
 }
 
-bool is_restart_unfinished(const ClusterDirectory& directory, const DaemonConfig& daemon) {
-  return std::filesystem::exists(directory.get_restart_marker_path(get_process_name(daemon)));
+/// An operator's drain, from any host, supersedes that of an interrupted restart.
+bool is_restart_unfinished(const ClusterDirectory& directory, const DaemonConfig& daemon,
+                           const json& members) {
+  return std::filesystem::exists(directory.get_restart_marker_path(get_process_name(daemon))) &&
+         !find_member(members, daemon.id).value("drained_by_operator", false);
 }
 
 /// Returns the number of copied records.
@@ -330,12 +333,6 @@ json change_cards(const ClusterDirectory& directory, const std::string& operatio
   AdminClient client = directory.connect();
   const std::set<CardId> ids = list_selected_ids(client.get("/v1/members"), selection, false);
   json result = post_card_command(client, operation, selection);
-  // The operator's command supersedes the drain of an interrupted restart.
-  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-    if (ids.contains(daemon.id)) {
-      std::filesystem::remove(directory.get_restart_marker_path(get_process_name(daemon)));
-    }
-  }
   result["ids"] = ids;
   return result;
 }
@@ -426,16 +423,17 @@ std::size_t restart_host(const ClusterDirectory& directory) {
     steps.emplace_back(name, [&, name] { restart_auxiliary_process(directory, state, name); });
   }
   const json membership = client.get("/v1/membership");
+  const json& members = membership.at("members");
   std::vector<DaemonConfig> daemons = load_member_configs(directory, membership);
   // The cluster may be unable to spare a card while an interrupted restart keeps another drained.
   std::ranges::stable_sort(daemons, {}, [&](const DaemonConfig& daemon) {
     return std::pair(daemon.role != MemberRole::kController,
-                     !is_restart_unfinished(directory, daemon));
+                     !is_restart_unfinished(directory, daemon, members));
   });
   for (const DaemonConfig& daemon : daemons) {
-    const bool stays_drained =
-        daemon.role != MemberRole::kController && !is_restart_unfinished(directory, daemon) &&
-        find_member(membership.at("members"), daemon.id).value("draining", false);
+    const bool stays_drained = daemon.role != MemberRole::kController &&
+                               !is_restart_unfinished(directory, daemon, members) &&
+                               find_member(members, daemon.id).value("draining", false);
     steps.emplace_back(get_process_name(daemon), [&, id = daemon.id, stays_drained] {
       replace_card(directory, id, stays_drained);
     });

@@ -55,6 +55,10 @@ fs::path ClusterDirectory::get_restart_marker_path(const std::string& process_na
   return path_ / kProcessDirectoryName / (process_name + ".restarting");
 }
 
+fs::path ClusterDirectory::get_provisional_marker_path() const {
+  return path_ / kProcessDirectoryName / "provisional-ids";
+}
+
 void ClusterDirectory::create_directories() const {
   fs::create_directories(path_);
   struct stat status {};
@@ -187,13 +191,9 @@ AdminClient ClusterDirectory::connect() const {
   if (const fs::path path = path_ / kControllerConfigFileName;
       !has_host_state() && fs::exists(path)) {
     const DaemonConfig config = load_daemon_config(path, MemberRole::kController);
-    return {config.controllers, load_cluster_key(get_key_path()),
-            TlsFiles(path_ / config.controller.data_directory / "tls").authority};
+    return {config.controllers, load_cluster_key(get_key_path())};
   }
-  const HostState state = load_host_state();
-  const ClusterKey key = load_cluster_key(get_key_path());
-  write_authority_file(key, get_tls_files().authority);  // A bridge may have only the key.
-  return {state.controllers, key, get_tls_files().authority};
+  return {load_host_state().controllers, load_cluster_key(get_key_path())};
 }
 
 }  // namespace flowring

@@ -30,6 +30,8 @@ class ClusterDirectory {
   std::filesystem::path get_pid_path(const std::string& process_name) const;
   /// Exists while a card is drained for a restart, and not by the operator.
   std::filesystem::path get_restart_marker_path(const std::string& process_name) const;
+  /// Exists from when cards start without a running cluster until their ids are final.
+  std::filesystem::path get_provisional_marker_path() const;
 
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "admin/status_json.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_rejoin.h"
@@ -196,21 +195,6 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   return plan;
 }
 
-/// Returns the id of the first controller in the running cluster. Controllers have consecutive ids.
-std::optional<CardId> find_first_controller_id(const HostState& state,
-                                               const nlohmann::json& members) {
-  for (const nlohmann::json& member : members) {
-    for (std::size_t index = 0; index < state.controllers.size(); ++index) {
-      if (member.at("role").get<std::string>() == to_string(MemberRole::kController) &&
-          member.at("ip_address") == state.controllers[index].ip_address &&
-          member.at("port") == state.controllers[index].port) {
-        return member.at("id").get<CardId>() - index;
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 /// In a new cluster, cards get the ids from 1, and the controllers the next ones. Returns true if
 /// the processes join a running cluster instead.
 bool start_processes(const ClusterDirectory& directory, const ClusterOptions& options,
@@ -236,32 +220,20 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   controller.settings = options.settings;
   if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);
   const std::size_t local_count = state.controllers.size() - options.controller_peers.size();
-  const auto start_controllers = [&](CardId first_id) {
-    for (std::size_t index = 0; index < local_count; ++index) {
-      start_controller(launch, state, index, first_id + index, controller);
-    }
-  };
   for (const std::size_t index : list_local_etcd_members(state)) {
     start_etcd_member(directory, state, index, launch);
   }
-  start_controllers(first_controller_id);
-  AdminClient client({state.controllers.front()}, load_cluster_key(directory.get_key_path()),
-                     directory.get_tls_files().authority);
+  for (std::size_t index = 0; index < local_count; ++index) {
+    start_controller(launch, state, index, first_controller_id + index, controller);
+  }
+  AdminClient client({state.controllers.front()}, load_cluster_key(directory.get_key_path()));
   if (is_new_key || !is_cluster_running(client, launch)) {
+    if (!is_new_key) write_text_file(directory.get_provisional_marker_path(), "");
     launch.start_cards(plan.counts, 1, 1);
     return false;
   }
-  // The ids differ if the cluster was started with another number of cards on this host.
-  const std::optional<CardId> first_id =
-      find_first_controller_id(state, launch.fetch_members(client));
-  if (first_id && first_id != first_controller_id) {
-    for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-      launch.remove_process(get_process_name(daemon));
-    }
-    start_controllers(*first_id);
-  }
-  client = AdminClient(state.controllers, load_cluster_key(directory.get_key_path()),
-                       directory.get_tls_files().authority);
+  restore_controller_ids(directory, state, launch.fetch_members(client), launch);
+  client = AdminClient(state.controllers, load_cluster_key(directory.get_key_path()));
   start_joining_cards(directory, state, plan.counts, 1, client, launch);
   return true;
 }

@@ -211,8 +211,7 @@ void drain_local_cards(const ClusterDirectory& directory, const HostState& state
                        const Cards& daemons) {
   Cards cards = select_running_service_cards(directory, daemons);
   if (cards.empty()) return;
-  AdminClient client(state.controllers, load_cluster_key(directory.get_key_path()),
-                     directory.get_tls_files().authority);
+  AdminClient client(state.controllers, load_cluster_key(directory.get_key_path()));
   bool has_printed_progress = false;
   for (ProgressTimer timer; !(cards = select_running_service_cards(directory, daemons)).empty();
        std::this_thread::sleep_for(kRetryInterval)) {

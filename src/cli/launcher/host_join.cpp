@@ -154,9 +154,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
 
   Launch launch(directory, state, host.timeout_s);
   fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
-  const DaemonConfig source = fetch_controller_config(
-      directory,
-      {list_known_controllers(directory, seed), key, directory.get_tls_files().authority}, launch);
+  const DaemonConfig source =
+      fetch_controller_config(directory, {list_known_controllers(directory, seed), key}, launch);
   state.transport = host.transport.value_or(source.transport);
   state.mtu = host.mtu.value_or(source.mtu);
   state.relay_port = source.relay_port;
@@ -174,7 +173,7 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
     start_local_controller(directory, *index, source, state, launch);
   }
   directory.save_host_state(state);
-  AdminClient client(state.controllers, key, directory.get_tls_files().authority);
+  AdminClient client(state.controllers, key);
   const SettingValues timeouts = select_raisable_timeouts(
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
                       measure_min_round_trip(key, state.address.ip_address, source.address)),

@@ -6,6 +6,7 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
+#include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/sizing.h"
 
@@ -46,6 +47,21 @@ void check_returning_memory(const std::vector<DaemonConfig>& cards) {
   check_memory(inspect_machine(), counts, total_record_limit / std::max(counts.service, 1U));
 }
 
+/// Returns the id of the first controller in the running cluster. Controllers have consecutive ids.
+std::optional<CardId> find_first_controller_id(const HostState& state,
+                                               const nlohmann::json& members) {
+  for (const nlohmann::json& member : members) {
+    for (std::size_t index = 0; index < state.controllers.size(); ++index) {
+      if (member.at("role").get<std::string>() == to_string(MemberRole::kController) &&
+          member.at("ip_address") == state.controllers[index].ip_address &&
+          member.at("port") == state.controllers[index].port) {
+        return member.at("id").get<CardId>() - index;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
   json reply;
   launch.wait_until("a controller allocates card ids", [&] {
@@ -70,9 +86,26 @@ bool is_cluster_running(AdminClient& client, const Launch& launch) {
   return phase == "started";
 }
 
+void restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
+                            const json& members, Launch& launch) {
+  const std::optional<CardId> first_id = find_first_controller_id(state, members);
+  std::vector<DaemonConfig> controllers;
+  for (DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (!first_id || daemon.role != MemberRole::kController) continue;
+    const CardId id = *first_id + (std::ranges::find(state.controllers, daemon.address) -
+                                   state.controllers.begin());
+    if (id == daemon.id) continue;
+    launch.remove_process(get_process_name(daemon));
+    daemon.id = id;
+    controllers.push_back(std::move(daemon));
+  }
+  for (const DaemonConfig& controller : controllers) launch.start_daemon(controller);
+}
+
 void start_joining_cards(const ClusterDirectory& directory, const HostState& state,
                          CardCounts counts, double weight, AdminClient& client, Launch& launch) {
   if (is_cluster_running(client, launch)) {
+    const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
     std::vector<DaemonConfig> cards;
     for (const auto& [id, member] :
          list_stopped_members(directory, state, launch.fetch_members(client))) {
@@ -82,7 +115,10 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
             !member.at("leaving").get<bool>()) {
           DaemonConfig& card = cards.emplace_back(launch.make_config(role, id));
           card.address.port = member.at("port");
-          if (is_relay_port(state, card.address.port)) card.address.port = 0;
+          if (is_relay_port(state, card.address.port) ||
+              std::ranges::count(daemons, card.address, &DaemonConfig::address) != 0) {
+            card.address.port = 0;
+          }
           // It gets its predecessor's share of the ring, so it needs the same room.
           card.weight = member.value("weight", card.weight);
           card.record_limit = member.value("record_limit", card.record_limit);
@@ -93,6 +129,8 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
     check_returning_memory(cards);
     // They start first: an election may need them, and only a leader allocates ids.
     if (!cards.empty()) launch.start_cards(std::move(cards));
+  } else {
+    write_text_file(directory.get_provisional_marker_path(), "");
   }
   if (counts.get_total() != 0) {
     launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), weight);

@@ -9,8 +9,13 @@ namespace flowring {
 /// Waits until a controller knows whether the cluster is running, and returns that.
 bool is_cluster_running(AdminClient& client, const Launch& launch);
 
+/// Restarts this host's controllers if their ids differ from those in `members` (/v1/members), as
+/// when the cluster was started with another number of cards on the first host.
+void restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
+                            const nlohmann::json& members, Launch& launch);
+
 /// Starts cards that replace this host's stopped members, with their ids and ports, and gives any
-/// further cards new ids.
+/// further cards new ids. Those are provisional if the cluster is not running.
 void start_joining_cards(const ClusterDirectory& directory, const HostState& state,
                          CardCounts counts, double weight, AdminClient& client, Launch& launch);
 

@@ -8,6 +8,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_rejoin.h"
+#include "cli/launcher/start_conflict.h"
 #include "client/client_config.h"
 
 namespace flowring {
@@ -94,7 +95,10 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
   try {
     launch.wait_until("a controller answers",
                       [&] { return client.call_any_controller("/v1/leader").is_object(); });
-    if (!skips_wait) launch.wait_until_joined(client);
+    if (!skips_wait) {
+      wait_for_final_ids(directory, state, launch);
+      launch.wait_until_joined(client);
+    }
     launch.commit();
   } catch (const std::exception&) {
     if (!launch.is_committed() &&
@@ -123,6 +127,7 @@ std::size_t stop_host(const ClusterDirectory& directory) {
   }
   directory.remove_processes(directory.list_process_names());
   std::filesystem::remove(directory.get_path() / kClientConfigFileName);
+  std::filesystem::remove(directory.get_provisional_marker_path());
   return running_count;
 }
 

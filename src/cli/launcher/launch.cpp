@@ -152,6 +152,11 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.record_limit = state_.record_limit;
   config.min_start_settings = min_start_settings_;
   config.background_cpus = choose_background_cpus(state_.cpu_layout, role);
+  if (state_.is_supervised) {
+    for (const char* name : {kSupervisorProcessName, kGuardProcessName}) {
+      config.supervisor_pid_files.push_back(directory_.get_pid_path(name).filename());
+    }
+  }
   return config;
 }
 
@@ -231,6 +236,8 @@ void Launch::restart_daemon(const DaemonConfig& config) {
                    config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
   std::filesystem::remove(directory_.get_restart_marker_path(name));
+  std::erase_if(started_daemons_,
+                [&](const DaemonConfig& daemon) { return get_process_name(daemon) == name; });
   started_daemons_.push_back(config);
   if (config.role == MemberRole::kController) raise_session_priority(processes_.at(name).pid);
 }
@@ -298,8 +305,8 @@ void Launch::check_processes() const {
   for (const auto& [name, process] : processes_) {
     if (!is_running(process)) {
       const std::filesystem::path log_path = directory_.get_log_path(name);
-      throw std::runtime_error(fmt::format("{} exited; {} ends with: {}", name, log_path.string(),
-                                           read_last_line(log_path)));
+      throw ProcessExitError(fmt::format("{} exited; {} ends with: {}", name, log_path.string(),
+                                         read_last_line(log_path)));
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,12 @@ inline constexpr const char* kGuardProcessName = "supervisor-guard";
 
 /// Returns the processes of a host that are neither cards nor controllers.
 std::vector<std::string> list_auxiliary_process_names(const HostState& state);
+
+/// A process of a Launch has exited.
+class ProcessExitError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
 /// destructor drains and removes them again, or keeps them all if that would lose records. While it

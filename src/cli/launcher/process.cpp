@@ -9,12 +9,10 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <system_error>
 #include <thread>
 
 #include "base/clock.h"
-#include "base/process_status.h"
 #include "cli/launcher/fork_server.h"
 
 namespace flowring {
@@ -25,23 +23,6 @@ using namespace std::chrono_literals;
 constexpr Duration kTerminateTimeout = 3s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kReapTimeout = 2500ms;
-
-struct ProcessStatus {
-  std::string start_stamp;  ///< Empty if there is no such process.
-  bool has_exited = true;
-};
-
-ProcessStatus read_process_status(pid_t pid) {
-  // Indexes among the fields of proc_pid_stat(5) that follow the command name.
-  constexpr std::size_t kThreadCountIndex = 17;
-  constexpr std::size_t kStartTimeIndex = 19;
-  const std::vector<std::string> fields = read_process_fields(pid);
-  if (fields.size() <= kStartTimeIndex) return {};
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return {boot_id + "/" + fields[kStartTimeIndex],
-          fields[0] == "Z" && fields[kThreadCountIndex] == "1"};
-}
 
 /// Returns whether the process is running, or has exited and is still in the process table.
 bool is_listed(const ProcessHandle& process) {
@@ -112,17 +93,6 @@ ProcessHandle start_process(const ProcessOptions& options) {
     throw;
   }
   return process;
-}
-
-ProcessHandle read_pid_file(const std::filesystem::path& pid_path) {
-  ProcessHandle process;
-  if (!(std::ifstream(pid_path) >> process.pid >> process.start_stamp)) return {};
-  return process;
-}
-
-bool is_running(const ProcessHandle& process) {
-  const ProcessStatus status = read_process_status(process.pid);
-  return !status.has_exited && status.start_stamp == process.start_stamp;
 }
 
 void send_signal(const std::vector<ProcessHandle>& processes, int signal_number) {

@@ -6,18 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "daemon/process_handle.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring {
 
 class ForkServer;
-
-/// Names one process. Unlike a pid, it never names a later one.
-struct ProcessHandle {
-  pid_t pid = 0;
-  /// The boot id and the process's start time.
-  std::string start_stamp;
-};
 
 struct ProcessOptions {
   /// Searched in PATH.
@@ -39,14 +33,8 @@ pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input =
 /// Starts a background process that outlives the caller. Throws std::system_error.
 ProcessHandle start_process(const ProcessOptions& options);
 
-/// Returns a handle that is not running if the file is missing.
-ProcessHandle read_pid_file(const std::filesystem::path& pid_path);
-
 /// Overwrites the file in place and without a sync, so that a restart works on a full or slow disk.
 void write_pid_file(const std::filesystem::path& path, const ProcessHandle& process);
-
-/// A paused process is running. One that has exited but is not yet reaped is not.
-bool is_running(const ProcessHandle& process);
 
 /// Skips the processes that are not running.
 void send_signal(const std::vector<ProcessHandle>& processes, int signal_number);

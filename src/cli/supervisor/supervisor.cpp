@@ -9,6 +9,7 @@
 
 #include "admin/http_error.h"
 #include "cli/launcher/launch.h"
+#include "cli/launcher/start_conflict.h"
 #include "cli/supervisor/hang_watchdog.h"
 #include "cli/supervisor/restart_backoff.h"
 #include "daemon/daemon_runtime.h"
@@ -190,6 +191,11 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
   const std::jthread refresher([&](const std::stop_token& stop_token) {
     while (own_name == kSupervisorProcessName && !stop_token.stop_requested()) {
       refresh_client_config(directory);
+      try {
+        poll_start_conflict(directory, directory.load_host_state());
+      } catch (const std::exception& error) {
+        spdlog::error("cannot rejoin the running cluster: {}", error.what());
+      }
       std::this_thread::sleep_for(kScanInterval);
     }
   });

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -142,6 +143,8 @@ struct ClusterStatus {
   std::vector<std::string> store_member_problems;
   /// The configured controllers that are not members.
   std::vector<NodeAddress> missing_controllers;
+  /// The hosts whose service cards belong to another cluster, and seek this controller.
+  std::set<std::string> foreign_hosts;
   /// Some service cards are long silent, but the leader has not failed them over.
   bool has_withheld_failover = false;
   /// See ChunkKeeper::has_lost_chunks().

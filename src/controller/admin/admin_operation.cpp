@@ -228,6 +228,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
         member.failure_reason = "an operator removed it by force";
       } else if (member.state != MemberState::kDead) {
         member.state = MemberState::kDraining;
+        member.is_drained_by_operator |= command_.mode == Mode::kDrain;
       }
     });
     return true;
@@ -327,6 +328,7 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;
         member.is_leaving = false;
+        member.is_drained_by_operator = false;
       }
     });
     return true;

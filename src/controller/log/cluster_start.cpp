@@ -10,6 +10,8 @@
 namespace flowring {
 namespace {
 
+constexpr Duration kForeignCardTimeout = std::chrono::seconds(5);
+
 MemberTable collect_members(const ControllerConfig& config, const ClusterState& state,
                             const PeerRecordTable& peers, TimePoint now) {
   MemberTable members;
@@ -98,7 +100,51 @@ bool StartGuard::allows_start(TimePoint now) {
         "certainly off, run `flowring card remove --force --host NAME`",
         fmt::join(hosts, ", ")));
   }
-  return hosts.empty();
+  return hosts.empty() && !is_needed_by_foreign_cards(now);
+}
+
+void StartGuard::record_foreign_card(const std::string& host, TimePoint now) {
+  if (!host.empty() && foreign_card_times_.insert_or_assign(host, now).second) {
+    listener_.handle_event(
+        {ControllerEvent::Severity::kError,
+         fmt::format("service cards of an earlier cluster are still running on host {}", host)});
+  }
+}
+
+std::set<std::string> StartGuard::list_foreign_hosts(TimePoint now) const {
+  std::set<std::string> hosts;
+  for (const auto& [host, time] : foreign_card_times_) {
+    if (now - time < kForeignCardTimeout) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+bool StartGuard::is_needed_by_foreign_cards(TimePoint now) const {
+  const auto is_local = [&](const NodeAddress& address) {
+    return address.ip_address == config_.member.address.ip_address;
+  };
+  return config_.rejoins_running_cluster && !list_foreign_hosts(now).empty() &&
+         std::ranges::all_of(config_.member.controller_addresses, is_local);
+}
+
+bool StartGuard::is_superseded(TimePoint now) const {
+  if (!is_needed_by_foreign_cards(now)) {
+    return false;
+  }
+  if (!is_started()) {
+    return get_phase(now) == StartPhase::kWaiting && list_unconfirmed_hosts(now).empty();
+  }
+  return std::ranges::all_of(state_.get_members(), [&](const Member& member) {
+    const PeerRecord& record = peers_.get_record(member.node_id);
+    const bool is_empty = record.heartbeat_version != 0 && peers_.is_heard(member.node_id, now) &&
+                          record.statistics.owned_record_count == 0 &&
+                          record.statistics.replica_record_count == 0;
+    return member.address.host == config_.member.address.host &&
+           (member.role != MemberRole::kServiceCard || member.state == MemberState::kDead ||
+            is_empty);
+  });
 }
 
 std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -38,7 +39,18 @@ class StartGuard {
   /// Call when neither the store nor a peer has the start. Reports a lasting refusal once.
   bool allows_start(TimePoint now);
 
+  /// Records that a service card of another cluster, on `host`, seeks its controller at this
+  /// address. Ignores an empty `host`.
+  void record_foreign_card(const std::string& host, TimePoint now);
+  /// Returns the hosts of those cards that were heard recently.
+  std::set<std::string> list_foreign_hosts(TimePoint now) const;
+  /// Returns whether this host must abandon its store and rejoin the cluster of those cards. That
+  /// loses no connection and affects no other host.
+  bool is_superseded(TimePoint now) const;
+
  private:
+  /// Whether foreign cards are heard, and this host has every controller and so the whole store.
+  bool is_needed_by_foreign_cards(TimePoint now) const;
   /// Returns the hosts of the log's cards that hold a copy and may still be running.
   std::set<std::string> list_unconfirmed_hosts(TimePoint now) const;
   void report_refusal(const std::string& message);
@@ -49,6 +61,8 @@ class StartGuard {
   Controller::Listener& listener_;
   bool has_cluster_started_;
   std::set<NodeId> removed_nodes_;
+  /// By host, the time of the last heartbeat.
+  std::map<std::string, TimePoint> foreign_card_times_;
   bool has_reported_refusal_ = false;
   TimePoint listening_end_time_ = TimePoint::max();
 };

@@ -1,0 +1,23 @@
+# A cut-off first host started a second cluster, or chose ids that were in use
+
+**Found by** independent tests of the fix for [a repeated `up`](bug-repeated-up-empties-table.md).
+
+**How it showed.** With an empty disk and no link, `up` started an empty cluster. After the link returned, its controller dropped the old cards' messages as foreign, so
+they never had a controller again, and `status` said `healthy`. With an intact disk, a late link and another card count, the controller had a card's id, and nothing led.
+
+**Cause.** `up` decided once, after 3 s of silence. No later evidence could change the decision.
+
+**Fix.** The decision stays provisional (`start_conflict.cpp`).
+
+- Cards that start before the cluster runs have provisional ids. If the controller then continues an earlier generation, `up`, `join` or the supervisor replaces the daemons whose ids are not this host's.
+- A controller notes the service cards of another cluster that seek it, reports `second_cluster`, and starts no table beside them. If its own cluster is stopped, or is empty and has no other host,
+  the host moves its store aside and restarts. The old cards then restore the store, as after any loss of it.
+
+**Tests.** `test_isolated_host_with_an_empty_disk_rejoins`, `test_second_cluster_with_connections_is_reported_and_rejoins_on_request`, `test_first_host_rejoins_late_with_another_card_count` and `test_hosts_that_joined_meanwhile_rejoin_late`.
+
+**Cost.** A host name in the heartbeats of a service card without a leader. Off loopback, the supervisor of a host with all controllers calls `/v1/leader` once a second.
+A connection that the second cluster admits between that call and the restart is lost with it.
+
+**What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns.
+
+**Rejected.** Abandoning the second cluster whatever it holds: one forgotten host of a cluster that was replaced on purpose would then end every connection of its successor. The operator decides that case.

@@ -1,0 +1,181 @@
+#include "cli/launcher/start_conflict.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "admin/http_error.h"
+#include "base/text_file.h"
+#include "cli/launcher/etcd.h"
+#include "cli/launcher/host_rejoin.h"
+#include "daemon/start_record.h"
+
+namespace flowring {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+/// The supervisor holds the directory's lock during some waits.
+constexpr std::uint32_t kSupervisorTimeoutSeconds = 30;
+
+enum class StartOutcome : std::uint8_t {
+  kUnknown,
+  kStarted,     ///< The cluster has started with this host's `start_generation`.
+  kContinued,   ///< It runs with another generation, so it has not seen the provisional ids.
+  kSuperseded,  ///< See StartGuard::is_superseded().
+};
+
+bool has_controller(const ClusterDirectory& directory) {
+  return std::ranges::any_of(directory.list_process_names(), [](const std::string& name) {
+    return name.starts_with(get_daemon_command(MemberRole::kController));
+  });
+}
+
+StartOutcome query_start_outcome(const ClusterDirectory& directory, const HostState& state) {
+  const ClusterKey key = load_cluster_key(directory.get_key_path());
+  StartOutcome outcome = StartOutcome::kUnknown;
+  // Only the leader knows that the table is empty.
+  for (const NodeAddress& controller : state.controllers) {
+    json reply;
+    try {
+      reply = AdminClient({controller}, key)
+                  .call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+    } catch (const HttpError&) {
+      continue;
+    }
+    if (reply.value("superseded", false)) {
+      return has_controller(directory) ? StartOutcome::kSuperseded : StartOutcome::kUnknown;
+    }
+    if (reply.at("start_phase") == "started") {
+      outcome = reply.at("start_generation") == state.start_generation ? StartOutcome::kStarted
+                                                                       : StartOutcome::kContinued;
+    }
+  }
+  return outcome;
+}
+
+/// Restarts the daemons with an empty store, which the earlier cluster's cards then restore.
+void abandon_store(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
+  const fs::path& path = directory.get_path();
+  const fs::path backup_path =
+      path / fmt::format("abandoned-store-{}", std::chrono::system_clock::now().time_since_epoch() /
+                                                   std::chrono::milliseconds(1));
+  fmt::print(stderr,
+             "warning: the cards of an earlier cluster are still running: rejoining it, with its "
+             "policy and settings; this host's metadata store moves to {}\n",
+             backup_path.string());
+  fs::create_directory(backup_path);
+  write_text_file(directory.get_provisional_marker_path(), "");
+  // With this record, an empty store starts no new table, also if the link fails again.
+  write_start_record(path, state.start_generation);
+
+  std::vector<std::string> process_names;
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    process_names.push_back(get_etcd_process_name(index));
+  }
+  const std::vector<std::string> store_names =
+      state.uses_etcd
+          ? process_names
+          : std::vector<std::string>{"metadata.db-shm", "metadata.db-wal", "metadata.db"};
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    process_names.push_back(get_process_name(daemon));
+  }
+  std::vector<ProcessHandle> processes;
+  for (const std::string& name : process_names) {
+    processes.push_back(read_pid_file(directory.get_pid_path(name)));
+  }
+  send_signal(processes, SIGKILL);
+  stop_processes(processes);
+  for (const std::string& name : store_names) {
+    if (fs::exists(path / name)) fs::rename(path / name, backup_path / name);
+  }
+  sync_directory(path);
+  for (const std::string& name : process_names) launch.restart_process(name);
+}
+
+/// Keeps the cards that have the id of a member of this host and role. They may already serve.
+void replace_provisional_daemons(const ClusterDirectory& directory, const HostState& state,
+                                 const json& members, AdminClient& client, Launch& launch) {
+  CardCounts counts;
+  double weight = 1;
+  for (const DaemonConfig& card : directory.load_daemon_configs()) {
+    const json member = find_member(members, card.id);
+    if (card.role == MemberRole::kController ||
+        (member.value("host", "") == card.address.host &&
+         member.value("role", "") == to_string(card.role))) {
+      continue;
+    }
+    const bool is_service_card = card.role == MemberRole::kServiceCard;
+    ++(is_service_card ? counts.service : counts.interface);
+    if (is_service_card) weight = card.weight;
+    launch.remove_process(get_process_name(card));
+  }
+  restore_controller_ids(directory, state, members, launch);
+  start_joining_cards(directory, state, counts, weight, client, launch);
+  update_client_config(directory, state, members);
+}
+
+void apply_start_outcome(const ClusterDirectory& directory, const HostState& state,
+                         StartOutcome outcome, Launch& launch) {
+  AdminClient client = directory.connect();
+  // Not Launch::fetch_members(), which fails because a refused card has exited.
+  const json members =
+      outcome == StartOutcome::kContinued ? client.call_any_controller("/v1/members") : json();
+  const FileDescriptor lock = directory.acquire_lock();
+  if (directory.list_process_names().empty() ||
+      directory.load_host_state().start_generation != state.start_generation) {
+    throw std::runtime_error("`down` has stopped the processes of this start");
+  }
+  if (outcome == StartOutcome::kSuperseded) {
+    abandon_store(directory, state, launch);
+    return;
+  }
+  if (outcome == StartOutcome::kContinued) {
+    if (members.empty()) return;  // Another controller than this one has the log.
+    replace_provisional_daemons(directory, state, members, client, launch);
+  }
+  fs::remove(directory.get_provisional_marker_path());
+}
+
+}  // namespace
+
+void wait_for_final_ids(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
+  while (fs::exists(directory.get_provisional_marker_path())) {
+    StartOutcome outcome{};
+    const auto poll_outcome = [&] {
+      return (outcome = query_start_outcome(directory, state)) != StartOutcome::kUnknown;
+    };
+    try {
+      launch.wait_until("every started process has joined the cluster", poll_outcome);
+    } catch (const ProcessExitError&) {
+      // A leader refuses a card whose id is in use.
+      if (!poll_outcome() || outcome != StartOutcome::kContinued) throw;
+    }
+    apply_start_outcome(directory, state, outcome, launch);
+  }
+}
+
+void poll_start_conflict(const ClusterDirectory& directory, const HostState& state) {
+  const bool is_provisional = fs::exists(directory.get_provisional_marker_path());
+  // No link can have been cut on loopback.
+  if (!is_provisional &&
+      (is_loopback_address(state.address.ip_address) || !has_controller(directory) ||
+       state.controllers.front().ip_address != state.controllers.back().ip_address)) {
+    return;
+  }
+  const StartOutcome outcome = query_start_outcome(directory, state);
+  if (outcome == StartOutcome::kUnknown ||
+      (outcome != StartOutcome::kSuperseded && !is_provisional)) {
+    return;
+  }
+  Launch launch(directory, state, kSupervisorTimeoutSeconds);
+  launch.commit();
+  apply_start_outcome(directory, state, outcome, launch);
+  if (outcome != StartOutcome::kContinued) return;
+  AdminClient client = directory.connect();
+  remove_stale_members(directory, state, client, launch);
+}
+
+}  // namespace flowring
