@@ -15,7 +15,18 @@ under a timed load, and has no test.
 
 **Cost.** The effect on peak throughput was not measured.
 
-**Failed attempt; this part is open.** Packet sockets were made to wait at ENOBUFS while SIOCOUTQ showed queued frames, as DPDK ports do. An independent
+**Failed attempt.** Packet sockets were made to wait at ENOBUFS while SIOCOUTQ showed queued frames, as DPDK ports do. An independent
 test of that fix then lost 86% of all other connections' frames behind one shaped HTB class, with no fault: ENOBUFS says only that this frame's class is full.
-That is worse than 200 frames in a failover, so the wait was removed, and `test_full_traffic_class_delays_no_other` guards against it. A fix needs a
-backlog for each flow. `test_burst_waits_for_the_transmit_queue` is expected to fail.
+`test_full_traffic_class_delays_no_other` guards against it.
+
+## The transmit queue of packet sockets
+
+**Fix.** A refused frame waits in a backlog of its own flow, if the device holds a frame of any thread. A flow is congested if neither its backlog nor the
+total has shrunk in three checks 100 ms apart. Each of its frames then gets one attempt, as before, until none has been refused for 5 s.
+
+**Test.** `test_burst_waits_for_the_transmit_queue`, `test_backlog_keeps_the_order_of_fragments_and_whole_datagrams` and `FlowBacklogTest`.
+The first case lost none of 40,865 datagrams. Beside a class of 20 Mbit/s that was offered 112, the other class lost none of 74,519.
+
+**Cost.** Up to `--buffer-size` more memory for each thread. A flow that starts to exceed its class is delayed by about 300 ms once. A TCP connection
+through that class kept its 19.1 Mbit/s, with 75 retransmissions in place of 16, and the bridge used a fifth to a half more CPU time. While a backlog
+exists, each frame is parsed again and has its own system call.

@@ -13,5 +13,9 @@
 
 **Cost.** All connections between two addresses share one thread.
 
-**Rejected and remaining.** With AF_XDP the kernel device chooses the queue, so the operator must set its hash. The PCI setting is
-untested on hardware.
+**DPDK with several queues.** Reading the code showed that a PCI device was still told to hash the ports. It now gets only the addresses, if
+it offers that for all of IPv4 and IPv6. For AF_XDP, the bridge removes the ports from the kernel device's hash of UDP and TCP.
+Neither is tested: it needs hardware, and DPDK opens only one queue of a veth device.
+
+**Remaining.** A device that cannot drop the ports still reorders, and the bridge warns. No program can restore an order between two
+receive queues, and a refusal would stop bridges that work today.

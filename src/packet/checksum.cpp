@@ -9,11 +9,6 @@ namespace {
 
 bool is_cut_short(PacketView bytes) { return bytes.get_captured_length() < bytes.get_length(); }
 
-/// Returns the sum of the big-endian 16-bit words, modulo kChecksumModulus.
-std::uint32_t fold_words(PacketView bytes) {
-  return __builtin_bswap16(static_cast<std::uint16_t>(sum_words(bytes) % kChecksumModulus));
-}
-
 /// The checksum is the CRC32c of the packet with 0 in its own field (RFC 9260, appendix A).
 bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
   constexpr std::size_t kChecksumOffset = 8;

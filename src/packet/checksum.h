@@ -27,6 +27,11 @@ inline std::uint64_t sum_words(PacketView bytes) {
   return static_cast<std::uint32_t>(sum) + static_cast<std::uint64_t>(sum >> 32U);
 }
 
+/// Returns the sum of the big-endian 16-bit words, modulo kChecksumModulus.
+inline std::uint32_t fold_words(PacketView bytes) {
+  return __builtin_bswap16(static_cast<std::uint16_t>(sum_words(bytes) % kChecksumModulus));
+}
+
 /// The data packets of TCP and SCTP neither create nor close a record, except during pickup.
 inline bool needs_checksum(ChecksumMode mode, std::uint8_t protocol, PacketKind kind) {
   const bool is_data =

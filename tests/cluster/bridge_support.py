@@ -7,6 +7,7 @@ a test runs on packet sockets and on DPDK's AF_XDP driver.
 import itertools
 import random
 import re
+import signal
 import struct
 import sys
 import threading
@@ -128,12 +129,20 @@ def can_ping(host, address, *options, timeout_s=30):
     return host.run("ping", "-c1", f"-w{timeout_s}", *options, address, check=False).returncode == 0
 
 
-def exchange_ordered_frames(sender, receiver, frames, expected_count, offload_header=bytes(10)):
-    """Sends `frames`, and returns the first `expected_count` that arrive."""
+def exchange_ordered_frames(sender, receiver, frames, expected_count, offload_header=bytes(10),
+                            stopped_process=None):
+    """Sends `frames`, and returns the first `expected_count` that arrive.
+
+    `stopped_process` is paused during the transmission, so it reads the frames together.
+    """
     listener = receiver.start(sys.executable, "-c", RECEIVER_SCRIPT)
     listener.stdout.readline()
     arguments = [(offload_header + frame).hex() for frame in frames]
+    if stopped_process:
+        stopped_process.send_signal(signal.SIGSTOP)
     sender.run(sys.executable, "-c", SENDER_SCRIPT, *arguments)
+    if stopped_process:
+        stopped_process.send_signal(signal.SIGCONT)
     lines = (line for line in listener.stdout if line.startswith(MAC_ADDRESSES.hex()))
     return [bytes.fromhex(line) for line in itertools.islice(lines, expected_count)]
 

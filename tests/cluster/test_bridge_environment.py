@@ -2,17 +2,16 @@
 
 import os
 import signal
-import sys
 import time
 
 import pytest
 
 from bridge_support import *  # noqa: F401,F403
-from bridge_support import (build_frame, can_ping, exchange_frames, read_log_until, start_bridge,
-                            stop_bridge, wait_for_frame_count)
+from bridge_support import (build_frame, can_ping, exchange_frames, exchange_ordered_frames,
+                            read_log_until, start_bridge, stop_bridge, wait_for_frame_count)
 from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES
 from known_issue import check_promise, mark_known_issue
-from synthetic_packets import SYN, TCP, Direction
+from synthetic_packets import SYN, TCP, UDP, Direction
 from test_bridge_operation import on_one_backend, wait_for_state
 from test_devices import load_rules
 
@@ -20,13 +19,6 @@ FLOW = Direction("100.64.0.9", "203.0.113.9")
 OTHER_FLOW = FLOW._replace(source_port=1)
 # A virtio_net_hdr that leaves the UDP checksum to the device.
 CHECKSUM_OFFLOAD_HEADER = bytes.fromhex("01 00 0000 0000 2200 0600")
-SEGMENT_SENDER_SCRIPT = """
-import socket, sys
-sender = socket.socket(type=socket.SOCK_DGRAM)
-sender.setsockopt(socket.SOL_UDP, 103, 1200)  # UDP_SEGMENT
-for _ in range(10):
-    sender.sendto(bytes(12000), (sys.argv[1], 443))
-"""
 
 
 def test_rules_match_the_primary_name_of_a_device(topology, cluster):
@@ -112,7 +104,6 @@ def test_idle_bridge_has_no_outage_while_a_service_card_answers(topology, cluste
     assert "no verdict" not in bridge.communicate()[1]
 
 
-@mark_known_issue("packet sockets discard a frame at a full transmit queue", is_deterministic=False)
 @on_one_backend
 def test_burst_waits_for_the_transmit_queue(topology, cluster):
     topology.firewall.run("tc", "qdisc", "add", "dev", "outside", "root", "tbf", "rate", "10mbit",
@@ -123,7 +114,25 @@ def test_burst_waits_for_the_transmit_queue(topology, cluster):
     exchange_frames(topology.subscriber, topology.server, frames, 0)
     bridge.send_signal(signal.SIGCONT)
     wait_for_frame_count(cluster, 0, ["forwarded", "transmit_error"], len(frames))
-    check_promise(stop_bridge(bridge)[0]["transmit_error"] == 0, "accepted frames were lost")
+    assert stop_bridge(bridge)[0]["transmit_error"] == 0
+
+
+@on_one_backend
+def test_backlog_keeps_the_order_of_fragments_and_whole_datagrams(topology, cluster):
+    topology.firewall.run("tc", "qdisc", "add", "dev", "outside", "root", "tbf", "rate", "2mbit",
+                          "burst", "2k", "limit", "3k")
+    start_bridge(cluster)
+    packets = []
+    for identifier in range(30):
+        packets += FLOW.build_fragments(UDP, FLOW.pack_udp(1000), identifier, size=1000)
+        packets += [FLOW.build_ip(UDP, FLOW.pack_udp(identifier))]
+    frames = [build_frame(packet, 0x0800) for packet in packets]
+    received = exchange_ordered_frames(topology.subscriber, topology.server, frames, len(frames))
+    # A last fragment keeps its position only if its first still waits for a verdict or the device.
+    assert [frame for frame in received if frame not in frames[1::3]] == [
+        frame for frame in frames if frame not in frames[1::3]]
+    assert all(received.index(first) < received.index(last)
+               for first, last in zip(frames[::3], frames[1::3]))
 
 
 @on_one_backend
@@ -134,19 +143,6 @@ def test_frame_that_the_device_refuses_delays_no_other(topology, cluster):
     frames = [frame + bytes(1400)] * 5 + [frame]
     assert exchange_frames(topology.subscriber, topology.server, frames, 1) == {frame}
     assert stop_bridge(bridge)[0]["transmit_error"] == 5
-
-
-@on_one_backend
-@mark_known_issue("frames that rx-gro-list combines are lost", is_deterministic=False)
-def test_frames_of_a_gro_list_are_forwarded(topology, cluster):
-    topology.disable_host_offloads()
-    topology.firewall.run("ethtool", "-K", "inside", "gro", "on", "rx-gro-list", "on")
-    bridge = start_bridge(cluster)
-    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
-    topology.subscriber.run(sys.executable, "-c", SEGMENT_SENDER_SCRIPT, SERVER_ADDRESSES[4])
-    assert can_ping(topology.subscriber, SERVER_ADDRESSES[4])
-    counts = stop_bridge(bridge)[0]
-    check_promise(counts["transmit_error"] == 0, f"accepted frames were lost: {counts}")
 
 
 @on_one_backend

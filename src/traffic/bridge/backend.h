@@ -43,6 +43,10 @@ class FrameQueue {
   virtual std::size_t receive_frames(std::span<Frame, kBurstSize> frames, FrameCounts& counts) = 0;
   /// Does not block. Removes and counts a prefix of `buffers`; the rest wait for the next call.
   virtual void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) = 0;
+  /// A queue may also keep frames that it has removed, until retry_frames() transmits or discards
+  /// them. That does not block, and returns true if a frame has left.
+  virtual bool has_backlog() const { return false; }
+  virtual bool retry_frames(FrameCounts& /*counts*/) { return false; }
   virtual void free_frame(FrameBuffer* buffer) = 0;
   /// Returns when any queue of this thread may have a frame, at the latest after `timeout`.
   virtual void wait_for_frames(std::chrono::milliseconds timeout) = 0;

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <functional>
 #include <string_view>
 #include <utility>
@@ -74,7 +75,7 @@ void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
     const bool has_work = transmit_decided_frames(Duration::zero()) || frame_count != 0;
     if (!has_work && options_.cpus.empty()) {
       // A client cannot wait for a queue too.
-      if (pending_frames_.get_count() != 0) {
+      if (has_waiting_frames()) {
         transmit_decided_frames(kQueuePollInterval);
       } else {
         queues_.front().queue->wait_for_frames(kClientPollInterval);
@@ -93,8 +94,14 @@ void Forwarder::forward_frames(const std::atomic<bool>& is_stopped) {
   finish_pending_frames();
 }
 
+bool Forwarder::has_waiting_frames() const {
+  return pending_frames_.get_count() != 0 ||
+         std::ranges::any_of(queues_,
+                             [](const QueueState& state) { return state.queue->has_backlog(); });
+}
+
 void Forwarder::finish_pending_frames() {
-  while (transmit_decided_frames(kQueuePollInterval) || pending_frames_.get_count() != 0) {
+  while (transmit_decided_frames(kQueuePollInterval) || has_waiting_frames()) {
   }
 }
 
@@ -224,6 +231,7 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
   }
   bool has_work = result_count != 0;
   for (QueueState& state : queues_) {
+    has_work |= state.queue->retry_frames(state.counts);
     if (!state.output.is_empty()) {
       state.queue->transmit_frames(state.output, state.counts);
       has_work = true;

@@ -68,6 +68,8 @@ class alignas(64) Forwarder {
   auto make_release_callback() {
     return [this](const PendingFrame& frame, Outcome outcome) { release_frame(frame, outcome); };
   }
+  /// Returns true if a frame awaits its verdict or a transmit queue.
+  bool has_waiting_frames() const;
   void finish_pending_frames();
 
   const BridgeOptions& options_;

@@ -155,6 +155,24 @@ void NetworkDevice::disable_vlan_stripping() const {
   }
 }
 
+bool NetworkDevice::hash_only_addresses() const {
+  constexpr std::uint64_t kPortFields = RXH_L4_B_0_1 | RXH_L4_B_2_3;
+  bool is_changed = true;
+  for (const std::uint32_t flow_type : {UDP_V4_FLOW, UDP_V6_FLOW, TCP_V4_FLOW, TCP_V6_FLOW}) {
+    ethtool_rxnfc fields{};
+    fields.cmd = ETHTOOL_GRXFH;
+    fields.flow_type = flow_type;
+    if (call_ethtool(&fields) != 0) {
+      is_changed = false;
+    } else if ((fields.data & kPortFields) != 0) {
+      fields.cmd = ETHTOOL_SRXFH;
+      fields.data &= ~kPortFields;
+      is_changed &= call_ethtool(&fields) == 0;
+    }
+  }
+  return is_changed;
+}
+
 int NetworkDevice::call_ethtool(void* command) const {
   ifreq request{};
   request.ifr_data = static_cast<char*>(command);

@@ -23,6 +23,10 @@ class NetworkDevice final : public DeviceLink {
   /// Leaves VLAN tags in received frames. XDP cannot see a tag that the device has removed.
   void disable_vlan_stripping() const;
 
+  /// Removes the ports from the hash that selects a receive queue. Returns false if the device may
+  /// still use them.
+  bool hash_only_addresses() const;
+
   const std::string& get_name() const override { return name_; }
   bool has_carrier() const override;
   void set_enabled(bool is_enabled) override;

@@ -4,15 +4,21 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 #include <deque>
 
 #include <fmt/core.h>
 
 #include "traffic/bridge/fanout_program.h"
+#include "traffic/bridge/flow_backlog.h"
+#include "traffic/bridge/frame_hasher.h"
+#include "traffic/bridge/frame_segmentation.h"
 #include "traffic/bridge/network_device.h"
 #include "traffic/bridge/socket_frame.h"
 #include "traffic/bridge/transmit_backlog.h"
@@ -104,10 +110,23 @@ struct ReceiveBuffers {
   std::array<Slot, kBurstSize> slots;
 };
 
+struct ReceivedFrame {
+  std::unique_ptr<SocketFrame> frame;
+  bool is_checksum_verified;
+};
+
+std::uint32_t get_memory_size(const SocketFrame& frame) {
+  return static_cast<std::uint32_t>(frame.bytes.size() + kFrameOverhead);
+}
+
 /// Keeps the input device in promiscuous mode.
 class SocketQueue final : public FrameQueue {
  public:
-  SocketQueue(const NetworkDevice& input_device, const NetworkDevice& output_device) {
+  /// Adds its own to `output_sockets`, which are those of all queues with this output device.
+  SocketQueue(const NetworkDevice& input_device, const NetworkDevice& output_device,
+              std::vector<int>& output_sockets, std::size_t buffer_bytes)
+      : output_sockets_(output_sockets), backlog_(buffer_bytes) {
+    output_sockets.push_back(output_socket_.get());
     for (std::size_t index = 0; index < kBurstSize; ++index) {
       buffers_->reset_message(index);
     }
@@ -153,46 +172,49 @@ class SocketQueue final : public FrameQueue {
   }
 
   std::size_t receive_frames(std::span<Frame, kBurstSize> frames, FrameCounts& counts) override {
-    const int count =
-        ::recvmmsg(input_socket_.get(), buffers_->messages.data(), kBurstSize, 0, nullptr);
-    if (count < 0 && errno == EINVAL) {
-      counts.add_count(Outcome::kUnsupported);
-    } else if (count < 0 && errno != EAGAIN && errno != ENETDOWN) {
-      check_system_call(count, "recvmmsg");
+    if (received_frames_.empty()) {
+      read_socket(counts);
     }
-    std::size_t frame_count = 0;
-    for (int index = 0; index < count; ++index) {
-      const auto& [message, size] = buffers_->messages[index];
-      const ReceiveBuffers::Slot& slot = buffers_->slots[index];
-      if ((message.msg_flags & MSG_TRUNC) != 0 || size < sizeof slot.offload + ETH_HLEN) {
-        counts.add_count(Outcome::kUnsupported);
-      } else {
-        auto* frame = new SocketFrame(
-            make_socket_frame(slot.offload, {slot.bytes.data(), size - sizeof slot.offload},
-                              read_removed_tag(message)));
-        frames[frame_count++] = {frame, frame->bytes,
-                                 static_cast<std::uint32_t>(frame->bytes.size() + kFrameOverhead),
-                                 (slot.offload.flags & OffloadHeader::kChecksumFlags) != 0};
-      }
-      buffers_->reset_message(index);
+    std::size_t count = 0;
+    for (; count < frames.size() && !received_frames_.empty(); received_frames_.pop_front()) {
+      SocketFrame* frame = received_frames_.front().frame.release();
+      frames[count++] = {frame, frame->bytes, get_memory_size(*frame),
+                         received_frames_.front().is_checksum_verified};
     }
-    return frame_count;
+    return count;
   }
 
   void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
-    for (std::size_t count = std::min(buffers.get_size(), kMaxTransmitCount); count != 0;) {
-      // ENOBUFS may concern only one traffic class, so the frames behind must not wait.
-      const int sent_count = send_frames(buffers.get_values().first(count));
-      // An error always belongs to the first frame.
-      const auto finished_count = static_cast<std::size_t>(std::max(sent_count, 1));
-      counts.add_count(sent_count > 0 ? Outcome::kForwarded : Outcome::kTransmitError,
-                       finished_count);
-      free_frames(buffers, finished_count);
-      count -= finished_count;
+    std::size_t count = std::min(buffers.get_size(), kMaxTransmitCount);
+    if (!has_backlog()) [[likely]] {
+      const auto sent_count =
+          static_cast<std::size_t>(std::max(send_frames(buffers.get_values().first(count)), 0));
+      counts.add_count(Outcome::kForwarded, sent_count);
+      free_frames(buffers, sent_count);
+      count -= sent_count;
     }
+    for (FrameBuffer* buffer : buffers.get_values().first(count)) {
+      const auto& frame = *static_cast<SocketFrame*>(buffer);
+      const FlowBacklog::FlowHash hash = hasher_.compute_hash(frame.bytes);
+      if ((backlog_.has_flow(hash) || !send_frame(buffer, true, counts)) &&
+          !backlog_.add_frame(hash, buffer, get_memory_size(frame), Clock::now())) {
+        counts.add_count(Outcome::kTransmitError);
+        free_frame(buffer);
+      }
+    }
+    buffers.pop_front(count);
   }
 
   void free_frame(FrameBuffer* buffer) override { delete static_cast<SocketFrame*>(buffer); }
+
+  bool has_backlog() const override { return !backlog_.is_empty(); }
+
+  bool retry_frames(FrameCounts& counts) override {
+    return has_backlog() &&
+           backlog_.retry_frames(Clock::now(), [&](FrameBuffer* buffer, bool may_wait) {
+             return send_frame(buffer, may_wait, counts);
+           });
+  }
 
   void wait_for_frames(std::chrono::milliseconds timeout) override {
     pollfd request{input_socket_.get(), POLLIN, 0};
@@ -200,6 +222,67 @@ class SocketQueue final : public FrameQueue {
   }
 
  private:
+  void read_socket(FrameCounts& counts) {
+    const int count =
+        ::recvmmsg(input_socket_.get(), buffers_->messages.data(), kBurstSize, 0, nullptr);
+    if (count < 0 && errno == EINVAL) {
+      counts.add_count(Outcome::kUnsupported);
+    } else if (count < 0 && errno != EAGAIN && errno != ENETDOWN) {
+      check_system_call(count, "recvmmsg");
+    }
+    for (int index = 0; index < count; ++index) {
+      const auto& [message, size] = buffers_->messages[index];
+      const ReceiveBuffers::Slot& slot = buffers_->slots[index];
+      if ((message.msg_flags & MSG_TRUNC) != 0 || size < sizeof slot.offload + ETH_HLEN) {
+        counts.add_count(Outcome::kUnsupported);
+      } else {
+        add_received_frame(
+            make_socket_frame(slot.offload, {slot.bytes.data(), size - sizeof slot.offload},
+                              read_removed_tag(message)),
+            (slot.offload.flags & OffloadHeader::kChecksumFlags) != 0);
+      }
+      buffers_->reset_message(index);
+    }
+  }
+
+  void add_received_frame(SocketFrame frame, bool is_checksum_verified) {
+    std::vector<SocketFrame> segments;
+    if (is_checksum_verified) {
+      segments = split_combined_frame(frame);
+    }
+    for (SocketFrame& part : segments.empty() ? std::span(&frame, 1) : std::span(segments)) {
+      received_frames_.push_back(
+          {std::make_unique<SocketFrame>(std::move(part)), is_checksum_verified});
+    }
+  }
+
+  /// See FlowBacklog::SendFunction.
+  bool send_frame(FrameBuffer* buffer, bool may_wait, FrameCounts& counts) {
+    bool is_sent = false;
+    // ENOBUFS also reports a frame that a device or filter never takes. The second attempt is for a
+    // queue that has drained since the first.
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      is_sent = send_frames({&buffer, 1}) == 1;
+      if (is_sent || !may_wait || (errno != ENOBUFS && errno != EAGAIN)) {
+        break;
+      }
+      if (has_queued_output()) {
+        return false;
+      }
+    }
+    counts.add_count(is_sent ? Outcome::kForwarded : Outcome::kTransmitError);
+    free_frame(buffer);
+    return true;
+  }
+
+  /// Returns true if the output device holds a frame of any thread.
+  bool has_queued_output() const {
+    return std::ranges::any_of(output_sockets_, [](int socket) {
+      int byte_count = 0;
+      return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 && byte_count != 0;
+    });
+  }
+
   /// Returns the result of sendmmsg().
   int send_frames(std::span<FrameBuffer*> buffers) {
     std::array<std::array<iovec, 2>, kMaxTransmitCount> parts;
@@ -219,6 +302,11 @@ class SocketQueue final : public FrameQueue {
     buffers.pop_front(count);
   }
 
+  const std::vector<int>& output_sockets_;
+  FlowBacklog backlog_;
+  FrameHasher hasher_;
+  /// Received, but not yet returned: a combined frame can become more frames than a burst has.
+  std::deque<ReceivedFrame> received_frames_;
   FileDescriptor input_socket_ = open_socket();
   FileDescriptor output_socket_ = open_socket();
   std::unique_ptr<ReceiveBuffers> buffers_ = std::make_unique_for_overwrite<ReceiveBuffers>();
@@ -231,7 +319,8 @@ class SocketBackend final : public Backend {
       : devices_{NetworkDevice(options.device_names[0]), NetworkDevice(options.device_names[1])} {
     check_device_pair(devices_[0], devices_[1]);
     for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
-      queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2]);
+      queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2], output_sockets_[index % 2],
+                           options.buffer_bytes);
     }
     start_waiting_queues();
   }
@@ -274,6 +363,8 @@ class SocketBackend final : public Backend {
 
  private:
   std::array<NetworkDevice, 2> devices_;
+  /// By receiving device.
+  std::array<std::vector<int>, 2> output_sockets_;
   std::deque<SocketQueue> queues_;
   std::array<bool, 2> is_receiving_{};
   std::array<std::uint64_t, 2> overflow_counts_{};

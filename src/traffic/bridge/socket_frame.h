@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "packet/ip_protocol.h"
 #include "traffic/bridge/backend.h"
 
 namespace flowring::bridge {
@@ -14,6 +15,20 @@ struct OffloadHeader {
   static constexpr std::uint8_t kNeedsChecksumFlag = 1;
   /// kNeedsChecksumFlag, and the flag with which a device marks a checksum as verified.
   static constexpr std::uint8_t kChecksumFlags = 3;
+
+  /// Returns nullopt unless the frame combines TCP segments or UDP datagrams.
+  std::optional<std::uint8_t> get_segmented_protocol() const {
+    constexpr unsigned kEcnFlag = 0x80;
+    switch (segmentation_type & ~kEcnFlag) {
+      case 1:  // VIRTIO_NET_HDR_GSO_TCPV4
+      case 4:  // VIRTIO_NET_HDR_GSO_TCPV6
+        return ip_protocol::kTcp;
+      case 5:  // VIRTIO_NET_HDR_GSO_UDP_L4
+        return ip_protocol::kUdp;
+      default:
+        return std::nullopt;
+    }
+  }
 
   std::uint8_t flags = 0;
   std::uint8_t segmentation_type = 0;

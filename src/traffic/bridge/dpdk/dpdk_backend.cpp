@@ -1,7 +1,11 @@
+#include <net/if.h>
 #include <rte_ethdev.h>
 
 #include <deque>
+#include <stdexcept>
 #include <thread>
+
+#include <fmt/core.h>
 
 #include "base/prefetch.h"
 #include "traffic/bridge/dpdk/port_pair.h"
@@ -121,6 +125,14 @@ class DpdkBackend final : public Backend {
 }  // namespace
 
 Backend* flowring_create_dpdk_backend(const BridgeOptions& options) {
+  for (const std::string& name : options.device_names) {
+    if (name.starts_with("net_af_packet") && ::if_nametoindex(name.c_str()) == 0) {
+      throw std::invalid_argument(fmt::format(
+          "device '{}': the net_af_packet driver turns an 802.1ad tag into an 802.1Q tag; name the "
+          "kernel device instead, with or without --dpdk",
+          name));
+    }
+  }
   return new DpdkBackend(options);
 }
 

@@ -4,6 +4,7 @@
 #include <rte_ethdev.h>
 #include <rte_pci.h>
 
+#include <cstdio>
 #include <system_error>
 #include <utility>
 
@@ -14,6 +15,12 @@ namespace {
 
 constexpr std::uint16_t kDescriptorCount = Port::kBufferCountPerQueue / 2;
 
+/// A fragment has no ports, so a hash of those would separate it from its connection's packets.
+bool can_hash_only_addresses(const rte_eth_dev_info& info) {
+  constexpr std::uint64_t kAddressFields = RTE_ETH_RSS_IPV4 | RTE_ETH_RSS_IPV6;
+  return (info.flow_type_rss_offloads & kAddressFields) == kAddressFields;
+}
+
 rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::size_t queue_count,
                          std::uint32_t mtu) {
   rte_eth_conf config{};
@@ -23,7 +30,8 @@ rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::
     config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
   }
   const std::uint64_t hashed_fields =
-      info.flow_type_rss_offloads & (RTE_ETH_RSS_IP | RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP);
+      info.flow_type_rss_offloads &
+      (RTE_ETH_RSS_IP | (can_hash_only_addresses(info) ? 0 : RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP));
   if (queue_count > 1 && hashed_fields != 0) {
     config.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
     config.rx_adv_conf.rss_conf.rss_hf = hashed_fields;
@@ -102,6 +110,13 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
                         mtu);
   rte_eth_dev_info info{};
   check_result(rte_eth_dev_info_get(id_, &info), operation);
+  if (queue_count > 1 && (kernel_device_ ? !kernel_device_->hash_only_addresses()
+                                         : is_pci_device_ && !can_hash_only_addresses(info))) {
+    std::fprintf(stderr,
+                 "warning: device '%s' may select its queue by ports, which reorders connections "
+                 "that have fragments; --queues=1 keeps their order\n",
+                 name.c_str());
+  }
   const rte_eth_conf config = make_config(info, is_pci_device_, queue_count, mtu);
   check_result(rte_eth_dev_configure(id_, queue_count, queue_count, &config), operation);
   std::uint16_t receive_count = kDescriptorCount;

@@ -1,0 +1,81 @@
+#include "traffic/bridge/flow_backlog.h"
+
+#include <utility>
+
+#include "traffic/bridge/transmit_backlog.h"
+
+namespace flowring::bridge {
+
+bool FlowBacklog::add_frame(FlowHash hash, FrameBuffer* buffer, std::size_t memory_size,
+                            TimePoint now) {
+  const bool is_first = !has_flow(hash);
+  if (CongestedFlow& congested = congested_flows_[(hash >> 32U) % congested_flows_.size()];
+      is_first && congested.hash == hash && now < congested.end_time) {
+    congested.end_time = now + kCongestionTimeout;
+    return false;
+  }
+  if (memory_size > free_bytes_) {
+    return false;
+  }
+  if (is_empty()) {
+    next_check_time_ = now + kCheckInterval;
+    previous_count_ = 0;
+  }
+  if (is_first) {
+    retry_order_.push_back(hash);
+  }
+  flows_[hash].frames.push_back({buffer, memory_size, now});
+  free_bytes_ -= memory_size;
+  return true;
+}
+
+bool FlowBacklog::retry_frames(TimePoint now, const SendFunction& send_frame) {
+  // A refusal costs as much as a transmission, and must not take the time of other flows.
+  constexpr std::size_t kMaxRefusalCount = 4;
+  if (now >= next_check_time_) {
+    check_flows(now);
+  }
+  const std::size_t max_refusal_count = std::min(kMaxRefusalCount, flows_.size());
+  std::size_t finished_count = 0;
+  for (std::size_t refusal_count = 0;
+       !is_empty() && refusal_count < max_refusal_count && finished_count < kMaxTransmitCount;) {
+    const FlowHash hash = retry_order_.get_values().front();
+    retry_order_.pop_front(1);
+    Flow& flow = flows_.at(hash);
+    while (!flow.frames.empty() && finished_count < kMaxTransmitCount &&
+           send_frame(flow.frames.front().buffer, !flow.is_congested)) {
+      free_bytes_ += flow.frames.front().memory_size;
+      flow.frames.pop_front();
+      ++finished_count;
+    }
+    if (flow.frames.empty()) {
+      flows_.erase(hash);
+    } else {
+      retry_order_.push_back(hash);
+      ++refusal_count;
+    }
+  }
+  return finished_count != 0;
+}
+
+void FlowBacklog::check_flows(TimePoint now) {
+  next_check_time_ = now + kCheckInterval;
+  std::size_t total_count = 0;
+  for (const auto& [hash, flow] : flows_) {
+    total_count += flow.is_congested ? 0 : flow.frames.size();
+  }
+  const bool has_total_shrunk = total_count < std::exchange(previous_count_, 0);
+  for (auto& [hash, flow] : flows_) {
+    const std::size_t count = flow.frames.size();
+    const bool has_shrunk = count < std::exchange(flow.previous_count, count) || has_total_shrunk;
+    flow.stalled_check_count = has_shrunk ? 0 : flow.stalled_check_count + 1;
+    if (flow.stalled_check_count >= kMaxStalledCheckCount ||
+        now - flow.frames.front().time >= kMaxDelay) {
+      flow.is_congested = true;
+      congested_flows_[(hash >> 32U) % congested_flows_.size()] = {hash, now + kCongestionTimeout};
+    }
+    previous_count_ += flow.is_congested ? 0 : count;
+  }
+}
+
+}  // namespace flowring::bridge

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <list>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "traffic/bridge/backend.h"
+
+namespace flowring::bridge {
+
+/// The accepted frames that a full transmit queue has refused, by flow: only one traffic class may
+/// be full, so no flow waits for another. Free of I/O; not thread-safe.
+///
+/// The frames that a failover has held arrive at once, and then their backlog shrinks. A flow whose
+/// backlog does not is *congested*: each of its frames gets one attempt, as without a bridge.
+class FlowBacklog {
+ public:
+  using FlowHash = std::uint64_t;
+  /// Transmits or discards the frame and returns true, or returns false if it may and must wait.
+  using SendFunction = std::function<bool(FrameBuffer* buffer, bool may_wait)>;
+
+  static constexpr std::chrono::milliseconds kCheckInterval{100};
+  /// A flow is congested if neither its backlog nor the total shrinks in this many checks in a row,
+  /// or if a frame has waited for kMaxDelay.
+  static constexpr int kMaxStalledCheckCount = 3;
+  static constexpr std::chrono::seconds kMaxDelay{5};
+  /// A flow stays congested until the queue has refused none of its frames for this long.
+  static constexpr std::chrono::seconds kCongestionTimeout{5};
+
+  explicit FlowBacklog(std::size_t max_bytes) : free_bytes_(max_bytes) {}
+
+  bool is_empty() const { return flows_.empty(); }
+  bool has_flow(FlowHash hash) const { return flows_.contains(hash); }
+
+  /// Takes a frame that was refused, or whose flow has a backlog. Returns false if there is no
+  /// room, or if it would be the first of a congested flow.
+  bool add_frame(FlowHash hash, FrameBuffer* buffer, std::size_t memory_size, TimePoint now);
+  /// Makes a bounded number of attempts, for one flow after another. Returns true if a frame left.
+  bool retry_frames(TimePoint now, const SendFunction& send_frame);
+
+ private:
+  struct WaitingFrame {
+    FrameBuffer* buffer;
+    std::size_t memory_size;
+    TimePoint time;
+  };
+
+  struct Flow {
+    std::list<WaitingFrame> frames;
+    /// At the last check.
+    std::size_t previous_count = 0;
+    int stalled_check_count = 0;
+    bool is_congested = false;
+  };
+
+  struct CongestedFlow {
+    FlowHash hash = 0;
+    TimePoint end_time = TimePoint::min();
+  };
+
+  void check_flows(TimePoint now);
+
+  boost::unordered_flat_map<FlowHash, Flow> flows_;
+  /// The keys of `flows_`, in the order of their next attempts.
+  Fifo<FlowHash> retry_order_;
+  /// Direct-mapped.
+  std::array<CongestedFlow, 4096> congested_flows_{};
+  std::size_t free_bytes_;
+  /// The frames of the flows that were not congested, at the last check.
+  std::size_t previous_count_ = 0;
+  TimePoint next_check_time_;
+};
+
+}  // namespace flowring::bridge

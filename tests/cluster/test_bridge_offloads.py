@@ -1,0 +1,80 @@
+"""Combined frames that a packet socket cannot transmit, and drivers that alter frames."""
+
+import random
+import sys
+
+import pytest
+
+from bridge_support import *  # noqa: F401,F403
+from bridge_support import can_ping, make_curl_command, serve_file, start_bridge, stop_bridge
+from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES
+from test_bridge_operation import on_one_backend
+from test_devices import load_rules
+
+SEGMENT_SENDER_SCRIPT = """
+import random, socket, sys
+sender = socket.socket(socket.AF_INET6 if ":" in sys.argv[1] else socket.AF_INET, socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_UDP, 103, 1201)  # UDP_SEGMENT
+for _ in range(10):
+    sender.sendto(random.Random(1).randbytes(12000), (sys.argv[1], 443))
+"""
+SEGMENT_RECEIVER_SCRIPT = """
+import socket
+receiver = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+receiver.setsockopt(socket.SOL_SOCKET, 33, 1 << 22)  # SO_RCVBUFFORCE
+receiver.settimeout(10)
+receiver.bind(("::", 443))
+print(flush=True)
+print(b"".join(receiver.recv(1201) for _ in range(100)).hex())
+"""
+
+
+def check_transfers(topology, cluster, address, tmp_path):
+    """Sends combined UDP and TCP frames. The receivers' kernels verify every checksum."""
+    for host in (topology.subscriber, topology.server):
+        host.run("ethtool", "-K", "eth0", "rx", "off")
+    content = serve_file(topology.server, tmp_path, 1_000_000)
+    load_rules(cluster, "accept")
+    bridge = start_bridge(cluster)
+    assert can_ping(topology.subscriber, address)
+    receiver = topology.server.start(sys.executable, "-c", SEGMENT_RECEIVER_SCRIPT)
+    receiver.stdout.readline()
+    topology.subscriber.run(sys.executable, "-c", SEGMENT_SENDER_SCRIPT, address)
+    assert bytes.fromhex(receiver.stdout.readline()) == random.Random(1).randbytes(12000) * 10
+    topology.subscriber.run(*make_curl_command(address, tmp_path))
+    assert (tmp_path / "download").read_bytes() == content
+    for counts in stop_bridge(bridge):
+        assert counts["transmit_error"] == counts["unsupported"] == 0
+    assert "Csum" not in topology.subscriber.run("nstat", "-as").stdout
+
+
+@on_one_backend
+@pytest.mark.parametrize("version", [4, 6])
+def test_frames_of_a_gro_list_are_forwarded(topology, cluster, tmp_path, version):
+    topology.disable_host_offloads()
+    for device in FIREWALL_DEVICES:
+        topology.firewall.run("ethtool", "-K", device, "gro", "on", "rx-gro-list", "on")
+    check_transfers(topology, cluster, SERVER_ADDRESSES[version], tmp_path)
+
+
+@on_one_backend
+@pytest.mark.parametrize(("version", "checksum_option", "inner_prefix"), [
+    (4, "noudpcsum", "192.0.2."), (4, "udpcsum", "2001:db9::"), (6, "udpcsum", "192.0.2.")])
+def test_combined_tunnel_frames_are_forwarded(
+        topology, cluster, tmp_path, version, checksum_option, inner_prefix):
+    addresses = SUBSCRIBER_ADDRESSES[version], SERVER_ADDRESSES[version]
+    for index, host in enumerate((topology.subscriber, topology.server)):
+        host.configure(
+            f"link add tunnel mtu 1400 up type vxlan id 5 local {addresses[index]}"
+            f" remote {addresses[1 - index]} dstport 4789 {checksum_option}",
+            f"address add {inner_prefix}{index + 1}/{'64 nodad' if ':' in inner_prefix else 24}"
+            " dev tunnel")
+    for device in FIREWALL_DEVICES:  # As on a wire, no frame may leave combined.
+        topology.firewall.run("ethtool", "-K", device, "tx", "off")
+    check_transfers(topology, cluster, f"{inner_prefix}2", tmp_path)
+
+
+@pytest.mark.parametrize("backend", ["dpdk"])
+def test_driver_that_alters_tags_is_refused(cluster):
+    devices = [f"net_af_packet{index},iface={name}" for index, name in enumerate(FIREWALL_DEVICES)]
+    assert "802.1ad" in cluster.run_failing("bridge", *cluster.bridge_options, *devices)

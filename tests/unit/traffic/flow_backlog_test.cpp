@@ -1,0 +1,93 @@
+#include "traffic/bridge/flow_backlog.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+namespace flowring::bridge {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Even flows share one traffic class, and odd flows another.
+class FlowBacklogTest : public testing::Test {
+ protected:
+  struct TestFrame : FrameBuffer {
+    std::uint64_t flow;
+    std::size_t index;
+  };
+
+  void offer_frames(std::uint64_t flow, std::size_t count) {
+    for (; count != 0; --count) {
+      TestFrame& frame = frames_.emplace_back(TestFrame{{}, flow, frames_.size()});
+      if ((backlog_.has_flow(flow << 32U) || !send_frame(&frame, true)) &&
+          !backlog_.add_frame(flow << 32U, &frame, 1000, now_)) {
+        ++lost_counts_.at(flow % 2);
+      }
+    }
+  }
+
+  /// Advances the time by 1 ms, in which each class takes that many frames.
+  void advance_time(std::array<std::size_t, 2> frame_counts) {
+    now_ += 1ms;
+    free_counts_ = frame_counts;
+    for (int cycle = 0; cycle < 10; ++cycle) {
+      backlog_.retry_frames(now_, std::bind_front(&FlowBacklogTest::send_frame, this));
+    }
+  }
+
+  bool send_frame(FrameBuffer* buffer, bool may_wait) {
+    const auto& frame = *static_cast<TestFrame*>(buffer);
+    if (free_counts_.at(frame.flow % 2) == 0) {
+      lost_counts_.at(frame.flow % 2) += may_wait ? 0 : 1;
+      return !may_wait;
+    }
+    --free_counts_.at(frame.flow % 2);
+    EXPECT_LE(std::exchange(last_indexes_[frame.flow], frame.index), frame.index);
+    return true;
+  }
+
+  FlowBacklog backlog_{64'000'000};
+  std::deque<TestFrame> frames_;
+  std::map<std::uint64_t, std::size_t> last_indexes_;
+  std::array<std::size_t, 2> free_counts_{};
+  std::array<std::size_t, 2> lost_counts_{};
+  TimePoint now_;
+};
+
+TEST_F(FlowBacklogTest, burst_drains_without_loss_beside_a_congested_class) {
+  for (std::uint64_t time_ms = 0; time_ms < 4000; ++time_ms) {
+    advance_time({10, 1});
+    offer_frames(1, 5);
+    for (std::uint64_t index = 0; index < (time_ms == 1000 ? 4000 : 8); ++index) {
+      offer_frames(2 + 2 * (frames_.size() % 101), 1);
+    }
+  }
+  EXPECT_EQ(lost_counts_[0], 0);
+  EXPECT_GT(lost_counts_[1], 15'000);
+  EXPECT_TRUE(backlog_.is_empty());
+}
+
+TEST_F(FlowBacklogTest, congested_flow_waits_only_once) {
+  for (int time_ms = 0; time_ms < 20'000; ++time_ms) {
+    advance_time({0, 1});
+    offer_frames(1, 2);
+    ASSERT_TRUE(time_ms < 350 || backlog_.is_empty()) << time_ms;
+  }
+  now_ += FlowBacklog::kCongestionTimeout;
+  offer_frames(1, 1);
+  EXPECT_FALSE(backlog_.is_empty());
+}
+
+TEST_F(FlowBacklogTest, memory_and_delay_are_limited) {
+  offer_frames(1, 64'001);
+  EXPECT_EQ(lost_counts_[1], 1);
+  for (int time_ms = 0; time_ms < 5300; ++time_ms) {
+    advance_time({0, 1});
+  }
+  EXPECT_TRUE(backlog_.is_empty());
+}
+
+}  // namespace
+}  // namespace flowring::bridge
