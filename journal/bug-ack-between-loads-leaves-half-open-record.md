@@ -13,6 +13,3 @@ SYN-ACK restarts a half-closed listed record too.
 **Tests.** `ack_between_two_loads_ends_the_listed_handshake`, `syn_ack_between_two_loads_restarts_a_listed_half_closed_record`.
 
 **Cost.** A predecessor's late ACK gives a half-open successor the established timeout.
-
-**What remains.** A successor's FIN takes a listed `FIN_WAIT` or `CLOSE_WAIT` record to `TIME_WAIT`, and the second load leaves it there,
-because that FIN looks like the predecessor's second one (`fin_between_two_loads_counts_for_the_successor_of_a_closing_record`, expected to fail).

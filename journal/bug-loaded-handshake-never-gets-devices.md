@@ -11,4 +11,4 @@ permitted the client's device ended all 300 connections.
 
 **Test.** `loaded_record_takes_devices_after_the_servers_syn_ack_or_fin`.
 
-**Cost.** One write. A connection that was opened without devices can now take some too.
+**Cost.** One write.

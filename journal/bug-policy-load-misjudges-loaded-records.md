@@ -2,14 +2,17 @@
 
 **Found by.** An independent test of the operator's tools.
 
-**How it showed.** After a listing, a load and traffic, a policy with `iifname` rules ended 500 permitted connections and kept 500 denied ones.
+**How it showed.** After a listing, a load and traffic, a policy with `iifname` rules ended 500 permitted connections and kept 500 denied ones. After a first fix it still did so if their clients had sent nothing since the load.
 
-**Cause.** A listing has no devices, and nothing gave them to the record later.
+**Cause.** A listing has no devices, and the record had the id of a client that names none.
 
-**Fix.** A loaded record without devices takes those of its first original-direction packet that the policy would admit as new, as a write. Until then, packets with devices do not make it steady. A repeated load with devices adds them too.
+**Fix.** Such a record has `kUnknownDevicePathId` until an original-direction packet passes, or a repeated load names devices. Meanwhile each packet must pass the policy as the connection's first, on its own devices, which a reply has in reverse.
+A policy load ends the record only if no outcome of its device tests accepts it. A denied packet leaves the record, because an outside host could otherwise end it with a forged address. A reply's devices are not stored, because routing may be asymmetric.
 
-**Tests.** `loaded_record_takes_the_devices_of_its_first_permitted_original_packet`, `repeated_load_adds_devices`.
+**Rejected.** Trying the registered paths fails if the bridge starts after the policy load. `kListedFlag` cannot mark these records, because the server's FIN clears it.
 
-**Cost.** One write for each loaded connection.
+**Tests.** `device_rule_keeps_a_loaded_connection_whose_client_is_silent`, `device_rule_decides_each_packet_until_a_loaded_record_has_devices`, `policy_ends_a_loaded_connection_that_it_denies_on_all_devices`,
+`loaded_record_takes_the_devices_of_its_first_permitted_original_packet`, `test_policy_load_judges_loaded_connections_by_their_packets`.
 
-**What remains.** A policy load still judges a record without devices if its client has sent nothing since (`device_rule_keeps_a_loaded_connection_whose_client_is_silent`, expected to fail). A reply's devices are not used, because routing may be asymmetric.
+**Cost.** One write for each loaded connection, and a policy evaluation for each packet before it. The table's attributes take nine bits per slot instead of eight, and a load allocates them.
+A connection that is denied only on some devices passes no packet there, but stays listed until it expires, and continues if a later policy permits it.

@@ -19,9 +19,8 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
     // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.
     is_reply_seen |= value.state != kSynSent && value.state != kClosed;
     value.shared_flags = value.state == kSynSent2 ? tcp_flags::kSimultaneousOpen : 0;
-    // Only a connection that has survived an RST is listed as CLOSE with a longer time.
-    constexpr std::uint32_t kLinuxCloseTimeoutMs = 10'000;
-    if (value.state == kClosed && is_reply_seen &&
+    // Only a connection that has survived an RST is listed as an assured CLOSE with a longer time.
+    if (value.state == kClosed && record.is_assured != 0 &&
         std::uint32_t{record.timeout_s} * 1000 >
             std::max(timeouts.tcp_closed_ms, kLinuxCloseTimeoutMs)) {
       value.shared_flags = tcp_flags::kUnverifiedReset;
@@ -49,6 +48,11 @@ bool is_listed_as_closed(const RecordValue& value) {
          get_phase(value) == ConnectionPhase::kClosed && !has_unverified_reset(value);
 }
 
+bool is_listed_as_ending(const RecordValue& value) {
+  return value.is_listed() && is_tcp_state(value.state) &&
+         (get_phase(value) == ConnectionPhase::kClosing || is_listed_as_closed(value));
+}
+
 bool supersedes_record(const RecordValue& loaded, const RecordValue& existing) {
   using enum ConnectionPhase;
   const ConnectionPhase phase = get_phase(loaded);
@@ -57,7 +61,11 @@ bool supersedes_record(const RecordValue& loaded, const RecordValue& existing) {
     if (get_phase(existing) == kOpen) {
       return phase == kOpen && is_opposite;
     }
-    return is_opposite || phase != get_phase(existing) ||
+    // A FIN since the earlier listing has taken the record beyond this one.
+    const bool is_ahead = phase == kClosing && is_tcp_state(existing.state) &&
+                          existing.state != RecordState::kClosed &&
+                          (existing.shared_flags & tcp_flags::kFinSeenPair) != 0;
+    return is_opposite || (phase != get_phase(existing) && !is_ahead) ||
            (phase == kOpening && loaded.state > existing.state);
   }
   if (!is_unconfirmed(existing.state) || is_unconfirmed(loaded.state)) {

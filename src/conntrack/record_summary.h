@@ -8,6 +8,7 @@
 
 #include "conntrack/record.h"
 #include "conntrack/tcp_sequence.h"
+#include "conntrack/timeouts.h"
 #include "packet/ip_protocol.h"
 
 namespace flowring {
@@ -113,6 +114,8 @@ class KeyFilter {
 /// Returns false for empty slots, tombstones and fragment records.
 constexpr bool is_connection(RecordState state) { return state > RecordState::kFragment; }
 
+inline constexpr std::uint32_t kLinuxCloseTimeoutMs = 10'000;
+
 /// A connection is assured once it has qualified for its protocol's long timeout.
 template <typename Address>
 bool is_assured(const RecordSummary& replied_record) {
@@ -130,7 +133,7 @@ bool is_assured(const RecordSummary& replied_record) {
 
 /// `entry` must be a connection. Leaves `timeout_s` and `event` zero.
 template <typename Address>
-RecordSummary summarize_record(const Entry<Address>& entry) {
+RecordSummary summarize_record(const Entry<Address>& entry, const Timeouts& timeouts) {
   const FlowKey<Address>& key = entry.key;
   const RecordValue& value = entry.value;
   const std::array addresses = {&key.low_address, &key.high_address};
@@ -145,8 +148,12 @@ RecordSummary summarize_record(const Entry<Address>& entry) {
   std::memcpy(summary.source_address.data(), addresses[source_index], sizeof(Address));
   std::memcpy(summary.destination_address.data(), addresses[1 - source_index], sizeof(Address));
   if (value.is_reply_seen()) {
-    summary.status = RecordSummary::kReplySeenFlag |
-                     (is_assured<Address>(summary) ? RecordSummary::kAssuredFlag : 0);
+    // A load takes an assured CLOSE with a longer time for a connection that has survived an RST.
+    const bool is_ambiguous = value.state == RecordState::kClosed && !has_unverified_reset(value) &&
+                              timeouts.tcp_closed_ms > kLinuxCloseTimeoutMs;
+    summary.status =
+        RecordSummary::kReplySeenFlag |
+        (is_assured<Address>(summary) && !is_ambiguous ? RecordSummary::kAssuredFlag : 0);
   }
   if (is_sctp_state(value.state)) {
     summary.state = make_record_state(get_sctp_state(value.state));

@@ -44,6 +44,15 @@ PolicyQuery<Address> make_opening_query(const FlowKey<Address>& key, const Recor
   return make_query(key, value.is_opener_reversed(), path, TrackingState::kNew);
 }
 
+template <typename Address>
+PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key,
+                               const RecordValue& value, DevicePathId path_id,
+                               const TrackerRules& rules) {
+  return path_id == kUnknownDevicePathId
+             ? policy.evaluate_on_any_path(make_opening_query(key, value, kUnnamedDevicePath))
+             : policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)));
+}
+
 /// Returns true if the established rule decides the established packets of both directions,
 /// whatever their devices.
 template <typename Address>
@@ -66,10 +75,12 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
     return true;
   }
   const auto is_accepted = [&](const Policy& policy) {
-    return policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)))
-        .is_accepted;
+    return find_opening_match(policy, key, value, path_id, rules).is_accepted;
   };
-  const Policy* const filter = find_retention_filter(rules, value.policy_generation);
+  // The filter and the previous policy may accept the record on different paths.
+  const Policy* const filter = path_id == kUnknownDevicePathId
+                                   ? nullptr
+                                   : find_retention_filter(rules, value.policy_generation);
   const bool is_retained =
       value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
   if (!is_retained && !is_accepted(*rules.policy)) {
@@ -287,19 +298,24 @@ class PacketDecider {
            apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
   }
 
+  bool has_opener_devices() const {
+    return path_id_ == decision_.device_path_id &&
+           event_.is_reversed == decision_.value.is_opener_reversed();
+  }
+
   /// Returns false if the policy denies the packet's direction and devices. Otherwise gives them to
-  /// the record, unless a stray SYN may have hit an open connection: see finishes_restart().
+  /// the record, unless a stray SYN or INIT may have hit a connection that is not closed: see
+  /// finishes_restart() and confirms_successor().
   bool admit_successor() {
-    RecordValue& value = decision_.value;
-    const bool is_opposite = event_.is_reversed != value.is_opener_reversed();  // Only for SCTP.
-    if (path_id_ == decision_.device_path_id && !is_opposite) {
+    const RecordValue& value = decision_.value;
+    if (has_opener_devices()) {
       return true;
     }
     if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
       return false;
     }
-    if (is_sctp_state(value.state) || is_fully_closed(value)) {
-      value.local_flags ^= is_opposite ? sctp_flags::kOpenedByReplySide : 0;
+    if (is_sctp_state(value.state) ? get_phase(value) == ConnectionPhase::kClosed
+                                   : is_fully_closed(value)) {
       store_devices();
     }
     return true;
@@ -312,19 +328,51 @@ class PacketDecider {
            !is_handshake_packet(event_.kind) && !is_tcp_reset(event_.kind);
   }
 
-  /// Returns true if the packet has devices, but its record has none, as after a load.
-  bool lacks_devices() const { return decision_.device_path_id == 0 && path_id_ != 0; }
-
-  /// Returns true for a listed TCP record that is half-closed or closed. Its successor's handshake
-  /// may have begun behind the listed firewall.
-  bool is_listed_as_ending() const {
+  /// Returns true for a COOKIE ECHO that follows its sender's INIT on an ended association's
+  /// record.
+  bool confirms_successor(bool is_reply) const {
     const RecordValue& value = decision_.value;
-    return value.is_listed() && is_tcp_state(value.state) &&
-           (get_phase(value) == ConnectionPhase::kClosing || is_listed_as_closed(value));
+    const SctpState state = get_sctp_state(value.state);
+    const bool is_cookie_echo =
+        event_.kind == PacketKind::kSctpCookieEcho ||
+        (event_.kind == PacketKind::kSctpData && state == SctpState::kCookieWait);
+    return is_cookie_echo && is_sctp_assured(value.state) && state != SctpState::kEstablished &&
+           (value.shared_flags &
+            select_direction_bit(sctp_flags::kInitPendingPair, event_.is_reversed)) != 0 &&
+           !(is_reply && (value.local_flags & sctp_flags::kOriginIsOpening) != 0) &&
+           has_valid_sctp_tag(value, event_);
+  }
+
+  bool reopens_connection() const {
+    RecordValue value = decision_.value;
+    return key_.protocol == ip_protocol::kTcp &&
+           apply_tcp_packet(value, event_) == TransitionResult::kReopen;
+  }
+
+  bool lacks_devices() const { return decision_.device_path_id == kUnknownDevicePathId; }
+
+  /// Returns false if the policy denies the connection on the packet's devices, which a reply has
+  /// in reverse. The record stays, because the packet may be forged or take another route.
+  bool admit_without_devices() {
+    DevicePath path = rules_.get_device_path(path_id_);
+    if (event_.is_reversed != decision_.value.is_opener_reversed()) {
+      std::swap(path.input, path.output);
+    }
+    const PolicyMatch match =
+        rules_.policy->evaluate(make_opening_query(key_, decision_.value, path));
+    if (!match.is_accepted) {
+      decision_.rule_index = match.rule_index;
+      decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
+    }
+    return match.is_accepted;
   }
 
   /// Requires that the policy admits the packet as `ct state new`.
   void store_devices() {
+    if (is_sctp_state(decision_.value.state) &&
+        event_.is_reversed != decision_.value.is_opener_reversed()) {
+      decision_.value.local_flags ^= sctp_flags::kOpenedByReplySide;
+    }
     decision_.value.policy_generation = rules_.policy_generation;
     decision_.device_path_id = path_id_;
     decision_.change = RecordChange::kWrite;
@@ -336,11 +384,13 @@ class PacketDecider {
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
     }
-    const bool may_have_successor =
-        decision_.value.is_listed() && is_listed_as_closed(decision_.value);
+    if (lacks_devices() && !reopens_connection() && !admit_without_devices()) [[unlikely]] {
+      return true;
+    }
+    const bool may_have_successor = is_listed_as_ending(decision_.value);
     TransitionResult result = TransitionResult::kValid;
     if (key_.protocol == ip_protocol::kTcp) {
-      if (is_listed_as_ending() && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
+      if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
         decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
       }
       if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
@@ -352,6 +402,10 @@ class PacketDecider {
       if (opens_opposite_sctp_association(decision_.value, event_) &&
           !apply_policy(TrackingState::kNew, Reason::kNew)) {
         return true;
+      }
+      if (confirms_successor(is_reply) && !has_opener_devices() &&
+          find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+        store_devices();
       }
       result = apply_sctp_packet(decision_.value, event_);
     } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
@@ -374,7 +428,7 @@ class PacketDecider {
   }
 
   /// Returns true if the applied packet has opened or closed a listed connection. One side's FIN
-  /// does not end the successor of a record that is_listed_as_closed().
+  /// does not end the successor of a record that is_listed_as_ending().
   bool overrides_listing(bool may_have_successor) const {
     const bool has_both_fins =
         (decision_.value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
@@ -387,7 +441,7 @@ class PacketDecider {
   void decide_valid_packet(bool is_reply, bool may_have_successor) {
     RecordValue& value = decision_.value;
     value.local_flags &= ~RecordValue::kSteadyFlag;
-    if (lacks_devices() && !is_reply && find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+    if (lacks_devices() && event_.is_reversed == value.is_opener_reversed()) [[unlikely]] {
       store_devices();
     }
     if (value.is_listed() && overrides_listing(may_have_successor)) {
@@ -471,26 +525,28 @@ class PacketDecider {
       // A packet of the original direction has the real devices, and a listing has none.
       const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
                                  value.is_origin_reversed() == event_.is_reversed;
-      const DevicePathId path_id = keeps_devices ? decision_.device_path_id : path_id_;
+      const DevicePathId listed_path_id = path_id_ == 0 ? kUnknownDevicePathId : path_id_;
+      const DevicePathId path_id = keeps_devices ? decision_.device_path_id : listed_path_id;
       // The client does not repeat a handshake's last ACK that passed on the predecessor's record.
       const bool has_final_ack = has_record && loaded->state == RecordState::kSynReceived &&
-                                 is_listed_as_ending() &&
+                                 is_listed_as_ending(value) &&
                                  value.is_origin_reversed() == event_.is_reversed &&
                                  value.max_ack[static_cast<std::size_t>(event_.is_reversed)] != 0;
       const RecordState state = has_final_ack ? RecordState::kEstablished : loaded->state;
       const bool keeps_fin =
-          has_record && is_listed_as_closed(value) && state == RecordState::kEstablished;
+          has_record && is_listed_as_ending(value) &&
+          (state == RecordState::kEstablished || state == RecordState::kSynReceived);
       const std::uint8_t fin_flag = keeps_fin ? value.shared_flags & tcp_flags::kFinSeenPair : 0;
       create_record(existing, fin_flag != 0 ? RecordState::kFinWait : state,
                     loaded->shared_flags | fin_flag);
       decision_.device_path_id = path_id;
-      value.local_flags |= loaded->local_flags;
-      apply_listed_time(has_final_ack ? UINT32_MAX : listed_ms);
+      value.local_flags |= fin_flag != 0 ? 0 : loaded->local_flags;
+      apply_listed_time(has_final_ack || fin_flag != 0 ? UINT32_MAX : listed_ms);
     } else if (may_update && value.state == loaded->state && compute_extension_ms(listed_ms) > 0) {
       apply_listed_time(listed_ms);
       decision_.change = RecordChange::kWrite;
     }
-    if (may_update && value.is_listed() && lacks_devices() &&
+    if (may_update && lacks_devices() && path_id_ != 0 &&
         value.is_opener_reversed() == event_.is_reversed) {
       store_devices();
     }
@@ -667,8 +723,8 @@ bool is_revalidation_fast(const TrackerRules& rules, std::uint8_t generation) {
 
 template <typename Address>
 std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRules& rules) {
-  const DevicePath& path = rules.get_device_path(entry.device_path_id);
-  return rules.policy->evaluate(make_opening_query(entry.key, entry.value, path)).rule_index;
+  return find_opening_match(*rules.policy, entry.key, entry.value, entry.device_path_id, rules)
+      .rule_index;
 }
 
 template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);

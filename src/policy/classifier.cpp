@@ -112,17 +112,27 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
   }
   boxes_ = BoxClassifier<AddressKey>(ruleset.rules, rule_indexes);
   build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
-  if (!ruleset.is_first_match_list()) {
+  const bool needs_program = !ruleset.is_first_match_list();
+  const bool tests_devices = input_devices_.is_tested() || output_devices_.is_tested();
+  if (needs_program || tests_devices) {
     program_ =
         std::make_unique<const RuleProgram>(ruleset, decode_result(default_result_).is_accepted);
   }
   if (results_.size() <= kRulesPerWord) {
     unnamed_path_word_ = find_word(kUnnamedDevicePath);
   }
-  search_ = std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
-                       make_constant(program_ != nullptr),
-                       make_constant(results_.size() <= kRulesPerWord),
-                       make_constant(input_devices_.is_tested() || output_devices_.is_tested()),
+  search_ =
+      std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
+                 make_constant(needs_program), make_constant(results_.size() <= kRulesPerWord),
+                 make_constant(tests_devices), make_constant(!boxes_.is_empty()));
+  const auto select_any_path_search = [](auto has_one_word, auto has_boxes) {
+    return &search_rules<true, decltype(has_one_word)::value, false, decltype(has_boxes)::value,
+                         true>;
+  };
+  search_any_path_ =
+      program_ == nullptr
+          ? search_
+          : std::visit(select_any_path_search, make_constant(results_.size() <= kRulesPerWord),
                        make_constant(!boxes_.is_empty()));
 }
 
@@ -162,7 +172,8 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
 }
 
 template <typename Address>
-template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
+template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes,
+          bool kSearchesAnyPath>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::search_rules(const Classifier& self,
                                                                const PolicyQuery<Address>& query) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
@@ -191,11 +202,14 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
   std::uint32_t box_result = search_boxes(0);
   // `search_bits` does not start from `box_result`, so that its branches do not wait for it.
   const auto find_decision = [&](auto search_bits) {
-    if constexpr (kHasProgram) {
-      return self.program_->run_steps(query, [&](std::uint32_t lower_bound) {
-        box_result = box_result < lower_bound ? search_boxes(lower_bound) : box_result;
-        return std::min(box_result, search_bits(lower_bound));
-      });
+    const auto find_result = [&](std::uint32_t lower_bound) {
+      box_result = box_result < lower_bound ? search_boxes(lower_bound) : box_result;
+      return std::min(box_result, search_bits(lower_bound));
+    };
+    if constexpr (kSearchesAnyPath) {
+      return self.program_->run_all_branches(query, find_result);
+    } else if constexpr (kHasProgram) {
+      return self.program_->run_steps(query, find_result);
     } else {
       return decode_result(std::min(box_result, search_bits(0)));
     }

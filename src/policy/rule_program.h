@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <vector>
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+
 #include "policy/address_value.h"
 #include "policy/ruleset.h"
 #include "policy/set_index.h"
@@ -32,14 +35,35 @@ class RuleProgram {
     for (std::uint32_t index = 0;;) {
       index = decode_result(find_result(encode_result(index, false))).rule_index;
       const Step& step = steps_[index];
-      if (!std::ranges::all_of(step.set_tests,
-                               [&](const SetTest& test) { return passes_test(query, test); })) {
+      if (!passes_set_tests(query, step)) {
         ++index;
       } else if (step.tests_devices && query.device_path == nullptr) {
         return {false, step.match.rule_index};
       } else if (step.next_index != 0) {
         index = step.next_index;
       } else {
+        return step.match;
+      }
+    }
+  }
+
+  /// As run_steps(), but follows both outcomes of each device test. Returns the first accepting
+  /// match, or else the last one. `min_result` never decreases.
+  template <typename Address, typename Search>
+  PolicyMatch run_all_branches(const PolicyQuery<Address>& query, Search find_result) const {
+    boost::container::small_flat_set<std::uint32_t, 16> start_indexes = {0};
+    for (;;) {
+      const std::uint32_t index =
+          decode_result(find_result(encode_result(*start_indexes.begin(), false))).rule_index;
+      start_indexes.erase(start_indexes.begin(), start_indexes.upper_bound(index));
+      const Step& step = steps_[index];
+      const bool can_match = passes_set_tests(query, step);
+      if (!can_match || step.tests_devices) {
+        start_indexes.insert(index + 1);
+      }
+      if (can_match && step.next_index != 0) {
+        start_indexes.insert(step.next_index);
+      } else if (can_match && (step.match.is_accepted || start_indexes.empty())) {
         return step.match;
       }
     }
@@ -60,6 +84,12 @@ class RuleProgram {
     return std::ranges::any_of(test.sets, [&](const auto& set) {
              return set->contains(address);
            }) != test.is_negated;
+  }
+
+  template <typename Address>
+  static bool passes_set_tests(const PolicyQuery<Address>& query, const Step& step) {
+    return std::ranges::all_of(step.set_tests,
+                               [&](const SetTest& test) { return passes_test(query, test); });
   }
 
   /// One for each rule, and one for the default verdict.

@@ -55,7 +55,10 @@ void RecordTable::erase_entry(Slot& slot) {
 }
 
 void RecordTable::store_device_path_id(const Slot& slot, DevicePathId id) {
-  set_attributes(slot, (get_attributes(slot) & kMarkBit) | (id & ~kMarkBit));
+  if (attributes_ == nullptr) {
+    allocate_attributes();
+  }
+  attributes_[&slot - view_.slots] = static_cast<std::uint8_t>(id);
 }
 
 void RecordTable::mark_entry(const Slot& slot) {
@@ -66,12 +69,8 @@ void RecordTable::clear_marks() {
   if (attributes_ == nullptr) {
     return;
   }
-  std::uint8_t remaining_bits = 0;
-  for (std::uint8_t& attributes : std::span(attributes_, slot_count_)) {
-    attributes &= ~kMarkBit;
-    remaining_bits |= attributes;
-  }
-  if (remaining_bits == 0) {
+  std::fill(attributes_ + slot_count_, attributes_ + get_attributes_size(), 0);
+  if (std::count(attributes_, attributes_ + slot_count_, 0) == slot_count_) {
     free_attributes();
   }
 }
@@ -199,13 +198,14 @@ void RecordTable::free_slots() {
 }
 
 void RecordTable::allocate_attributes() {
+  const std::size_t size = get_attributes_size();
   attributes_ = static_cast<std::uint8_t*>(
-      std::memset(context_->get_memory().allocate(slot_count_, kCacheLineSize), 0, slot_count_));
+      std::memset(context_->get_memory().allocate(size, kCacheLineSize), 0, size));
 }
 
 void RecordTable::free_attributes() {
   if (attributes_ != nullptr) {
-    context_->get_memory().deallocate(std::exchange(attributes_, nullptr), slot_count_,
+    context_->get_memory().deallocate(std::exchange(attributes_, nullptr), get_attributes_size(),
                                       kCacheLineSize);
   }
 }

@@ -14,7 +14,7 @@ namespace flowring {
 /// of an id and a value, so most lookups read one cache line and nearly all stay within one page.
 /// Probes do not wrap; they run on into overflow slots, the last of which is always empty.
 ///
-/// What a lookup does not need is in parallel arrays: an IPv6 key's remainder, and one byte of
+/// What a lookup does not need is in parallel arrays: an IPv6 key's remainder, and nine bits of
 /// attributes. The attributes take memory only while one is not 0.
 ///
 /// Not thread-safe. Every mutation invalidates references to slots.
@@ -125,7 +125,7 @@ class RecordTable {
 
   /// See Entry::device_path_id. It is 0 for an empty slot.
   DevicePathId get_device_path_id(const Slot& slot) const {
-    return get_attributes(slot) & ~kMarkBit;
+    return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;
   }
   void set_device_path_id(const Slot& slot, DevicePathId id) {
     if (attributes_ != nullptr || id != 0) [[unlikely]] {
@@ -139,8 +139,8 @@ class RecordTable {
   void clear_marks();
 
  private:
-  static constexpr std::uint8_t kMarkBit = 0x80;
-  static_assert(kMaxDevicePathId < kMarkBit);
+  static constexpr unsigned kMarkBit = 0x100;
+  static_assert(kUnknownDevicePathId < kMarkBit);
 
   template <typename Address, typename Visitor>
   auto read_entry_as(const Slot& slot, const Visitor& visit) const {
@@ -177,15 +177,23 @@ class RecordTable {
     }
   }
 
-  std::uint8_t get_attributes(const Slot& slot) const {
-    return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;
+  std::size_t get_attributes_size() const { return slot_count_ + (slot_count_ + 7) / 8; }
+  unsigned get_attributes(const Slot& slot) const {
+    if (attributes_ == nullptr) {
+      return 0;
+    }
+    const std::size_t index = &slot - view_.slots;
+    return attributes_[index] | (attributes_[slot_count_ + index / 8] >> index % 8 & 1U) * kMarkBit;
   }
-  void set_attributes(const Slot& slot, std::uint8_t attributes) {
+  void set_attributes(const Slot& slot, unsigned attributes) {
     if (attributes_ == nullptr && attributes != 0) [[unlikely]] {
       allocate_attributes();
     }
     if (attributes_ != nullptr) {
-      attributes_[&slot - view_.slots] = attributes;
+      const std::size_t index = &slot - view_.slots;
+      attributes_[index] = static_cast<std::uint8_t>(attributes);
+      std::uint8_t& marks = attributes_[slot_count_ + index / 8];
+      marks = (marks & ~(1U << index % 8)) | attributes / kMarkBit << index % 8;
     }
   }
   void store_device_path_id(const Slot& slot, DevicePathId id);
@@ -207,6 +215,7 @@ class RecordTable {
   TableView view_;
   std::uint32_t slot_count_ = 0;
   std::uint32_t entry_count_ = 0;
+  /// A DevicePathId byte for each slot, then a mark bit for each.
   std::uint8_t* attributes_ = nullptr;
   TableContext* context_;
   /// The entries at TableContext::kMinGrowthLoadPercent.

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from replay_client import ESTABLISHED, UNKNOWN, replay_packets
-from synthetic_packets import ACK, Direction
+from synthetic_packets import ACK, RST, SYN, Direction
 
 WEB = "-t 900 -p tcp -s 100.64.0.1 -d 203.0.113.1 --sport 40000 --dport 443 --state ESTABLISHED"
 ADDRESSES = "-s 2001:db8:1000::1 -d 2001:db8::2"
@@ -164,3 +164,19 @@ def test_no_record_is_lost_if_cards_fail_during_and_after_a_load(start_cluster, 
     cluster.wait_until_balanced()
     os.kill(pids[1], signal.SIGKILL)
     assert list_records(cluster) == remove_timeouts(listing)
+
+
+def test_reset_connections_stay_closed_under_a_shorter_close_timeout(cluster):
+    cluster.run("settings", "set", "tcp_closed_timeout_ms=300000")
+    client = Direction("100.64.0.1", "203.0.113.1")
+    server = client.get_reverse()
+    replay_packets(cluster, [client.build_tcp(SYN, 0, 0), server.build_tcp(SYN | ACK, 0, 1),
+                             client.build_tcp(ACK, 1, 1), client.build_tcp(RST, 1, 0)])
+    listings = [cluster.run("conntrack", "-L", *options).stdout for options in ([], ["-o", "save"])]
+    cluster.run("settings", "set", "tcp_closed_timeout_ms=100000")
+    for listing in listings:
+        cluster.run("conntrack", "-F")
+        assert load_content(cluster, listing.encode()).returncode == 0
+        assert replay_packets(cluster, [server.build_tcp(ACK, 1, 1)]) == [ESTABLISHED]
+        record = cluster.run_json("conntrack", "-L")
+        assert record["state"] == "CLOSE" and record["timeout_s"] <= 100

@@ -81,7 +81,7 @@ void EventPublisher::publish_write(const Partition& partition, const Entry<Addre
                                    const RecordValue& value, TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
   const auto publish_entry = [&](RecordEvent event, const Entry<Address>& entry) {
-    RecordSummary summary = summarize_record(entry);
+    RecordSummary summary = summarize_record(entry, *rules.timeouts);
     summary.timeout_s = compute_remaining_ms(partition, entry, rules, now) / 1000;
     summary.event = event;
     publish_event(summary);

@@ -42,7 +42,7 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
                     .verdict = decision.verdict};
   if (const std::uint32_t remaining_ms =
           is_live ? compute_remaining_ms(partition, entry, rules, now) : 0) {
-    trace.record = summarize_record(entry);
+    trace.record = summarize_record(entry, *rules.timeouts);
     trace.record.timeout_s = remaining_ms / 1000;
     trace.admitting_rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
   }
@@ -50,7 +50,7 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
     trace.next_record = trace.record;
   } else if (decision.change != RecordChange::kDelete) {
     const Entry<Address> next_entry{request.key, decision.value};
-    trace.next_record = summarize_record(next_entry);
+    trace.next_record = summarize_record(next_entry, *rules.timeouts);
     trace.next_record.timeout_s = compute_time_to_expiry_ms(next_entry, rules, now) / 1000;
   }
   return trace;

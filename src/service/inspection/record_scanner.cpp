@@ -125,7 +125,7 @@ template <typename Address>
                                                  const Entry<Address>& entry,
                                                  const ScanRequest& request, TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
-  const RecordSummary summary = summarize_record(entry);
+  const RecordSummary summary = summarize_record(entry, *rules.timeouts);
   const std::uint32_t remaining_ms = request.filter.matches_record(summary)
                                          ? compute_remaining_ms(partition, entry, rules, now)
                                          : 0;

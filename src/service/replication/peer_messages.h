@@ -114,7 +114,7 @@ struct EntryItem {
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
-static_assert(kMaxDevicePathId <= UINT8_MAX);
+static_assert(kUnknownDevicePathId <= UINT8_MAX);
 static_assert(sizeof(EntryItem) == 48 && offsetof(EntryItem, max_ack) == 32);
 static_assert(offsetof(EntryItem, state) == 32 + offsetof(RecordValue, state) &&
               offsetof(EntryItem, shared_flags) == 32 + offsetof(RecordValue, shared_flags) &&

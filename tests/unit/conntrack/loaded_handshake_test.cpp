@@ -1,7 +1,6 @@
 // Handshakes that begin behind the listed firewall and end on a loaded record.
 
 #include "conntrack/loaded_record.h"
-#include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -84,7 +83,19 @@ TEST_F(LoadedHandshakeTest, fin_between_two_loads_counts_for_the_successor_of_a_
   send_from_client(kTcpFin);
   send_from_server();
   load_record(kEstablished);
-  EXPECT_KNOWN_ISSUE(EXPECT_NE(get_record().state, kTimeWait));
+  EXPECT_EQ(get_record().state, kFinWait);
+  load_record(kEstablished);
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept established");
+  expect_expiry_after(240);
+}
+
+TEST_F(LoadedHandshakeTest, repeated_line_keeps_the_second_fin_of_a_closing_record) {
+  load_record(kFinWait);
+  send_from_server(kTcpFin);
+  send_from_client();
+  load_record(kFinWait);
+  EXPECT_EQ(get_record().state, kTimeWait);
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept new");
 }
 
 }  // namespace

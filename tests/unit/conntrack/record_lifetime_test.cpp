@@ -1,7 +1,6 @@
 // Loaded, picked-up and reset records last as long as their connections, and no longer.
 
 #include "conntrack/loaded_record.h"
-#include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -20,9 +19,21 @@ class RecordLifetimeTest : public TrackerFixture<Ipv4Address> {
                                                         .event = event}));
   }
 
-  void select_input_device(std::string_view name) {
+  /// Lists the record with `timeout_s`, and loads that line into an empty table.
+  void reload_record(std::uint32_t timeout_s) {
+    RecordSummary summary =
+        summarize_record(Entry<Ipv4Address>{tracker_.hasher.make_request(flow_).key, get_record()},
+                         tracker_.timeouts);
+    summary.timeout_s = timeout_s;
+    tracker_.records.clear();
+    tracker_.timeouts = {};
+    ASSERT_EQ(send_from_client(kLoadRecord, encode_loaded_record(summary)), "accept new");
+  }
+
+  void select_input_device(std::string_view name, std::string_view output_name = "") {
     tracker_.device_path_id = static_cast<DevicePathId>(tracker_.device_paths.size());
-    tracker_.device_paths.push_back({make_device(name, kNoDeviceGroup), {}});
+    tracker_.device_paths.push_back(
+        {make_device(name, kNoDeviceGroup), make_device(output_name, kNoDeviceGroup)});
   }
 
   void send_wrong_reset() {
@@ -75,11 +86,27 @@ TEST_F(RecordLifetimeTest, record_expires_under_the_largest_timeout) {
 }
 
 TEST_F(RecordLifetimeTest, connection_that_survived_a_wrong_reset_survives_a_load) {
-  load_record(kClosed, 7439);
+  send_wrong_reset();
+  reload_record(7439);
   send_from_client();
   expect_expiry_after(7440);
   load_record(kClosed, 9);
   send_from_client();
+  expect_expiry_after(10);
+}
+
+TEST_F(RecordLifetimeTest, listing_distinguishes_a_wrong_reset_under_a_longer_close_timeout) {
+  tracker_.timeouts.tcp_closed_ms = 30'000;
+  send_wrong_reset();
+  reload_record(29);
+  send_from_server();
+  expect_expiry_after(7440);
+
+  tracker_.timeouts.tcp_closed_ms = 30'000;
+  complete_handshake();
+  send_from_client(kTcpRst, kClientSequence);
+  reload_record(29);
+  send_from_server();
   expect_expiry_after(10);
 }
 
@@ -90,7 +117,7 @@ TEST_F(RecordLifetimeTest, reset_connection_listed_under_a_longer_close_timeout_
   advance_time(29);
   EXPECT_TRUE(has_record());
   advance_time(1);
-  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
+  EXPECT_FALSE(has_record());
 }
 
 TEST_F(RecordLifetimeTest, only_the_client_confirms_the_successor_of_a_loaded_closed_record) {
@@ -159,7 +186,42 @@ TEST_F(RecordLifetimeTest, device_rule_keeps_a_loaded_connection_whose_client_is
   load_record(kEstablished, 300);
   load_stateful_policy("iifname inside accept");
   select_input_device("inside");
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_client(), "accept established"));
+  EXPECT_EQ(send_from_client(), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, device_rule_decides_each_packet_until_a_loaded_record_has_devices) {
+  for (const std::string rules : {"iifname inside accept", "iifname guest drop\naccept"}) {
+    ++flow_.zone;
+    tracker_.device_path_id = 0;
+    load_stateful_policy("accept");
+    load_record(kEstablished, 300);
+    select_input_device("outside", "inside");
+    send_from_server(kTcpFin);
+    tracker_.fail_over();
+    load_stateful_policy(rules);
+    EXPECT_EQ(send_from_server(), "accept established");
+    select_input_device("outside", "guest");
+    EXPECT_EQ(send_from_server(), "drop policy");
+    select_input_device("guest", "outside");
+    EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop policy");
+    select_input_device("inside", "outside");
+    EXPECT_EQ(send_from_client(), "accept established");
+    select_input_device("outside", "guest");
+    EXPECT_EQ(send_from_server(), "accept established");
+  }
+}
+
+TEST_F(RecordLifetimeTest, policy_ends_a_loaded_connection_that_it_denies_on_all_devices) {
+  load_record(kEstablished, 300);
+  load_stateful_policy("iifname guest drop\ntcp dport 443 drop\niifname inside accept");
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, device_rule_ends_the_connection_of_a_client_without_devices) {
+  load_record(kEstablished, 300);
+  send_from_client();
+  load_stateful_policy("iifname inside accept");
+  EXPECT_FALSE(has_record());
 }
 
 TEST_F(RecordLifetimeTest, stray_init_leaves_the_devices_of_a_closing_association) {
@@ -169,7 +231,27 @@ TEST_F(RecordLifetimeTest, stray_init_leaves_the_devices_of_a_closing_associatio
   select_input_device("lan2");
   send_from_client(kSctpInit);
   load_stateful_policy("iifname lan1 accept");
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_record()));
+  EXPECT_TRUE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, successor_of_a_closing_association_has_its_own_direction_and_devices) {
+  flow_.protocol = ip_protocol::kSctp;
+  for (const bool is_from_client : {true, false}) {
+    ++flow_.zone;
+    load_stateful_policy("accept");
+    select_input_device("lan1");
+    load_record(make_record_state(SctpState::kShutdownSent), 3);
+    select_input_device("lan2");
+    send_packet(make_packet(is_from_client, kSctpInit, 11));
+    send_packet(make_packet(!is_from_client, kSctpInitAck, 22));
+    EXPECT_EQ(send_packet(make_packet(is_from_client, kSctpCookieEcho, 22)), "accept established");
+    tracker_.fail_over();
+    load_stateful_policy(std::string(is_from_client ? "th dport" : "th sport") +
+                         " 443 iifname lan2 accept");
+    EXPECT_TRUE(has_record());
+    load_stateful_policy("iifname lan1 accept");
+    EXPECT_FALSE(has_record());
+  }
 }
 
 TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
