@@ -1,15 +1,18 @@
-# The last reachable card accepts a close that it does not store
-
-**Status: open.** No fix has been built.
+# The last reachable card accepted a close that it did not store
 
 **Found by** a comparison of the manual's exceptions with the promises.
 
-**Symptom.** While a partition has one copy, a FIN or RST is accepted and a newly denied connection is dropped, but the record stays. The connection is open again once the other cards return.
-After a second failure during a repair, a packet or deletion that timed out can also act later.
+**Symptom.** While a partition had one copy, a FIN or RST was accepted and a newly denied connection was dropped, but the record stayed. The connection was open again once the other cards returned, or the next policy permitted it.
 
-**Cause.** By design, `answer_without_replica` stores no change, so that a rollback to the suspected copy undoes as little as possible.
+**Cause.** By design, `answer_without_replica` stored no change, and the policy sweep skipped such a partition.
 
-**Options.** Refusing a closing packet that would change the record is a small change there. It delays every close until a second card is back, and the fault tests that require the last card to serve
-its connections would need equally strict replacements. Storing the close on the one copy keeps those tests, but breaks the promise that this card changes no state.
+**Fix.** The card refuses a closing packet that would change its record, and any packet that would change the state. Its policy sweep marks a denied record as expired, which no later policy undoes.
+The simulator's checker and the fault tests no longer permit a forgotten close or denial.
 
-**Test.** `reset_that_the_last_card_accepts_closes_the_connection` is expected to fail.
+**Rejected.** Storing the close on the one copy releases a verdict that a rollback can undo. Refusing every change also refuses all data after a duplicate SYN, because that data clears a flag.
+
+**Tests.** `last_card_accepts_no_close_until_it_has_a_replica`, `denial_on_the_last_reachable_card_outlasts_its_reversal`, `last_reachable_card_answers_but_changes_nothing`.
+
+**Cost.** No connection closes until a second card is back; its endpoints repeat the FIN, or draw another RST. A policy load waits until the last card's copy is complete.
+
+**What remains.** If the last card dies too, the rollback, which counts as a loss, forgets its marks. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).

@@ -14,4 +14,6 @@
 
 **Wrong first design.** It applied the history to all of a card's copies. A card that is paused during the change applies it late, and would then have ended live records of the partitions that it gains. A period now applies only to copies that existed in it.
 
-**What remains.** A record that expired within `max_hold_ms` before a backfill that follows the change is not marked, because its packet may still wait. It returns if the new copy takes over before the owner's sweep deletes it.
+**Second case, found by reading the code.** The backfill did not mark a record that had expired within `max_hold_ms`, because its packet could still wait. That record returned if the new copy took over.
+The backfill now sends the time of the expiry as a deadline, and a waiting packet that keeps the record is a write
+(`raised_timeout_revives_no_record_that_expired_just_before_a_backfill`, `packet_that_waits_through_a_raise_and_a_backfill_keeps_its_record`).

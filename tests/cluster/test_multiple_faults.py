@@ -67,20 +67,24 @@ def is_past_handshake(audit, violation):
     return violation.packet.send_ns >= saved_ns
 
 
+def is_part_of_close(audit, violation):
+    """Return True for a FIN, an RST or a packet after two accepted FINs."""
+    fin_count = sum(packet.kind == "fin" and packet.verdict == "accept"
+                    and packet.send_ns <= violation.packet.send_ns
+                    for packet in audit.history[violation.key])
+    return violation.packet.kind in ("fin", "rst") or fin_count >= 2
+
+
 def check_no_loss(audit, start_ns, end_ns, has_single_card=False):
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
     def is_tolerated(violation):
-        if violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation):
+        if (violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation)
+                and not (has_single_card and is_part_of_close(audit, violation))):
             return False
-        if violation.packet:
-            return violation.anomaly in UNDECIDED and is_during_outage(violation.packet)
-        # The last reachable card accepts a FIN or RST, but changes no state.
-        closes = [packet for packet in audit.history.get(violation.key, [])
-                  if packet.kind in ("fin", "rst")]
-        return (has_single_card and violation.anomaly == Anomaly.LOST_CLOSE
-                and closes and all(map(is_during_outage, closes)))
+        return (violation.packet and violation.anomaly in UNDECIDED
+                and is_during_outage(violation.packet))
 
     assert audit.status["lost_partition_count"] == 0
     assert audit.summarize_violations(is_tolerated) == []

@@ -203,7 +203,7 @@ MUTATIONS = {
     "policy_sweep": Edit(
         "controller/admin/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
     "policy_sweep_in_repair": Edit(
-        "service/policy/policy_sweeper.cpp", "return partition->is_repairing() ||", "return"),
+        "service/policy/policy_sweeper.cpp", "(partition->is_repairing() &&", "(false &&"),
 }
 
 

@@ -25,21 +25,26 @@ bool has_same_bytes(const Value& left, const Value& right) {
   return std::memcmp(&left, &right, sizeof left) == 0;
 }
 
-/// Answers for a partition without a replica: from existing records, and with no change of state.
+/// Answers for a partition without a replica. Refuses each packet that would change a record's
+/// state.
 template <typename Address>
 [[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
                                                  const Decision& decision, TimePoint now,
                                                  DevicePathId path_id) {
-  if (slot.value.state != RecordState::kFragment && decision.has_expired) {
-    slot.value.mark_expired(to_tick_ms(now));  // No later repair or setting may revive it.
+  const bool has_ended = decision.has_expired || (decision.change == RecordChange::kDelete &&
+                                                  !is_deletion(request.get_kind()));
+  if (has_ended && slot.value.state != RecordState::kFragment) {
+    slot.value.mark_expired(to_tick_ms(now));  // No later repair, setting or policy may revive it.
   }
   const bool is_write = decision.change == RecordChange::kWrite;
-  const bool changes_state = is_write && has_state_change(slot.value, decision.value);
-  // A close may go unrecorded. A step of a handshake may not, or the next step would be invalid.
+  // A payload must pass. The flags and tags that it changes stay on this card, as its timer does.
+  const bool changes_state =
+      is_write && has_state_change(slot.value, decision.value) &&
+      (is_closing_packet(request.get_kind()) || slot.value.state != decision.value.state);
   const bool needs_write =
       decision.change == RecordChange::kCreate ||
-      (is_write && (decision.has_expired || (decision.device_path_id != path_id &&
-                                             is_handshake_packet(request.get_kind())))) ||
+      (is_write && (decision.has_expired || changes_state ||
+                    (decision.device_path_id != path_id && path_id != kUnknownDevicePathId))) ||
       ((is_write || decision.change == RecordChange::kLocal) &&
        is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
       request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
@@ -50,10 +55,10 @@ template <typename Address>
   if (needs_write || may_be_unsaved) {
     return make_refusal(request, Reason::kUnavailable);
   }
-  if (changes_state) {
-    restart_idle_timer(slot.value, decision.value.last_seen_ms);
-  } else if (is_write || decision.change == RecordChange::kLocal) {
+  if (is_write || decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
+    // Until a write has stored its devices, each packet of the record must pass the policy.
+    slot.value.local_flags &= ~(path_id == kUnknownDevicePathId ? RecordValue::kSteadyFlag : 0);
     if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
       slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
     }
@@ -160,6 +165,12 @@ void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint n
   ::new (&staged.decision)
       Decision(decide_packet(staged.request, is_live ? &value : nullptr, rules, to_tick_ms(now),
                              path_ids, to_tick_ms(now) - submission_ms));
+  // A backfill may have given the replica the expiry time that this packet preceded.
+  if (staged.decision.change == RecordChange::kLocal &&
+      staged.decision.value.last_seen_ms != value.last_seen_ms &&
+      find_earlier_expiry_ms(partition, staged.request.key, value, rules)) [[unlikely]] {
+    staged.decision.change = RecordChange::kWrite;
+  }
 }
 
 /// Returns the reply to a request that must not run now. Otherwise finds its slot and decides it.

@@ -67,15 +67,19 @@ const PartitionCopy* CopySender::find_requested_copy(const CopyRequest& request)
 std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entry_limit,
                                         TimePoint now) {
   Partition& partition = *store_.find_partition(request.item.partition);
-  const std::uint32_t min_submission_ms = to_tick_ms(now - state_.get_settings().max_hold);
   const auto get_value = [&](const RecordTable& table, const Slot& slot) {
-    const RecordValue value = partition.get_current_value(slot.value, now);
+    RecordValue value = partition.get_current_value(slot.value, now);
     if (rules_.timeout_history->is_empty()) [[likely]] {
       return value;
     }
-    return table.read_entry(slot, [&](const auto& entry) {
-      return apply_timeout_history(partition, entry.key, value, rules_, min_submission_ms);
+    // The new copy lacks the history, and a packet that preceded the expiry may still wait.
+    const std::optional<std::uint32_t> expiry_ms = table.read_entry(slot, [&](const auto& entry) {
+      return find_earlier_expiry_ms(partition, entry.key, value, rules_);
     });
+    if (expiry_ms) {
+      value.set_deadline(*expiry_ms);
+    }
+    return value;
   };
   const std::uint32_t entry_count =
       send_entries(request, partition.get_copy(), ItemType::kWrite, entry_limit, now, get_value);

@@ -98,9 +98,9 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
                                                          std::int64_t& entry_budget,
                                                          TimePoint now) {
   Partition* partition = store_.find_partition(pending.id);
-  // A later term belongs to a later pass. The last reachable card changes no record.
+  // A later term belongs to a later pass.
   if (partition == nullptr || !is_assigned_owner(partition->get_role()) ||
-      partition->get_term() > pass_version_ || partition->get_remote_copies().empty()) {
+      partition->get_term() > pass_version_) {
     return Progress::kFinished;
   }
   // A release or a merge can still add records.
@@ -117,7 +117,7 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
     pending.write_number = partition->get_last_write_number();
   }
   // Rule 9: until the end of a repair, a deletion of an earlier term may be on this card alone.
-  return partition->is_repairing() ||
+  return (partition->is_repairing() && !partition->get_remote_copies().empty()) ||
                  replicator_.find_lagging_peer(*partition, *pending.write_number) != kNoPeer
              ? Progress::kDeferred
              : Progress::kFinished;
@@ -143,7 +143,9 @@ bool PolicySweeper::sweep_records(Partition& partition, EntryCursor& cursor,
       return;
     }
     can_write = can_write.has_value() || executor_.can_write_records(partition, now);
-    if (*can_write) {
+    if (*can_write && partition.get_remote_copies().empty()) {
+      slot.value.mark_expired(to_tick_ms(now));  // It is deleted once there is a replica.
+    } else if (*can_write) {
       ++deleted_record_count_;
       replicator_.write_value(partition, table, slot, PartitionStore::make_tombstone(), now);
     }

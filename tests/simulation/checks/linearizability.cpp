@@ -153,7 +153,7 @@ class Checker {
         step.activity_end_time = activity_end;
         step.follows_denial =
             context_.policy.permissions.has_gap(activity_end, step.start_time) &&
-            !context_.partition.single_copy.has_overlap(activity_end, step.end_time) &&
+            !context_.partition.rollbacks.has_overlap(activity_end, step.end_time) &&
             !context_.partition.restorations.has_overlap(activity_end, step.end_time);
       }
       if (step.packet.kind != PacketKind::kRelatedLookup &&
@@ -325,9 +325,6 @@ class Checker {
           ConnectionModel().apply_packet(flow_.type, step.packet, attempt_index != 0).verdict;
       const Verdict denial = verdict == kAcceptNew ? kDropPolicy : verdict;
       add_result({{}, candidate.applied_mask, {}}, denial);
-      if (step.may_lack_replica) {
-        add_result(candidate, denial);
-      }
     }
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
       return;
@@ -339,11 +336,6 @@ class Checker {
         result.activity_time = std::max(result.activity_time, step.start_time);
       }
       add_result(result, outcome.verdict);
-      // It may miss a close, but a handshake that it lets pass must not be forgotten.
-      if (step.may_lack_replica && candidate.model.is_past_handshake() &&
-          result.model.is_past_handshake()) {
-        add_result(candidate, outcome.verdict);
-      }
     }
   }
 

@@ -75,7 +75,7 @@ TEST_F(EdgeCaseTest, last_reachable_card_answers_but_changes_nothing) {
   open_connection();
   commit_repair(b_, nullptr);
   EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
-  EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
+  EXPECT_EQ(get_action(decide_packet(kReset)), Action::kRefused);
   for (int count = 0; count < 6; ++count) {
     environment_.run_for(idle_timeout_ / 2);
     EXPECT_EQ(decide_packet(kData), kAcceptEstablished);

@@ -60,6 +60,20 @@ TEST_F(PolicyChangeTest, reverted_denial_ends_an_idle_connection) {
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(PolicyChangeTest, denial_on_the_last_reachable_card_outlasts_its_reversal) {
+  commit_repair(b_, nullptr);
+  deny_flow();
+  environment_.run_for(10ms);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.stage_policy(make_policy_text(0));
+    builder.activate_policy();
+  });
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+  resume_controller();
+  simulation_.wait_until_recovered();
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
 TEST_F(PolicyChangeTest, reversal_waits_until_the_replica_has_the_deletion) {
   cut_data(a_, b_);
   deny_flow();

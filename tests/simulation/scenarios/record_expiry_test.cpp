@@ -150,6 +150,31 @@ TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_in_a_later_copy) {
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_that_expired_just_before_a_backfill) {
+  open_almost_expired_connection();
+  environment_.run_for(130ms);
+  set_idle_timeout(60s);
+  add_complete_replica(c_);
+  commit_step(StepKind::kRemoveReplica, b_);
+  commit_repair(a_, d_);
+  ASSERT_EQ(count_records(c_), 1);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, packet_that_waits_through_a_raise_and_a_backfill_keeps_its_record) {
+  open_almost_expired_connection();
+  const auto cut = cut_data(interface_, a_);
+  const auto data = submit_packet(kData);
+  environment_.run_for(130ms);
+  set_idle_timeout(60s);
+  add_complete_replica(c_);
+  commit_step(StepKind::kRemoveReplica, b_);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+  crash_and_repair(a_, d_);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
 TEST_F(RecordExpiryTest, sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended) {
   constexpr Duration kPassDuration = 360ms;  // Of a nearly empty card, with its wake-up slack.
   for (Duration idle_time = 8s; idle_time < 9s; idle_time += 70ms) {

@@ -1,4 +1,4 @@
-// Known issues: changes that need a second fault to be forgotten, or to act late.
+// Changes that a second fault could make a partition forget, or apply late.
 
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
@@ -6,16 +6,35 @@
 namespace flowring::simulation {
 namespace {
 
-using UnrecordedChangeTest = Scenario;
+class UnrecordedChangeTest : public Scenario {
+ protected:
+  UnrecordedChangeTest() : Scenario(make_long_timeout_config()) { open_connection(); }
+};
 
-TEST_F(UnrecordedChangeTest, reset_that_the_last_card_accepts_closes_the_connection) {
-  open_connection();
+TEST_F(UnrecordedChangeTest, last_card_accepts_no_close_until_it_has_a_replica) {
+  constexpr Verdict kRefused = make_verdict(Action::kRefused, Reason::kUnavailable);
   commit_repair(b_, nullptr);
-  ASSERT_EQ(decide_packet(kReset), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kFin), kRefused);
+  EXPECT_EQ(decide_packet(kReset), kRefused);
+  EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[1]}), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   resume_controller();
   simulation_.wait_until_recovered();
-  const Verdict verdict = decide_packet(kSyn);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptNew));
+  EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+}
+
+TEST_F(UnrecordedChangeTest, deletion_that_timed_out_does_not_act_after_a_later_packet) {
+  decide_packet(kData);
+  cut_data(a_, b_);
+  cut_data(c_, b_);
+  ASSERT_EQ(decide_packet(kDelete), kTimeout);
+  commit_repair(a_, c_);
+  environment_.run_for(3 * cluster_.config.settings.max_hold);
+  ASSERT_EQ(decide_packet(kData), kAcceptEstablished);
+  crash_and_repair(b_, d_);
+  const Verdict verdict = decide_packet(kData);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
 }
 
 }  // namespace

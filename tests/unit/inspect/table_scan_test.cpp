@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/inspect/reader_fixture.h"
 
 namespace flowring::simulation {
@@ -43,6 +44,28 @@ void inject_random_fault(ReaderFixture& fixture) {
       },
   };
   fixture.environment.random.draw_element(faults)();
+}
+
+TEST(TableScan, lists_a_record_that_a_waiting_packet_keeps) {
+  ReaderFixture fixture;
+  Clients& clients = fixture.simulation.clients;
+  Flow& flow = clients.add_flow({FlowType::kUdp});
+  clients.submit_packet(flow, {}, 0);
+  fixture.simulation.wait_for_results();
+  fixture.environment.run_for(fixture.cluster.config.settings.timeouts.udp_unreplied_ms * 1ms -
+                              200ms);
+  const auto cut = fixture.cluster.network.add_cut(
+      [](const Process& sender, const Process& receiver, Channel channel) {
+        return sender.address.port >= kFirstInterfaceCardId && sender.name != "reader" &&
+               receiver.address.port < kFirstInterfaceCardId && channel == Channel::kData;
+      });
+  clients.submit_packet(flow, {PacketKind::kData, true}, 0);
+  fixture.environment.run_for(400ms);
+  const FlowIndexes listed_flows = list_flows(fixture);
+  fixture.cluster.network.remove_cut(cut);
+  fixture.simulation.wait_for_results();
+  ASSERT_EQ(flow.operations.back().verdict, kAcceptEstablished);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(listed_flows.size(), 1));
 }
 
 TEST(TableScan, lists_each_flow_once_across_faults_and_table_growth) {

@@ -1,0 +1,9 @@
+# A packet that timed out can act after a second failure
+
+**Open. Found by** a comparison of the manual's exceptions with the promises.
+
+**Symptom.** A deletion or RST reaches only the owner, and gets `timeout`. The replica takes over and accepts the connection's next packets. If it dies before its repair ends, the merge of the old owner's copy ends the connection.
+
+**Cause.** The successor answers a steady record without a write (rule 9), so nothing overrides the retired copy's unacknowledged entry. The old owner has not kept the previous value.
+
+**Test.** `deletion_that_timed_out_does_not_act_after_a_later_packet` is expected to fail.
