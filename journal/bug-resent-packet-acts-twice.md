@@ -14,7 +14,7 @@ wire" was wrong, because a duplicate does not replace the first verdict. The tra
 re-sent FIN or RST had been applied.
 
 **Fix.** Rule 17 of the protocol, in `ConnectionSequencer`: a client has only one class of a connection's packets in flight.
-That covers re-sends by the client and by an interface card alike, and the INIT ACK. A lookup before each FIN and RST makes
+That covers re-sends by the client and by an interface card alike, and the INIT ACK. A lookup before each FIN and RST made
 the tracker's guess right. A record in `LAST_ACK` notes a challenge ACK, whose second attempt had counted as the last ACK.
 
 ## Designs
@@ -45,16 +45,41 @@ An independent test of this fix found two regressions, neither of which needs a 
 | A busy two-way UDP flow lost its retries for ever, so one crash timed out its packets | Each change of direction counted as a run | `burst_of_datagrams_in_both_directions_survives_a_failure` |
 | A client that polled every 100 ms had saved packets refused | A waiting packet expired although its queue advanced at each poll | `queue_that_advances_does_not_expire` |
 
+## Changes between two attempts
+
+Rule 17 orders only one client's packets. If another client opened the tuple's next connection between the attempts of an RST, the second
+attempt aborted it: 50 of 50 connections on a real cluster whose interface card was killed with unread verdicts. A re-sent FIN half-closed
+the successor, a re-sent INIT replaced its tag, and a HEARTBEAT cleared an earlier mismatch.
+
+**Fix.** The lookup became a preparation (`conntrack/preparation.cpp`), which SCTP control chunks have too. It sets one replicated bit, and the
+packet's write clears it. A second attempt changes the state only while the bit is set. Whatever deletes or replaces a record therefore disarms
+the packet, after any time and any number of connections. `kTcpFinLookup`, `kTcpRepeatedFin` and the tracker's guesses are gone.
+
+| Design, not built | Why |
+|---|---|
+| The second request names the record's incarnation | A record has three free bits. They repeat after eight connections, and a deletion loses the count |
+| The packet leaves an "applied" bit, which successors inherit | It saves a write, but a deletion loses the bit, and the packet then acts again |
+
+**Cost.** A FIN, RST or chunk that changes the state takes two writes instead of one, and its verdict waits for the replica twice. An SCTP
+control chunk takes one more request. A wrong RST still takes no write. The cards count a second attempt without the bit as `accept established`.
+Speed was not measured.
+
+**Tests.** `InterleavedResendTest`, of which the RST and the HEARTBEAT were expected failures. The simulator's checker no longer excuses a FIN or an RST
+for other clients' packets, deletions, policy loads or long waits, except in the first two cases below. Seed 917 showed the second.
+
 ## What is left
 
-`ResendKnownIssueTest` has an expected failure for each.
+`ResendKnownIssueTest` has an expected failure for each. None needs less than a failure, and none has been seen to end a connection.
 
-- Something else changes the record between two attempts: another client's packet, a command, a policy load or expiry. An RST that
-  one client re-sends can still abort a connection that another client has just opened on the tuple. Only the first design would fix that.
-- A flow's first datagrams, if both directions were pending on different ingresses, or for that quarter before the failure.
-- A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`.
-- The second attempt of an SCTP HEARTBEAT that supplied a missing tag clears an earlier mismatch. By reading, the descriptor kinds
-  `kSctpData` and `kSctpHeartbeat`, which the parser never produces, can also advance a record twice.
+- Two clients share a direction's bit. If both have a FIN or an RST pending, the re-sent one can find the other's bit, or none. An exact
+  answer needs the packet's identity in the record, which has no room for it.
+- If the first reply arrives between an RST's preparation and its first attempt, the second attempt reports `new` for `established`.
+- A flow's first datagrams, if both directions were pending on different ingresses, or for that quarter before the failure. Preparing
+  each datagram would double the requests of all UDP traffic.
+- A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`, with the same timeout. The two
+  packets are equal, so only a preparation of each data segment could tell them apart.
+
+SYNs, SYN-ACKs and data have no preparation. Their second attempt equals a duplicate on the wire, and closes nothing.
 
 ## Tests
 

@@ -45,8 +45,9 @@ class FlowringTable {
         remainder = &stored.remainder;
       }
       RecordTable& table = tables_[get_partition(stored.id.get_hash(), kTableCount)];
-      table.insert_entry(table.get_view().find_slot(stored.id), stored.id, remainder,
-                         {{}, 0, RecordState::kReplied, 0, RecordValue::kSteadyFlag, 0});
+      table.insert_entry(
+          table.get_view().find_slot(stored.id), stored.id, remainder,
+          RecordValue{{}, 0, RecordState::kReplied, 0, 0, RecordValue::kSteadyFlag, 0});
     }
     for (const RecordTable& table : tables_) {
       views_.insert(views_.end(), 2, table.get_view());

@@ -9,7 +9,8 @@ namespace flowring {
 using Ipv4Address = std::array<std::uint8_t, 4>;
 using Ipv6Address = std::array<std::uint8_t, 16>;
 
-/// What a packet means to connection tracking. Values from 32 address fragment records.
+/// What a packet means to connection tracking. Values 32 to 34 address fragment records, and the
+/// client library derives those from 35 for its own requests.
 enum class PacketKind : std::uint8_t {
   kData = 0,  ///< A TCP segment with ACK and no SYN, FIN or RST; or any non-TCP, non-ICMP packet.
   kTcpSyn,
@@ -46,9 +47,6 @@ enum class PacketKind : std::uint8_t {
   kLoadRecord,
   /// An RST whose sequence number is the highest segment end that its sender has sent.
   kTcpRstAtSegmentEnd,
-  // The client library derives these two from kTcpFin.
-  kTcpFinLookup,    ///< Step 1 of a FIN: has its record seen a FIN of this direction?
-  kTcpRepeatedFin,  ///< Step 2 if so.
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,

@@ -145,7 +145,8 @@ inline void ClientCore::submit_descriptors(std::size_t ingress_index,
     const ConnectionSequencer::Access access = ConnectionSequencer::classify_request(
         requests[offset], descriptor.protocol, ingress_index, is_pickup_enabled());
     keys[offset] = access.key;
-    if (needs_state_lookup(descriptor) || !sequencer_.try_start_packet(access)) [[unlikely]] {
+    if (needs_preparation(descriptor.kind, descriptor.protocol) ||
+        !sequencer_.try_start_packet(access)) [[unlikely]] {
       add_to_batches(offset);
       ++begin;
       start_steps({PacketSteps<Address>(descriptor),

@@ -30,12 +30,9 @@ namespace flowring {
 }
 
 void ClientCore::append_first_step(std::uint64_t step_key, MultiStepPacket& packet) {
-  const auto prepare_steps = [&](auto& steps) {
-    if (needs_state_lookup(steps.get_descriptor()) && !packet.attributes.is_single_attempt) {
-      steps.prepend_state_lookup();
-    }
-  };
-  std::visit(prepare_steps, packet.steps);
+  if (!packet.attributes.is_single_attempt) {
+    std::visit([](auto& steps) { steps.enable_preparation(); }, packet.steps);
+  }
   append_step(step_key, packet);
 }
 

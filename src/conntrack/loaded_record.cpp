@@ -10,10 +10,11 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
                                              bool is_reversed, const Timeouts& timeouts) {
   using enum RecordState;
   RecordValue value{};
-  value.state = static_cast<RecordState>(record.state);
+  const auto listed_state = static_cast<RecordState>(record.state);  // It can exceed the bit field.
+  value.state = listed_state;
   bool is_reply_seen = record.is_reply_seen != 0;
   if (protocol == ip_protocol::kTcp) {
-    if (!is_tcp_state(value.state)) {
+    if (!is_tcp_state(listed_state)) {
       return std::nullopt;
     }
     // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.
@@ -27,7 +28,7 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
     }
   } else if (protocol == ip_protocol::kSctp) {
     const SctpState state = get_sctp_state(value.state);
-    if (value.state != make_record_state(state)) {
+    if (listed_state != make_record_state(state)) {
       return std::nullopt;
     }
     value.state = make_record_state(state, is_reply_seen && state >= SctpState::kEstablished &&

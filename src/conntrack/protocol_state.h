@@ -28,9 +28,6 @@ enum class TransitionResult : std::uint8_t {
 TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event);
 TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event);
 
-/// Returns true if the TCP connection has seen a FIN in the packet's direction.
-bool has_seen_fin(const RecordValue& value, const PacketEvent& event);
-
 /// Returns the state of the record that a packet of `kind` creates, or nullopt if it creates none.
 std::optional<SctpState> get_initial_sctp_state(PacketKind kind);
 /// Applies the packet that has created `value`.
@@ -51,14 +48,13 @@ constexpr bool is_handshake_packet(PacketKind kind) {
 
 constexpr bool is_closing_packet(PacketKind kind) {
   return (kind >= PacketKind::kTcpFin && kind <= PacketKind::kTcpRstAck) ||
-         kind == PacketKind::kTcpRstAtSegmentEnd || kind == PacketKind::kTcpRepeatedFin ||
-         kind == PacketKind::kSctpReflected ||
+         kind == PacketKind::kTcpRstAtSegmentEnd || kind == PacketKind::kSctpReflected ||
          (kind >= PacketKind::kSctpShutdownAck &&
           kind <= PacketKind::kSctpReflectedShutdownComplete);
 }
 
 /// Returns true if an RST ended the connection before any reply. Linux deletes such a record. Here
-/// it remains only to give a re-sent RST the same verdict (protocol rule 4).
+/// it remains until it expires, and counts as absent.
 inline bool is_aborted(const RecordValue& value) {
   return (value.state == RecordState::kClosed && !value.is_reply_seen()) ||
          is_aborted_pickup(value);

@@ -86,7 +86,10 @@ struct RecordValue {
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
-  RecordState state;               ///< Replicated.
+  RecordState state : 5;  ///< Replicated.
+  /// Bit Request::is_reversed(): a packet of this direction is prepared to change the state, and
+  /// has not done so yet (rule 17). Replicated.
+  std::uint8_t prepared_mask : 3;
   std::uint8_t shared_flags;       ///< Replicated.
   std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.
@@ -147,5 +150,6 @@ struct Entry {
 };
 
 static_assert(sizeof(RecordValue) == 16);
+static_assert(static_cast<unsigned>(RecordState::kSctpAssured) + kSctpStateCount <= 1U << 5U);
 
 }  // namespace flowring

@@ -118,11 +118,9 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
   undo_provisional_reset(value);
   record_acknowledgement(value, event);
   const std::uint8_t fin_bit = select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed);
-  const bool is_applied =
-      event.is_resent && event.kind != PacketKind::kTcpRepeatedFin && has_seen_fin(value, event);
   if (value.state <= RecordState::kEstablished) {
     value.state = RecordState::kFinWait;
-  } else if (value.state < RecordState::kLastAck && !is_applied) {
+  } else if (value.state < RecordState::kLastAck) {
     value.state = RecordState::kLastAck;
   }
   if (value.state != RecordState::kClosed || has_shared_flag(value, tcp_flags::kFinSeenPair)) {
@@ -256,10 +254,8 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
 
 TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& event,
                                         bool was_open) {
-  const bool is_reset = is_tcp_reset(event.kind);
   if (is_aborted(value)) {
-    // The client's lookup has found the connection, so the RST's first attempt has aborted it.
-    return is_reset && event.is_resent ? TransitionResult::kValid : TransitionResult::kReopen;
+    return TransitionResult::kReopen;
   }
   switch (event.kind) {
     case PacketKind::kTcpSyn:
@@ -267,10 +263,10 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
     case PacketKind::kTcpSynAck:
       return apply_syn_ack(value, event);
     case PacketKind::kTcpFin:
-    case PacketKind::kTcpRepeatedFin:
       return apply_fin(value, event);
     default:
-      return is_reset ? apply_reset(value, event, was_open) : apply_data(value, event);
+      return is_tcp_reset(event.kind) ? apply_reset(value, event, was_open)
+                                      : apply_data(value, event);
   }
 }
 
@@ -278,8 +274,7 @@ TransitionResult apply_linux_transition(RecordValue& value, const PacketEvent& e
 /// quota.
 TransitionResult apply_packet_after_pickup(RecordValue& value, const PacketEvent& event) {
   if (is_aborted(value)) {
-    return is_reply(value, event) ? TransitionResult::kReopen
-                                  : apply_linux_transition(value, event, false);
+    return TransitionResult::kReopen;
   }
   if (event.kind == PacketKind::kTcpSyn) {
     return is_reply(value, event) ? TransitionResult::kInvalid : TransitionResult::kReopen;
@@ -306,11 +301,6 @@ TransitionResult apply_packet_after_pickup(RecordValue& value, const PacketEvent
 }
 
 }  // namespace
-
-bool has_seen_fin(const RecordValue& value, const PacketEvent& event) {
-  return is_tcp_state(value.state) && value.state > RecordState::kEstablished &&
-         has_shared_flag(value, select_direction_bit(tcp_flags::kFinSeenPair, event.is_reversed));
-}
 
 // Stalled interface cards can deliver the first attempts of a SYN and of its SYN-ACK after the
 // handshake. No ACK follows those, so the half-open timeout would end an idle connection.

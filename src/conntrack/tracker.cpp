@@ -104,8 +104,7 @@ template <typename Address>
 bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
   switch (protocol) {
     case ip_protocol::kTcp:
-      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd ||
-             kind == PacketKind::kTcpRepeatedFin;
+      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd;
     case ip_protocol::kIcmpOf<Address>:
       return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
     case ip_protocol::kSctp:
@@ -161,11 +160,6 @@ class PacketDecider {
         decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
                                 ? kFoundVerdict
                                 : kNotFoundVerdict;
-        break;
-      case PacketKind::kTcpFinLookup:
-        if (load_record(existing)) {
-          look_up_fin();
-        }
         break;
       case PacketKind::kSctpTagLookup:
         if (load_record(existing)) {
@@ -233,20 +227,11 @@ class PacketDecider {
     return is_usable;
   }
 
-  void look_up_fin() {
-    RecordValue& value = decision_.value;
-    decision_.verdict = has_seen_fin(value, event_) ? kFoundVerdict : kNotFoundVerdict;
-    // The FIN was submitted in time, but its second step has a later submission time.
-    if (is_expired(key_, value, *rules_.timeouts, now_ms_) && value.is_reply_seen() &&
-        value.state >= RecordState::kSynReceived) [[unlikely]] {
-      restart_idle_timer(value, now_ms_);
-    }
-  }
-
   void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
     const std::uint8_t dirty_flag =
         existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
-    decision_.value = {{0, 0}, now_ms_, state, shared_flags, dirty_flag, rules_.policy_generation};
+    decision_.value =
+        RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
   }
@@ -659,11 +644,9 @@ bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordV
 }
 
 template <typename Address>
-[[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
-                                                       const RecordValue* existing,
-                                                       const TrackerRules& rules,
-                                                       std::uint32_t now_ms, DevicePathIds path_ids,
-                                                       std::uint32_t wait_ms) {
+[[gnu::flatten, gnu::noinline]] Decision decide_attempt(
+    const Request<Address>& request, const RecordValue* existing, const TrackerRules& rules,
+    std::uint32_t now_ms, DevicePathIds path_ids, std::uint32_t wait_ms) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
   PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision, wait_ms)
       .decide_packet(existing);
@@ -729,10 +712,10 @@ std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRule
 
 template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);
 template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const TrackerRules&);
-template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds, std::uint32_t);
-template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds, std::uint32_t);
+template Decision decide_attempt(const Ipv4Request&, const RecordValue*, const TrackerRules&,
+                                 std::uint32_t, DevicePathIds, std::uint32_t);
+template Decision decide_attempt(const Ipv6Request&, const RecordValue*, const TrackerRules&,
+                                 std::uint32_t, DevicePathIds, std::uint32_t);
 template Decision decide_without_record(const Ipv4Request&, const TrackerRules&, std::uint32_t,
                                         DevicePathId);
 template Decision decide_without_record(const Ipv6Request&, const TrackerRules&, std::uint32_t,

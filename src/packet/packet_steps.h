@@ -4,23 +4,15 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <variant>
 
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
 #include "packet/fragment_header.h"
-#include "packet/ip_protocol.h"
 #include "packet/packet_kind.h"
 
 namespace flowring {
-
-/// Returns true for a FIN or an RST. Its record cannot tell a second attempt from the first attempt
-/// of a retransmission, so a client reads the record before it sends the packet (rule 17).
-template <typename Address>
-bool needs_state_lookup(const Descriptor<Address>& descriptor) {
-  return (descriptor.kind == PacketKind::kTcpFin || is_tcp_reset(descriptor.kind)) &&
-         descriptor.protocol == ip_protocol::kTcp;
-}
 
 /// The descriptors that decide one packet. The client submits get_descriptor() and passes its
 /// verdict to apply_verdict(), until that returns the packet's verdict.
@@ -28,10 +20,11 @@ bool needs_state_lookup(const Descriptor<Address>& descriptor) {
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
 ///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
-///   FIN in a client         kTcpFinLookup, then kTcpFin or kTcpRepeatedFin
-///   RST in a client         kRelatedLookup, then the RST or kUnrelated
 ///   first fragment          the steps of its datagram
 ///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
+///
+/// After enable_preparation(), a step that needs_preparation() follows its preparation, or is
+/// replaced by kInvalid or kUnrelated if the preparation shows that it fits no record.
 template <typename Address>
 class PacketSteps {
  public:
@@ -55,11 +48,10 @@ class PacketSteps {
     descriptors_.at(step_count_++) = descriptor;
   }
 
-  /// Requires one step, for which needs_state_lookup() holds.
-  void prepend_state_lookup() {
-    append_step(descriptors_[0]);
-    PacketKind& kind = descriptors_[0].kind;
-    kind = kind == PacketKind::kTcpFin ? PacketKind::kTcpFinLookup : PacketKind::kRelatedLookup;
+  /// For a packet that may be re-sent. Requires that no step has been submitted.
+  void enable_preparation() {
+    is_preparation_enabled_ = true;
+    start_preparation();
   }
 
   /// Returns the descriptor of the current step.
@@ -75,16 +67,25 @@ class PacketSteps {
 
   /// Takes the current step's verdict. Returns the packet's, or nullopt if another step follows.
   std::optional<Verdict> apply_verdict(Verdict verdict) {
+    if (verdict == kAsPreparedVerdict) {
+      return prepared_verdict_;
+    }
     const Action action = get_action(verdict);
-    if (step_index_ + 1 == step_count_ || action > Action::kDrop) {
+    const Reason reason = get_reason(verdict);
+    if (action > Action::kDrop || (step_index_ + 1 == step_count_ && !is_preparing_)) {
       return verdict;
     }
-    Descriptor<Address>& next_step = descriptors_[++step_index_];
-    if (next_step.kind == PacketKind::kTcpFin) {
-      next_step.kind = action == Action::kAccept ? PacketKind::kTcpRepeatedFin : next_step.kind;
-    } else if (action != Action::kAccept) {
-      next_step.kind =
-          get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
+    bool fits_record = action == Action::kAccept;
+    if (std::exchange(is_preparing_, false)) {
+      get_descriptor().kind = to_prepared_kind(get_descriptor().kind);
+      prepared_verdict_ = verdict;
+      fits_record = reason != Reason::kInvalid && reason != Reason::kUnknown;
+    } else if (++step_index_; fits_record) {
+      start_preparation();
+    }
+    if (!fits_record) {
+      get_descriptor().kind =
+          reason == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
     }
     return std::nullopt;
   }
@@ -96,9 +97,19 @@ class PacketSteps {
   FragmentHeader fragment;
 
  private:
+  void start_preparation() {
+    Descriptor<Address>& step = get_descriptor();
+    is_preparing_ = is_preparation_enabled_ && needs_preparation(step.kind, step.protocol);
+    step.kind = is_preparing_ ? to_preparation_kind(step.kind) : step.kind;
+  }
+
   std::array<Descriptor<Address>, 2> descriptors_;
   std::uint8_t step_count_ = 1;
   std::uint8_t step_index_ = 0;
+  bool is_preparation_enabled_ = false;
+  /// The current descriptor has the kind of its preparation.
+  bool is_preparing_ = false;
+  Verdict prepared_verdict_ = make_verdict(Action::kTimeout, Reason::kUnavailable);
 };
 
 using Ipv4PacketSteps = PacketSteps<Ipv4Address>;

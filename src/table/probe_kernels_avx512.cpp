@@ -32,7 +32,8 @@ constexpr std::size_t kMinRequestCount = 3;
 constexpr unsigned kFormatShift = 8 * offsetof(ProbeRequest, format);
 constexpr unsigned kUnauthorizedShift = 8 * offsetof(ProbeRequest, is_unauthorized);
 constexpr unsigned kIndexShift = 8 * offsetof(ProbeRequest, index);
-constexpr unsigned kStateShift = 8 * offsetof(RecordValue, state) - 64;
+/// The byte of the bit field `state`. It is 0 only in an empty slot.
+constexpr unsigned kStateShift = 8 * (offsetof(RecordValue, shared_flags) - 1) - 64;
 constexpr unsigned kLocalFlagsShift = 8 * offsetof(RecordValue, local_flags) - 64;
 constexpr unsigned kGenerationShift = 8 * offsetof(RecordValue, policy_generation) - 64;
 constexpr std::uint64_t kLowHalf = UINT32_MAX;

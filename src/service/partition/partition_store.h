@@ -164,7 +164,7 @@ class PartitionStore {
   void erase_tombstones(Partition& partition);
 
   static constexpr RecordValue make_tombstone() {
-    return {{}, 0, RecordState::kTombstone, 0, 0, 0};
+    return RecordValue{{}, 0, RecordState::kTombstone, 0, 0, 0, 0};
   }
 
   std::uint32_t get_owned_partition_count() const { return owned_partition_count_; }

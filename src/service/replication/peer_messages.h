@@ -88,7 +88,8 @@ struct EntryItem {
   FlowId id;
   std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
-  RecordState state{};
+  RecordState state : 5 {};
+  std::uint8_t prepared_mask : 3 = 0;
   std::uint8_t shared_flags = 0;
   /// Only RecordValue::kCarriedFlags.
   std::uint8_t local_flags = 0;
@@ -116,8 +117,7 @@ static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(S
 static_assert(sizeof(ItemHeader) == 16);
 static_assert(kUnknownDevicePathId <= UINT8_MAX);
 static_assert(sizeof(EntryItem) == 48 && offsetof(EntryItem, max_ack) == 32);
-static_assert(offsetof(EntryItem, state) == 32 + offsetof(RecordValue, state) &&
-              offsetof(EntryItem, shared_flags) == 32 + offsetof(RecordValue, shared_flags) &&
+static_assert(offsetof(EntryItem, shared_flags) == 32 + offsetof(RecordValue, shared_flags) &&
               offsetof(EntryItem, local_flags) == 32 + offsetof(RecordValue, local_flags));
 
 }  // namespace flowring

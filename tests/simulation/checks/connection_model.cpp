@@ -55,8 +55,7 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     default:
       break;
   }
-  const bool repeats_reset = has_record() && is_resent && packet.is_reset();
-  if ((!has_connection() && !repeats_reset) || is_reopened_by(packet)) {
+  if (!has_connection() || is_reopened_by(packet)) {
     return open_connection(type, packet);
   }
   if (is_invalid(packet)) {
@@ -128,7 +127,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
   } else if (packet.kind == PacketKind::kTcpSynAck) {
     apply_syn_ack(packet);
   } else if (packet.kind == PacketKind::kTcpFin) {
-    apply_fin(packet, is_resent);
+    apply_fin(packet);
   } else if (packet.kind == PacketKind::kData && phase_ != Phase::kSynSent) {
     apply_data(packet, is_resent);
   }
@@ -175,12 +174,12 @@ void ConnectionModel::apply_syn_ack(const Packet& packet) {
   apply_acknowledgement(packet);
 }
 
-void ConnectionModel::apply_fin(const Packet& packet, bool is_resent) {
+void ConnectionModel::apply_fin(const Packet& packet) {
   apply_acknowledgement(packet);
   bool& has_sender_fin = packet.is_from_server ? has_server_fin_ : has_client_fin_;
   if (phase_ < Phase::kFinWait) {
     phase_ = Phase::kFinWait;
-  } else if (phase_ == Phase::kFinWait && !(is_resent && has_sender_fin)) {
+  } else if (phase_ == Phase::kFinWait) {
     phase_ = Phase::kLastAck;
   }
   has_sender_fin = has_fin() || phase_ != Phase::kReset || reset_certainty_ == Certainty::kNone;

@@ -53,7 +53,7 @@ class ConnectionModel {
   Certainty get_reset_certainty(const Packet& packet) const;
   void apply_reset(const Packet& packet);
   void apply_syn_ack(const Packet& packet);
-  void apply_fin(const Packet& packet, bool is_resent);
+  void apply_fin(const Packet& packet);
   void apply_data(const Packet& packet, bool is_resent);
   void apply_acknowledgement(const Packet& packet);
   Outcome change_fragment_verdict(const Packet& packet, bool is_resent);

@@ -49,6 +49,8 @@ struct Step : Operation {
   /// A policy load has ended every connection that an earlier packet can have opened.
   bool follows_denial = false;
   bool may_act_repeatedly = false;
+  /// It may have its preparation's `new` in place of `established`, or the reverse: a known issue.
+  bool may_have_prepared_reason = false;
   std::uint64_t bit = 0;
 
   bool has_hidden_attempts() const { return is_resent || !is_decided(); }
@@ -69,6 +71,9 @@ class Checker {
     }
     for (Step& step : steps_) {
       step.may_act_repeatedly = !step.is_decided() || (step.is_resent && !is_isolated(step));
+      step.may_have_prepared_reason =
+          step.is_resent && step.packet.is_prepared() &&
+          std::ranges::any_of(steps_, [&](const Step& other) { return is_unordered(step, other); });
     }
     compute_activity_ends();
     insert_candidate(candidates_, {});
@@ -112,6 +117,17 @@ class Checker {
     return TimePoint::max();
   }
 
+  static bool is_concurrent(const Step& step, const Step& other) {
+    return other.packet.kind != PacketKind::kRelatedLookup && other.start_time <= step.end_time &&
+           other.effect_end_time >= step.start_time;
+  }
+
+  /// Returns true if `other` can act while `step` is pending, and no client orders the two.
+  static bool is_unordered(const Step& step, const Step& other) {
+    return is_concurrent(step, other) &&
+           (other.get_client_index() != step.get_client_index() || !other.is_decided());
+  }
+
   /// Returns true if the client may have had datagrams of both directions in flight with `step`.
   bool may_mix_directions(const Step& step) const {
     return flow_.type == FlowType::kUdp && std::ranges::any_of(steps_, [&](const Step& other) {
@@ -123,18 +139,22 @@ class Checker {
   }
 
   /// Returns true if rule 17 applies: each attempt finds the record as the previous one left it, or
-  /// as that one found it. Deletions and fragment records have their own rules.
+  /// as that one found it, or the packet has its direction's prepared bit to itself. Deletions and
+  /// fragment records have their own rules.
   bool is_isolated(const Step& step) const {
-    const auto is_concurrent = [&](const Step& other) {
-      return other.packet.kind != PacketKind::kRelatedLookup && other.start_time <= step.end_time &&
-             other.effect_end_time >= step.start_time;
-    };
+    if (step.packet.is_prepared()) {
+      return std::ranges::none_of(steps_, [&](const Step& other) {
+        return other.packet.is_prepared() &&
+               other.packet.is_from_server == step.packet.is_from_server &&
+               is_unordered(step, other);
+      });
+    }
     const auto can_intervene = [&](const Step& other) {
-      return is_concurrent(other) &&
-             (other.get_client_index() != step.get_client_index() || !other.is_decided() ||
-              (other.packet.is_from_server != step.packet.is_from_server &&
-               (may_mix_directions(step) ||
-                (flow_.type == FlowType::kUdp && other.ingress_id != step.ingress_id))));
+      return is_unordered(step, other) ||
+             (is_concurrent(step, other) &&
+              other.packet.is_from_server != step.packet.is_from_server &&
+              (may_mix_directions(step) ||
+               (flow_.type == FlowType::kUdp && other.ingress_id != step.ingress_id)));
     };
     const bool has_policy_change =
         context_.policy.denials.has_overlap(step.start_time, step.end_time) &&
@@ -304,7 +324,9 @@ class Checker {
   /// Adds the possible results of one attempt. The `is_final` one must yield the step's verdict.
   void apply_step(Candidate candidate, const Step& step, bool is_final) {
     const auto add_result = [&](const Candidate& result, Verdict verdict) {
-      if (!is_final || verdict == step.verdict) {
+      if (!is_final || verdict == step.verdict ||
+          (step.may_have_prepared_reason && get_action(verdict) == Action::kAccept &&
+           get_action(*step.verdict) == Action::kAccept)) {
         add_candidate(result);
       }
     };
@@ -336,6 +358,9 @@ class Checker {
         result.activity_time = std::max(result.activity_time, step.start_time);
       }
       add_result(result, outcome.verdict);
+      if (step.may_act_repeatedly && step.packet.is_prepared()) {
+        add_result(candidate, outcome.verdict);  // Another client's packet has cleared the bit.
+      }
     }
   }
 

@@ -19,6 +19,7 @@ struct FlowContext {
 /// taking effect between its submission and its result. A refused packet must have no effect.
 /// A packet that timed out may take effect any number of times. A re-sent one takes effect once and
 /// in order, unless something other than its client can have changed the record between attempts.
+/// For a FIN or an RST, that excuse is limited to a concurrent FIN or RST of the same direction.
 void check_linearizability(const Flow& flow, const FlowContext& context);
 
 }  // namespace flowring::simulation

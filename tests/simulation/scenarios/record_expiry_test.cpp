@@ -105,7 +105,7 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_reset_waits) {
   const auto reset = submit_packet(kReset);
   environment_.run_for(500ms);
   a_.resume_process();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished));
+  EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
 }
 
 TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {

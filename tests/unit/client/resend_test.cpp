@@ -82,15 +82,10 @@ class ResendTest : public ClientCoreTest {
     return states;
   }
 
-  /// Acknowledgements advance, and a heartbeat has the known tag. The known issues below are the
-  /// other cases.
-  std::uint32_t draw_sequence(PacketKind kind, bool is_reply, std::uint32_t packet_index) {
+  /// Acknowledgements advance. The known issue below is the other case.
+  std::uint32_t draw_sequence(PacketKind kind, std::uint32_t packet_index) {
     if (protocol_ == ip_protocol::kTcp) {
       return is_tcp_reset(kind) ? random_() % packet_index : packet_index;
-    }
-    if (kind == kSctpHeartbeatRequest) {
-      const Ipv4Descriptor lookup = make_packet(kSctpTagLookup, is_reply, 2);
-      return reference_.apply_descriptor(lookup).verdict == kEstablished ? 2 : 1;
     }
     return protocol_ == ip_protocol::kSctp ? 1 + random_() % 8 / 7 : 0;
   }
@@ -101,7 +96,7 @@ class ResendTest : public ClientCoreTest {
       for (std::uint32_t index = 1, count = 1 + random_() % 14; index <= count; ++index) {
         const PacketKind kind = kinds[random_() % kinds.size()];
         const bool is_reply = random_() % 2 == 0;
-        const std::uint32_t sequence = draw_sequence(kind, is_reply, index);
+        const std::uint32_t sequence = draw_sequence(kind, index);
         submit_frame(kind, is_reply, sequence);
         trace << "\nkind=" << int(kind) << " is_reply=" << is_reply << " sequence=" << sequence;
       }
@@ -285,8 +280,8 @@ TEST_F(ResendTest, burst_of_datagrams_in_both_directions_survives_a_failure) {
   EXPECT_EQ(results, expected_results_);
 }
 
-/// The cases in which a record cannot tell a second attempt from another packet.
-class ResendKnownIssueTest : public ResendTest {
+/// Something other than the client changes the record between a packet's two attempts.
+class InterleavedResendTest : public ResendTest {
  protected:
   /// The card applies its packets, and exits without returning a verdict.
   void lose_verdicts() {
@@ -296,25 +291,147 @@ class ResendKnownIssueTest : public ResendTest {
     exit_card(kCardA);
   }
 
-  Verdict decide_for_other_client(PacketKind kind) {
-    reference_.apply_descriptor(make_packet(kind, false, 0));
-    return cluster_.apply_descriptor(make_packet(kind, false, 0)).verdict;
+  /// As lose_verdicts(), for the step that follows the packet's preparation.
+  void lose_verdict_of(PacketKind kind, bool is_reply = false, std::uint32_t sequence = 1) {
+    submit_frame(kind, is_reply, sequence);
+    serve_card(kCardA, false);
+    lose_verdicts();
+  }
+
+  void decide_for_other_client(PacketKind kind, bool is_reply = false, std::uint32_t sequence = 1) {
+    const Ipv4Descriptor packet = make_packet(kind, is_reply, sequence);
+    EXPECT_EQ(cluster_.apply_descriptor(packet).verdict,
+              reference_.apply_descriptor(packet).verdict);
+  }
+
+  void open_connection_for_other_client() {
+    decide_for_other_client(kTcpSyn, false, 0);
+    decide_for_other_client(kTcpSynAck, true);
+    decide_for_other_client(kData);
+  }
+
+  void open_association_for_other_client(std::uint32_t tag) {
+    decide_for_other_client(kSctpInit, false, tag);
+    decide_for_other_client(kSctpInitAck, true, tag);
+    decide_for_other_client(kSctpCookieEcho, false, tag);
+    decide_for_other_client(kSctpCookieAck, true, tag);
+  }
+
+  void expect_single_effects() {
+    decide_packets(false);
+    EXPECT_EQ(results, expected_results_);
+    EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_));
   }
 };
 
-TEST_F(ResendKnownIssueTest, resent_reset_does_not_end_the_next_connection_of_another_client) {
+TEST_F(InterleavedResendTest, resent_reset_does_not_end_the_next_connection_of_another_client) {
+  open_connection_for_other_client();
+  lose_verdict_of(kTcpRst);
+  decide_for_other_client(kTcpSyn, false, 0);
+  const std::uint64_t syn_ack_id = submit_frame(kTcpSynAck, true);
+  expect_single_effects();
+  EXPECT_EQ(results.at(syn_ack_id), kEstablished);
+}
+
+TEST_F(InterleavedResendTest, resent_reset_of_a_half_open_connection_keeps_its_verdict) {
+  decide_for_other_client(kTcpSyn, false, 0);
+  lose_verdict_of(kTcpRst);
+  open_connection_for_other_client();
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_fin_does_not_close_any_later_connection) {
+  open_connection_for_other_client();
+  lose_verdict_of(kTcpFin);
+  for (int index = 0; index < 256; ++index) {
+    decide_for_other_client(kTcpRst);
+    open_connection_for_other_client();
+  }
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_fin_does_not_close_the_successor_of_a_deleted_record) {
+  open_connection_for_other_client();
+  lose_verdict_of(kTcpFin);
+  decide_for_other_client(kDeleteRecord);
+  open_connection_for_other_client();
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_reset_keeps_its_verdict_after_its_record_expires) {
+  open_connection_for_other_client();
+  lose_verdict_of(kTcpRst);
+  cluster_.now_ms += cluster_.timeouts.tcp_closed_ms;
+  reference_.records.clear();
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_fin_keeps_its_verdict_after_a_policy_load) {
+  open_connection_for_other_client();
+  lose_verdict_of(kTcpFin);
+  cluster_.load_policy(make_chain_text("ct state established accept"));
+  reference_.records.clear();
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, lost_fin_acts_after_the_opposite_fin_of_another_client) {
+  open_connection_for_other_client();
+  submit_frame(kTcpFin);
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  decide_for_other_client(to_preparation_kind(kTcpFin), true);
+  decide_for_other_client(kTcpFin, true);
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_abort_does_not_end_the_next_association) {
+  protocol_ = ip_protocol::kSctp;
+  open_association_for_other_client(1);
+  lose_verdict_of(kSctpAbort);
+  open_association_for_other_client(1);
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_init_does_not_replace_the_tag_of_the_next_association) {
+  protocol_ = ip_protocol::kSctp;
+  lose_verdict_of(kSctpInit);
+  open_association_for_other_client(2);
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, lost_init_adds_its_tag_to_the_record_of_a_colliding_init) {
+  protocol_ = ip_protocol::kSctp;
+  client_port_ = 443;
+  submit_frame(kSctpInit);
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  cluster_.apply_descriptor(make_packet(kSctpInit, true, 2));
+  decide_packets(false);
+  EXPECT_THAT(cluster_.records.begin()->second.max_ack, testing::UnorderedElementsAre(1, 2));
+}
+
+TEST_F(InterleavedResendTest, resent_heartbeat_that_supplied_a_tag_keeps_an_earlier_mismatch) {
+  protocol_ = ip_protocol::kSctp;
+  submit_frame(kSctpHeartbeatRequest, false, 1);
+  submit_frame(kSctpHeartbeatRequest, false, 2);
+  decide_packets(false);
+  lose_verdict_of(kSctpHeartbeatRequest, true);
+  expect_single_effects();
+}
+
+TEST_F(ResendTest, wrong_reset_causes_no_write) {
   submit_frame(kTcpSyn);
   submit_frame(kTcpSynAck, true);
   submit_frame(kData);
+  submit_frame(kTcpRst, false, 1000);
   decide_packets(false);
-  submit_frame(kTcpRst);
-  serve_card(kCardA, false);  // Its lookup.
-  lose_verdicts();
-  ASSERT_EQ(decide_for_other_client(kTcpSyn), kAccept);
-  const std::uint64_t syn_ack_id = submit_frame(kTcpSynAck, true);
-  decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results.at(syn_ack_id), kEstablished));
+  EXPECT_EQ(cluster_.replicated_change_count, 3);
 }
+
+/// The cases in which a record cannot tell a second attempt from another packet.
+using ResendKnownIssueTest = InterleavedResendTest;
 
 TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_if_its_card_is_slow_and_then_fails) {
   protocol_ = ip_protocol::kUdp;
@@ -325,6 +442,28 @@ TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_if_its_card_is_slo
   lose_verdicts();
   decide_packets(false);
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+}
+
+TEST_F(ResendKnownIssueTest, resent_reset_has_the_reason_of_its_first_attempt) {
+  decide_for_other_client(kTcpSyn, false, 0);
+  const std::uint64_t reset_id = submit_frame(kTcpRst);
+  serve_card(kCardA, false);
+  cluster_.apply_descriptor(make_packet(kTcpSynAck, true, 1));
+  lose_verdicts();
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results.at(reset_id), kEstablished));
+}
+
+TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
+  open_connection_for_other_client();
+  submit_frame(kTcpFin);
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  decide_for_other_client(to_preparation_kind(kTcpFin));
+  decide_for_other_client(kTcpFin);
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
 }
 
 TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
@@ -338,17 +477,6 @@ TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
   submit_frame(kData, true);
   receive_packets(kCardA);
   exit_card(kCardA);
-  decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
-}
-
-TEST_F(ResendKnownIssueTest, resent_heartbeat_that_supplied_a_tag_keeps_an_earlier_mismatch) {
-  protocol_ = ip_protocol::kSctp;
-  submit_frame(kSctpHeartbeatRequest, false, 1);
-  submit_frame(kSctpHeartbeatRequest, false, 2);
-  decide_packets(false);
-  submit_frame(kSctpHeartbeatRequest, true);
-  lose_verdicts();
   decide_packets(false);
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
 }

@@ -288,6 +288,7 @@ TEST_F(RecordLifetimeTest, fins_close_a_connection_that_survived_a_wrong_reset) 
 TEST_F(RecordLifetimeTest, client_reset_ends_an_unreplied_pickup) {
   tracker_.is_pickup_enabled = true;
   send_from_client();
+  prepare_packet(make_packet(true, kTcpRst, kServerSequence));
   EXPECT_EQ(send_from_client(kTcpRst), "accept new");
   EXPECT_EQ(send_from_client(mark_resent(kTcpRst)), "accept new");
   EXPECT_EQ(send_from_server(), "drop policy");

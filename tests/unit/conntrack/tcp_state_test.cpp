@@ -318,6 +318,7 @@ TEST_F(TcpStateTest, retransmitted_fin_keeps_the_half_closed_timeout) {
 
 TEST_F(TcpStateTest, rejected_connection_acts_as_absent) {
   send_from_client(kTcpSyn);
+  prepare_packet(make_packet(false, kTcpRstAck));
   EXPECT_EQ(send_from_server(kTcpRstAck, 0), "accept established");
   EXPECT_EQ(send_from_server(kTcpRstAck, 0), "drop unknown");
   EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
@@ -328,6 +329,7 @@ TEST_F(TcpStateTest, rejected_connection_acts_as_absent) {
 TEST_F(TcpStateTest, resent_packet_repeats_its_verdict_and_timeout) {
   for (int iteration = 0; iteration < 100000; ++iteration) {
     Ipv4Descriptor packet = make_random_packet();
+    prepare_packet(packet);
     const std::string first_verdict = send_packet(packet);
     if (!first_verdict.starts_with("accept")) {
       continue;

@@ -34,9 +34,18 @@ class TrackerFixture : public testing::Test {
     return packet;
   }
 
+  /// As a client does before a packet that it may re-send.
+  void prepare_packet(Descriptor<Address> packet) {
+    if (needs_preparation(packet.kind, packet.protocol)) {
+      packet.kind = to_preparation_kind(packet.kind);
+      prepared_verdict_ = tracker_.apply_descriptor(packet).verdict;
+    }
+  }
+
   /// Return the verdict as text, such as `accept new`.
   std::string send_packet(const Descriptor<Address>& packet) {
-    const Verdict verdict = tracker_.apply_descriptor(packet).verdict;
+    const Verdict reply = tracker_.apply_descriptor(packet).verdict;
+    const Verdict verdict = reply == kAsPreparedVerdict ? prepared_verdict_ : reply;
     return std::string(to_string(get_action(verdict)))
         .append(" ")
         .append(to_string(get_reason(verdict)));
@@ -66,6 +75,7 @@ class TrackerFixture : public testing::Test {
   static constexpr std::uint32_t kClientSequence = 1001;
   static constexpr std::uint32_t kServerSequence = 0xFFFFFFF0;
 
+  Verdict prepared_verdict_ = kAsPreparedVerdict;
   MapTracker tracker_{make_chain_text("")};
   Descriptor<Address> flow_ = {test_packets::make_address<Address>(9),
                                test_packets::make_address<Address>(2),

@@ -115,8 +115,9 @@ class AdmissionControlTest : public testing::Test {
     for (; !handshakes_.empty() && handshakes_.front().first <= now_; handshakes_.pop_front()) {
       const Ipv6Request& request = handshakes_.front().second;
       const std::uint8_t flags = request.is_reversed() ? RecordValue::kOriginReversedFlag : 0;
-      admission_.record_transition(request, {{}, 0, RecordState::kUnreplied, flags, 0, 0},
-                                   {{}, 0, RecordState::kReplied, flags, 0, 0}, now_);
+      admission_.record_transition(request,
+                                   RecordValue{{}, 0, RecordState::kUnreplied, 0, flags, 0, 0},
+                                   RecordValue{{}, 0, RecordState::kReplied, 0, flags, 0, 0}, now_);
     }
   }
 
@@ -259,7 +260,7 @@ TEST_F(AdmissionControlTest, nearly_full_table_takes_only_the_fragment_records_t
   const auto admit_fragment = [&](std::uint64_t source_prefix, Action action, Reason reason) {
     const auto verdict = static_cast<std::uint8_t>(make_verdict(action, reason));
     return admission_.admit_fragment(make_request(source_prefix, random_()),
-                                     {{}, 0, RecordState::kFragment, verdict, 0, 0},
+                                     RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
                                      get_occupancy(), now_);
   };
   EXPECT_EQ(admit_fragment(2, Action::kDrop, Reason::kPolicy), std::nullopt);
@@ -275,7 +276,7 @@ TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fil
     const auto verdict =
         static_cast<std::uint8_t>(make_verdict(Action::kAccept, Reason::kEstablished));
     return admission_.admit_fragment(make_request(source_prefix, 3),
-                                     {{}, 0, RecordState::kFragment, verdict, 0, 0},
+                                     RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
                                      get_occupancy(), now_);
   };
   hold_connections(kCapacity, [&] { return random_(); });
@@ -302,10 +303,10 @@ TEST_F(AdmissionControlTest, empty_table_of_a_survivor_of_many_failures_is_not_n
   update_capacity();
   owned_partition_count_ = partition_count_ / 2;
   const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kDrop, Reason::kPolicy));
-  EXPECT_EQ(
-      admission_.admit_fragment(make_request(1, 2), {{}, 0, RecordState::kFragment, verdict, 0, 0},
-                                get_occupancy(), now_),
-      std::nullopt);
+  EXPECT_EQ(admission_.admit_fragment(make_request(1, 2),
+                                      RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
+                                      get_occupancy(), now_),
+            std::nullopt);
   EXPECT_EQ(hold_connections(kCapacity, [] { return 1; }), kCapacity);
   EXPECT_LT(admission_.get_quota(owned_partition_count_), kRecordLimit / 2);
 }

@@ -17,7 +17,7 @@ TEST(EntryCursorTest, pass_visits_each_entry_once_while_the_tables_change) {
     const KeyRemainder remainder{};
     RecordTable& table = copy.get_table(index % 3 == 0);
     table.insert_entry(table.get_view().find_slot(id), id, &remainder,
-                       {{}, 0, RecordState::kReplied, 0, 0, 0});
+                       RecordValue{{}, 0, RecordState::kReplied, 0, 0, 0, 0});
     return id;
   };
   for (std::uint64_t index = 0; index < kEntryCount; ++index) {

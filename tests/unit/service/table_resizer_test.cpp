@@ -40,7 +40,7 @@ class TableResizerTest : public testing::Test {
       const KeyRemainder remainder{};
       if (Partition* partition = store_.find_partition(store_.to_partition(id))) {
         store_.store_entry(*partition, kIsIpv6<Address>, store_.find_slot(id, kIsIpv6<Address>), id,
-                           &remainder, {{}, 0, RecordState::kReplied, 0, 0, 0});
+                           &remainder, RecordValue{{}, 0, RecordState::kReplied, 0, 0, 0, 0});
         advance_time(std::chrono::microseconds(10));
       }
     }

@@ -41,8 +41,8 @@ class RecordTableTest : public testing::Test {
     if constexpr (kIsIpv6<Address>) {
       remainder = get_remainder(request.key);
     }
-    const Slot& inserted = table.insert_entry(slot, request.id, &remainder,
-                                              {{}, value, RecordState::kReplied, 0, 0, 0});
+    const Slot& inserted = table.insert_entry(
+        slot, request.id, &remainder, RecordValue{{}, value, RecordState::kReplied, 0, 0, 0, 0});
     table.set_device_path_id(inserted, value % kMaxDevicePathId);
     if (value % 2 != 0) {
       table.mark_entry(inserted);
