@@ -23,5 +23,5 @@ card's list of cards could overtake the verdicts.
 
 **Cost.** If a process and its relay are stopped together, and messages are lost, its peers learn of the exit 100 to 150 ms later.
 
-**Limit.** A process does not wait for acknowledgements before it exits. A verdict that the network lost, or that did not fit in the
-link's window while the client did not poll, is lost as in a failure.
+**Limit.** An interface card waits for acknowledgements before it exits, but [for at most 100 ms](bug-sole-interface-card-restart-resends.md).
+A verdict that it cannot deliver by then, because the client does not poll, is lost as in a failure.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <tuple>
 #include <utility>
 
 #include <fmt/core.h>
@@ -17,7 +18,7 @@ constexpr int kMaxHoldsPerFenceLifetime = 4;
 
 /// Lower is better.
 auto get_rank(const CardSession& session) {
-  return std::pair(session.is_overdue(), session.get_status());
+  return std::tuple(session.is_closing(), session.is_overdue(), session.get_status());
 }
 
 bool is_available(const ClusterView::Card& card) {
@@ -240,9 +241,9 @@ void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, Time
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
     session->process_tick(elapsed);
-    has_change |=
-        session->is_overdue() || (session->is_unresponsive() &&
-                                  session->get_status() == ClusterView::CardStatus::kAvailable);
+    has_change |= session->is_overdue() || session->is_closing() ||
+                  (session->is_unresponsive() &&
+                   session->get_status() == ClusterView::CardStatus::kAvailable);
   }
   for (const auto& [node_id, session] : sessions_) {
     if (should_abandon(*session, has_embedded_route)) {
@@ -312,7 +313,7 @@ void CardDirectory::update_routes() {
   if (routes_.empty()) {
     routes_.push_back(get_substitute());
   }
-  needs_discovery_ = substitutes.empty() || substitutes.front()->is_overdue();
+  needs_discovery_ = substitutes.empty() || !substitutes.front()->is_usable();
 }
 
 }  // namespace flowring

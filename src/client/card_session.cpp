@@ -28,6 +28,9 @@ bool CardSession::send_hello() {
 [[gnu::flatten]] std::size_t CardSession::send_batches(std::span<const std::uint32_t> batch_indexes,
                                                        std::span<PacketBatch> batches,
                                                        Duration polling_time, TimePoint now) {
+  if (is_closing()) [[unlikely]] {
+    return 0;
+  }
   std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
   const std::int64_t deadline_ns =
@@ -80,6 +83,7 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
     return false;
   }
   clock_.record_reading(header.clock_ns, now);
+  state_.is_closing = (header.header.flags & SessionHeader::kClosingFlag) != 0;
   const bool is_rejection = (header.header.flags & SessionHeader::kRejectedFlag) != 0;
   if (is_rejection) {
     state_.next_batch_sequence = header.next_batch_sequence;

@@ -26,7 +26,9 @@ class CardSession final : public IngressSession {
   bool is_overdue() const { return state_.liveness.is_overdue(); }
   /// The card has not answered a new session for a suspicion timeout.
   bool is_unresponsive() const { return !is_open() && state_.opening_liveness.is_overdue(); }
-  bool is_usable() const { return is_open() && !is_overdue(); }
+  /// See SessionHeader::kClosingFlag.
+  bool is_closing() const { return state_.is_closing; }
+  bool is_usable() const { return is_open() && !is_overdue() && !is_closing(); }
   bool has_batches() const { return state_.batch_count != 0; }
   Duration get_silent_time() const { return state_.silent_time; }
 
@@ -67,6 +69,7 @@ class CardSession final : public IngressSession {
   struct State {
     Phase phase = Phase::kNeedsHello;
     bool is_blocked = false;
+    bool is_closing = false;
     std::uint32_t session_id = 0;
     std::uint32_t next_batch_sequence = 0;
     std::uint32_t acknowledged_sequence = 0;

@@ -51,6 +51,14 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
     }
     return !agent.is_removed();
   });
+  if constexpr (std::is_same_v<Card, InterfaceCard>) {
+    // A client whose packet has no verdict after the exit must send it again.
+    constexpr Duration kMaxClosingDuration = std::chrono::milliseconds(100);
+    card.start_closing();
+    runtime.finish_output(
+        [&card] { return !card.has_busy_session(); },
+        std::min(agent.get_state().get_settings().suspicion_timeout, kMaxClosingDuration));
+  }
   if (!agent.is_removed()) return;
   if (!agent.is_joined()) throw std::runtime_error("cannot join: " + agent.get_removal_reason());
   spdlog::warn("no longer a member: {}", agent.get_removal_reason());

@@ -103,6 +103,15 @@ void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
   }
 }
 
+void DaemonRuntime::finish_output(const std::function<bool()>& is_done, Duration timeout) {
+  // An acknowledgement is no input of the state machine, so it does not end a wait.
+  constexpr Duration kCheckInterval = std::chrono::microseconds(200);
+  const TimePoint deadline = Clock::now() + timeout;
+  while ((!is_done() || transport_.has_unacknowledged_data()) && Clock::now() < deadline) {
+    duty_cycle_->run_or_wait_until(Clock::now() + kCheckInterval);
+  }
+}
+
 void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {
   statistics.busy_seconds = duty_cycle_ ? to_seconds(duty_cycle_->get_busy_time()) : 0;
   if (statistics.is_detailed) {

@@ -31,6 +31,9 @@ class DaemonRuntime {
   /// Pins the calling thread and polls until SIGTERM or SIGINT arrives, or `finish_cycle`, which
   /// runs between duty cycles, returns false.
   void run_polling_loop(StateMachine& state_machine, const std::function<bool()>& finish_cycle);
+  /// Call after run_polling_loop(). Polls until `is_done` and the peers have acknowledged all data,
+  /// or for `timeout`.
+  void finish_output(const std::function<bool()>& is_done, Duration timeout);
 
  private:
   void fill_process_statistics(CardStatistics& statistics) const;

@@ -49,6 +49,14 @@ void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimeP
   mark_busy(session_index);
 }
 
+void ClientSessions::start_closing() {
+  is_closing_ = true;
+  for (const auto& [client, session_index] : indexes_by_client_) {
+    sessions_[session_index].needs_rejection = true;
+    mark_busy(session_index);
+  }
+}
+
 void ClientSessions::close_session(NodeId client, std::uint32_t max_session_id) {
   const auto found = indexes_by_client_.find(client);
   if (found == indexes_by_client_.end() || sessions_[found->second].session_id > max_session_id) {
@@ -83,7 +91,7 @@ bool ClientSessions::evict_idle_session(TimePoint now) {
 std::optional<std::uint32_t> ClientSessions::admit_batch(NodeId client, const ClientHeader& header,
                                                          TimePoint now) {
   const auto found = indexes_by_client_.find(client);
-  if (found == indexes_by_client_.end() ||
+  if (found == indexes_by_client_.end() || is_closing_ ||
       header.session_id != sessions_[found->second].session_id ||
       header.batch_sequence != sessions_[found->second].next_batch_sequence) {
     ++ignored_batch_count_;
@@ -160,6 +168,7 @@ bool ClientSessions::send_session_output(Session& session, TimePoint now) {
 
 bool ClientSessions::send_message(Session& session, MessageHeader message_header, std::size_t count,
                                   ByteSpan payload, TimePoint now) {
+  message_header.flags |= is_closing_ ? SessionHeader::kClosingFlag : 0;
   const SessionHeader header{.header = message_header,
                              .session_id = session.session_id,
                              .next_batch_sequence = session.next_batch_sequence,

@@ -34,6 +34,9 @@ class ClientSessions final : public VerdictSink {
   /// Has no effect on a session after `max_session_id`.
   void close_session(NodeId client, std::uint32_t max_session_id = UINT32_MAX);
 
+  /// Gives every present and future session SessionHeader::kClosingFlag.
+  void start_closing();
+
   bool consume_abandonment() override { return std::exchange(has_abandoned_packets_, false); }
   bool is_closed(std::uint32_t session_index) const override {
     return sessions_[session_index].client == kNoNode;
@@ -95,6 +98,7 @@ class ClientSessions final : public VerdictSink {
   std::vector<std::byte> encoded_view_;
   RingVersion view_version_ = 0;
   bool has_abandoned_packets_ = false;
+  bool is_closing_ = false;
   TimePoint next_idle_check_time_ = TimePoint::min();
   std::uint64_t late_batch_count_ = 0;
   std::uint64_t ignored_batch_count_ = 0;

@@ -28,6 +28,11 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   std::size_t get_pending_count() const { return router_.get_pending_count(); }
   void fill_statistics(CardStatistics& statistics) override;
 
+  /// Prepares a planned exit: from now on, clients keep their further packets as unsent.
+  void start_closing() { sessions_.start_closing(); }
+  /// Returns whether a client has a pending packet, or output that the sink has yet to take.
+  bool has_busy_session() const { return sessions_.is_busy(); }
+
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
   void handle_peer_event(const PeerEvent& event, TimePoint now) override;
   TimePoint process_timeouts(TimePoint now) override;

@@ -304,6 +304,8 @@ bool Transport::consume_interrupt() {
   return state_->is_interrupted.load() && state_->is_interrupted.exchange(false);
 }
 
+bool Transport::has_unacknowledged_data() const { return state_->udp.has_unacknowledged_data(); }
+
 std::map<std::string, std::uint64_t> Transport::get_counters() const {
   return state_->context.counters.to_map();
 }

@@ -65,6 +65,9 @@ class Transport final : public MessageSink {
   /// Returns whether interrupt_wait() was called since the previous call of this function.
   bool consume_interrupt();
 
+  /// Returns whether a direct UDP link has a message on Channel::kData that an exit could lose.
+  bool has_unacknowledged_data() const;
+
   /// Returns monotonic counters by name, such as "udp_dropped_forged".
   std::map<std::string, std::uint64_t> get_counters() const;
 

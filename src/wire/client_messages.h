@@ -87,6 +87,9 @@ struct SessionHeader {
   /// In `header.flags`: batch `next_batch_sequence` was late. Neither it nor any later batch had an
   /// effect, and the client sends them again from that sequence number.
   static constexpr std::uint8_t kRejectedFlag = 1;
+  /// In `header.flags`: the card is about to exit, so the session admits no further batch. One
+  /// message with kRejectedFlag returns those that are on their way.
+  static constexpr std::uint8_t kClosingFlag = 2;
 
   MessageHeader header;
   std::uint32_t session_id = 0;

@@ -78,6 +78,9 @@ class ReliableLink {
   /// Returns the time of the next timer. Valid after prepare_frame() has returned false.
   TimePoint get_deadline() const;
 
+  bool has_unacknowledged_data() const {
+    return !send_streams_[to_index(Channel::kData)].is_empty();
+  }
   std::optional<Duration> get_round_trip_time() const { return round_trip_time_; }
   /// Returns how much longer than on an idle path a new message on the data channel would take.
   Duration get_queueing_delay(TimePoint now) const {

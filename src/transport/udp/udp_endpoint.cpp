@@ -364,6 +364,11 @@ std::optional<Duration> UdpEndpoint::get_round_trip_time(NodeId peer) const {
   return link == nullptr ? std::nullopt : link->streams.get_round_trip_time();
 }
 
+bool UdpEndpoint::has_unacknowledged_data() const {
+  return std::ranges::any_of(
+      links_, [](const auto& entry) { return entry.second->streams.has_unacknowledged_data(); });
+}
+
 Duration UdpEndpoint::get_max_round_trip_time() const {
   Duration max_time{};
   for (const auto& [peer, link] : links_) {

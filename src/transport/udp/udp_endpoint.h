@@ -58,6 +58,7 @@ class UdpEndpoint {
   Duration get_queueing_delay(NodeId peer) const;
   std::optional<Duration> get_round_trip_time(NodeId peer) const;
   Duration get_max_round_trip_time() const;
+  bool has_unacknowledged_data() const;
 
  private:
   struct UdpLink;

@@ -57,6 +57,7 @@ class CardProcess final : public MemberProcess {
       : MemberProcess(network, config), card_(make_card_config(hash_key, record_scale), *this) {}
 
   const Card& get_card() const { return card_; }
+  Card& get_card() { return card_; }
   const ClusterState& get_state() const override { return card_.get_agent().get_state(); }
   std::string get_removal_reason() const override { return card_.get_agent().get_removal_reason(); }
 
