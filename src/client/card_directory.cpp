@@ -200,9 +200,10 @@ void CardDirectory::restart_session(CardSession& session) {
   needs_hello_ = true;
 }
 
-void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now) {
-  const auto lifetime_ms = static_cast<std::uint32_t>(kMaxHoldsPerFenceLifetime * view_.max_hold /
-                                                      std::chrono::milliseconds(1));
+void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now,
+                              Duration extra_lifetime) {
+  const auto lifetime_ms = static_cast<std::uint32_t>(
+      (kMaxHoldsPerFenceLifetime * view_.max_hold + extra_lifetime) / std::chrono::milliseconds(1));
   // The interface card that receives the fence fills in the client.
   const SessionFence fence{interface_card, kNoNode, session_id, lifetime_ms};
   fences_.add_fence(fence, now);
@@ -211,7 +212,8 @@ void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, T
 
 void CardDirectory::abandon_session(const CardSession& session, TimePoint now) {
   if (session.has_batches()) {
-    add_fence(session.get_node_id(), session.get_session_id(), now);
+    add_fence(session.get_node_id(), session.get_session_id(), now,
+              session.get_extra_lateness(now));
   }
   if (session.is_open()) {
     listener_.handle_session_loss(session);

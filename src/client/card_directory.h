@@ -67,8 +67,10 @@ class CardDirectory {
   void update_view(const ClusterView& view, RingVersion ring_version, TimePoint now);
   void handle_peer_event(const PeerEvent& event, TimePoint now);
 
-  /// Fences the sessions with `interface_card` up to `session_id` (rule 15).
-  void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now);
+  /// Fences the sessions with `interface_card` up to `session_id` (rule 15). The fence lasts
+  /// `extra_lifetime` longer than usual.
+  void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now,
+                 Duration extra_lifetime = {});
 
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
   void process_tick(Duration elapsed, bool has_embedded_route, TimePoint now);

@@ -33,8 +33,9 @@ bool CardSession::send_hello() {
   }
   std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
-  const std::int64_t deadline_ns =
-      clock_.compute_deadline(now + view_.suspicion_timeout + state_.deadline_extension, now);
+  const std::int64_t deadline_ns = clock_.compute_deadline(
+      now + view_.suspicion_timeout + state_.deadline_extension + state_.reading_lag, now);
+  state_.lag_end_time = std::max(state_.lag_end_time, now + state_.reading_lag);
   for (std::uint32_t index = 0; index < batch_count; ++index) {
     const PacketBatch& batch = batches[batch_indexes[index]];
     const std::optional<DevicePathId> device_path_id = find_device_path_id(batch.device_path_index);
@@ -99,6 +100,13 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
   state_.acknowledged_sequence = header.next_batch_sequence;
   state_.phase = Phase::kOpen;
   return true;
+}
+
+void CardSession::record_polling_gap(const SessionHeader& header, Duration gap) {
+  // `deadline_extension` grows to cover a shorter gap.
+  const Duration lag = gap > view_.max_hold / 2 ? gap : Duration::zero();
+  const bool is_rejection = (header.header.flags & SessionHeader::kRejectedFlag) != 0;
+  state_.reading_lag = is_rejection ? lag : std::min(state_.reading_lag, lag);
 }
 
 void CardSession::process_tick(Duration elapsed) {

@@ -57,6 +57,13 @@ class CardSession final : public IngressSession {
   /// Applies the header of a message from the card. Returns false if it is of an earlier session.
   bool apply_header(const SessionHeader& header, TimePoint now);
 
+  /// Call after apply_header(), with the time since the client's previous poll.
+  void record_polling_gap(const SessionHeader& header, Duration gap);
+  /// Returns by how much more than usual a batch that was sent until `now` may be late at the card.
+  Duration get_extra_lateness(TimePoint now) const {
+    return std::max(state_.lag_end_time, now) - now;
+  }
+
   /// Handles a SilenceTimer tick, which comes `elapsed` after the previous one.
   void process_tick(Duration elapsed);
 
@@ -79,6 +86,11 @@ class CardSession final : public IngressSession {
     Duration silent_time{};
     /// Grows with each rejection, so that a slow link still makes progress.
     Duration deadline_extension{};
+    /// A reading of the card's clock is dated by the poll that reads it. If that has caused a
+    /// rejection, this is the longest time by which it may be too low. Deadlines allow for it.
+    Duration reading_lag{};
+    /// The latest send time of a batch plus the `reading_lag` in its deadline.
+    TimePoint lag_end_time = TimePoint::min();
   };
 
   NodeId node_id_;

@@ -241,6 +241,7 @@ void ClientCore::enqueue_batch(std::uint32_t batch_index) {
 }
 
 TimePoint ClientCore::process_timeouts(TimePoint now) {
+  previous_poll_time_ = now;
   if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
     process_tick(now);
   }
@@ -365,6 +366,7 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
     return false;
   }
   if (session->is_open() && session->apply_header(*header, now)) {
+    session->record_polling_gap(*header, now - previous_poll_time_);
     apply_verdicts(*session, groups);
     if ((header->header.flags & SessionHeader::kRejectedFlag) != 0) {
       requeue_rejected_batches(*session, header->next_batch_sequence);

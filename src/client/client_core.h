@@ -222,6 +222,8 @@ class ClientCore final : public StateMachine,
 
   SilenceTimer silence_timer_;
   TimePoint last_tick_time_ = TimePoint::max();
+  /// Of the last process_timeouts().
+  TimePoint previous_poll_time_;
   /// The polling clock. It omits long gaps between polls, so that no packet expires unsent because
   /// the application was busy.
   Duration polling_time_{};

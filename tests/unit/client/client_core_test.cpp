@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "unit/client/client_core_fixture.h"
 
 namespace flowring {
@@ -280,7 +279,24 @@ TEST_F(ClientCoreTest, rarely_polling_client_meets_its_deadline_after_an_idle_pe
     now += view.max_hold;
     deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
   }
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_admitted));
+  EXPECT_TRUE(is_admitted);
+}
+
+TEST_F(ClientCoreTest, fence_outlasts_the_deadline_of_a_rarely_polling_client) {
+  submit_packet(0, 0);
+  receive_packets(kCardA);
+  now += 20s;
+  // The reading may be 20 s old, but this one is not.
+  sessions[kCardA].clock_ns = to_clock_ns(now);
+  sessions[kCardA].next_batch_sequence = 0;
+  deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
+  const std::int64_t deadline_ns =
+      ByteReader(sink.take_messages(kCardA).at(0)).read_value<ClientHeader>()->deadline_ns;
+  exit_card(kCardA);
+  run_for(0s);
+  const MessageBytes message = sink.take_messages(kCardB).at(0);
+  const std::chrono::milliseconds lifetime(read_fences(message).back().lifetime_ms);
+  EXPECT_GE(to_clock_ns(now + lifetime - 3 * view.max_hold), deadline_ns);
 }
 
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
