@@ -13,3 +13,8 @@ were refused for as long as the cut lasted, although it reached other hosts' int
 
 **Cost.** If a service card fails while no controller runs, all embedded clients move to the standalone cards, which
 then limit their rate and cannot reach that card either.
+
+**A regression of that fix**, found by an independent test of it. Without a controller, one short stall of a service card kept every embedded client
+on the standalone cards until a controller returned, because nothing tested the link again. The card now sends that service card an empty batch, and
+steers again once it is answered. `client_steers_again_after_a_stall_without_a_controller` failed before. During the stall the client still falls
+back: it cannot tell a stall from a cut link.

@@ -96,6 +96,11 @@ class PacketRouter {
 
   /// Handles a SilenceTimer tick. Returns the overdue service cards.
   std::vector<NodeId> process_tick(TimePoint now);
+  /// See ServiceLink::probe_card(). Returns true if `service_card` has no link.
+  bool probe_card(NodeId service_card, TimePoint now) {
+    const auto found = link_indexes_.find(service_card);
+    return found == link_indexes_.end() || links_[found->second].probe_card(context_, now);
+  }
   /// Returns the service cards that have yet to answer or defer a packet older than `arrival_time`.
   std::vector<NodeId> list_delayed_cards(TimePoint arrival_time);
 

@@ -70,8 +70,13 @@ bool RouterDriver::monitor_links(TimePoint now) {
     for (const NodeId service_card : overdue_cards) {
       agent_.report_overdue(service_card, now);
     }
-    has_unreported_failure_ =
-        (has_unreported_failure_ || !overdue_cards.empty()) && agent_.is_seeking_leader();
+    if (agent_.is_seeking_leader() && is_embedded_card(agent_.get_config().card_id)) {
+      std::erase_if(unreported_cards_,
+                    [&](NodeId card) { return router_.probe_card(card, router_time); });
+      unreported_cards_.insert(overdue_cards.begin(), overdue_cards.end());
+    } else {
+      unreported_cards_.clear();
+    }
   }
   if (now >= slow_link_monitor_.get_next_sample_time()) {
     std::vector<Backlog> backlogs = slow_link_monitor_.take_sample(

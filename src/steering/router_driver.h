@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/member_agent.h"
 #include "cluster/slow_link_monitor.h"
 #include "steering/packet_router.h"
@@ -35,8 +37,9 @@ class RouterDriver {
   /// Stops waiting for unreachable service cards, and reports overdue and slow ones. Returns
   /// whether a SilenceTimer tick was due.
   bool monitor_links(TimePoint now);
-  /// Returns whether a service card has been overdue since the leader fell silent.
-  bool has_unreported_failure() const { return has_unreported_failure_; }
+  /// Returns whether a service card has been overdue since the leader fell silent, and has not
+  /// answered a probe since. Only an embedded card tracks that.
+  bool has_unreported_failure() const { return !unreported_cards_.empty(); }
 
   /// Sends requests to about `max_link_count` service cards at most, and passes verdicts on.
   /// Returns the latest time for the next duty cycle, which applies only while packets are pending.
@@ -50,7 +53,7 @@ class RouterDriver {
   SilenceTimer silence_timer_;
   SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
   std::size_t reachable_service_card_count_ = 0;
-  bool has_unreported_failure_ = false;
+  std::set<NodeId> unreported_cards_;
   /// Since the last release_unreachable_cards().
   bool has_state_change_ = false;
   bool has_member_change_ = false;

@@ -164,6 +164,17 @@ bool ServiceLink::process_tick(Context& context, TimePoint now) {
   return liveness_.is_overdue();
 }
 
+bool ServiceLink::probe_card(Context& context, TimePoint now) {
+  if (!batch_sizes_.is_empty()) {
+    return false;
+  }
+  if (std::exchange(is_probing_, false)) {
+    return true;
+  }
+  is_probing_ = !has_unsent_packets() && send_batch(context, 0, now);
+  return false;
+}
+
 void ServiceLink::update_congestion(const Context& context, TimePoint now) {
   // The queue of a silent card waits for the failover, which must refuse nothing.
   if (!has_unsent_packets() || liveness_.is_overdue(2)) {

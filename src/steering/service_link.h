@@ -47,6 +47,8 @@ class alignas(64) ServiceLink {
     return packets_.get_size() - cancelled_count_ + deferred_packets_.get_count();
   }
   Congestion get_congestion() const { return congestion_; }
+  /// Sends an empty batch unless a reply is outstanding. Returns true once it is answered.
+  bool probe_card(Context& context, TimePoint now);
   /// Returns false if the congestion refuses an arriving packet.
   bool admit_packet(bool is_opening) {
     return congestion_ == Congestion::kNone ||
@@ -195,6 +197,8 @@ class alignas(64) ServiceLink {
   /// The unsent packets are certainly in arrival order.
   bool is_ordered_ = true;
   bool is_suspended_ = false;
+  /// probe_card() has sent a batch, and has not reported its reply.
+  bool is_probing_ = false;
   /// `sent_count_` when the sink refused a batch. No attempt is made at this count
   /// until the next tick, because a refused message is assembled in vain.
   std::uint32_t max_sent_count_ = UINT32_MAX;
