@@ -6,7 +6,9 @@
 
 **Cause.** The owner and the sweep judged expiry by the present time, so the wait for a failover counted as idle time.
 
-**Fix.** A packet is judged at the time of its submission. The client sends that time to the interface card. That card adds each request's wait to a batch, if one has waited for 1 ms or more, and the owner derives the time in transit from the batch's deadline. The sweep deletes only what expired at least `max_hold_ms` ago. The lookup that precedes a FIN restarts the timer of a record that would otherwise expire before the second step.
+**Fix.** A packet is judged at the time of its submission. The client sends that time to the interface card. That card adds each request's wait to a batch, if one has waited for 1 ms or more, and the owner derives the time in transit from the batch's deadline. The sweep deletes only what expired at least `max_hold_ms` ago.
+
+An independent check of client histories then found that the wait in the client's `ConnectionSequencer` still counted: 150 of 150 connections were lost when a data packet waited behind an ICMP error or a wrong RST. So did the time of a packet's earlier steps. A released packet and each later step now carry that wait (`PacketBatch::earlier_wait`), and share a batch only if it is equal. A wait behind a payload is omitted, because that restarts the timer. Without this exception, the worst delay at a slow card rose from 438 to 508 ms in `card_that_stays_slow_returns_after_doubling_delays`.
 
 **Tests.** `RecordExpiryTest.record_does_not_expire_*`, `sweep_keeps_a_record_whose_packet_waits_in_an_interface_card` and `late_packet_does_not_share_the_wait_of_an_earlier_one`.
 
@@ -18,4 +20,4 @@
 - Wrong guess: that a batch's deadline includes the wait in the client. It starts at the interface card.
 - Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
 
-**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. An RST whose lookup waits past the expiry gets `drop unknown`; its connection ends either way (`record_does_not_expire_while_its_reset_waits`). A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. Both tests are expected to fail.
+**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. A wait inside the client is measured in ticks of its polling clock, which omits long gaps between polls. A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.

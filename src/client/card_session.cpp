@@ -53,8 +53,8 @@ bool CardSession::send_hello() {
     headers_[index].header.flags = batch.get_header_flags();
     headers_[index].set_queueing_delay(polling_time - batch.submission_time);
     if (clock_.has_reading(now)) {
-      headers_[index].submission_ns =
-          clock_.estimate_time_ns(now - (polling_time - batch.submission_time));
+      headers_[index].submission_ns = clock_.estimate_time_ns(
+          now - (polling_time - batch.submission_time) - batch.earlier_wait);
     }
   }
   const auto get_part = [&](std::size_t part_index) {

@@ -61,6 +61,7 @@ inline std::uint32_t ClientCore::allocate_batch(BatchAttributes attributes, bool
   batch.ingress_index = static_cast<std::uint16_t>(attributes.ingress_index % kMaxIngressCount);
   batch.device_path_index = attributes.device_path_index;
   batch.is_single_attempt = attributes.is_single_attempt;
+  batch.earlier_wait = attributes.earlier_wait;
   batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
   return batch_index;
 }
@@ -75,7 +76,8 @@ inline std::size_t ClientCore::append_descriptors(BatchAttributes attributes,
       find_or_add_ingress(attributes.ingress_index).open_batches[kIsIpv6<Address> ? 1 : 0];
   if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity ||
       pool_.get_batch(batch_index).device_path_index != attributes.device_path_index ||
-      pool_.get_batch(batch_index).is_single_attempt != attributes.is_single_attempt) {
+      pool_.get_batch(batch_index).is_single_attempt != attributes.is_single_attempt ||
+      pool_.get_batch(batch_index).earlier_wait != attributes.earlier_wait) {
     batch_index = open_batch(attributes, kIsIpv6<Address>);
   }
 
@@ -193,8 +195,11 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
 }
 
 void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& packet) {
+  BatchAttributes attributes = packet.attributes;
+  attributes.earlier_wait =
+      std::chrono::floor<std::chrono::milliseconds>(polling_time_ - packet.submission_time);
   const auto append_descriptor = [&](const auto& steps) {
-    append_descriptors(packet.attributes, std::span(&steps.get_descriptor(), 1), &step_key,
+    append_descriptors(attributes, std::span(&steps.get_descriptor(), 1), &step_key,
                        packet.packet_id, true);
   };
   std::visit(append_descriptor, packet.steps);

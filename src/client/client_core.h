@@ -112,6 +112,8 @@ class ClientCore final : public StateMachine,
     std::size_t ingress_index;
     std::uint16_t device_path_index;
     bool is_single_attempt = false;
+    /// See PacketBatch::earlier_wait.
+    std::chrono::milliseconds earlier_wait{};
   };
 
   /// Also a packet that waits in `sequencer_`.
@@ -122,6 +124,8 @@ class ClientCore final : public StateMachine,
     /// `packet_id` is a request id of `fragments_`.
     bool is_fragment_request = false;
     ConnectionSequencer::ConnectionKey connection_key = ConnectionSequencer::kNoConnection;
+    /// On the polling clock.
+    Duration submission_time{};
   };
 
   /// By offset: for a step, its key of `multi_step_packets_`, and otherwise the ConnectionKey.

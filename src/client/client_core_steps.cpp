@@ -20,6 +20,7 @@ namespace flowring {
   const std::uint64_t step_key = next_step_key_++;
   MultiStepPacket& stored_packet = multi_step_packets_.try_emplace(step_key, packet).first->second;
   stored_packet.connection_key = access.key;
+  stored_packet.submission_time = polling_time_;
   if (sequencer_.try_start_packet(access)) {
     append_first_step(step_key, stored_packet);
   } else if (!sequencer_.enqueue_packet(access, step_key, polling_time_)) {
@@ -69,9 +70,12 @@ void ClientCore::advance_steps() {
     }
   }
   step_results_.clear();
-  for (const auto& [step_key, is_single_attempt] : sequencer_.take_released_packets()) {
+  for (const auto& [step_key, is_single_attempt, follows_payload] :
+       sequencer_.take_released_packets()) {
     MultiStepPacket& packet = multi_step_packets_.at(step_key);
     packet.attributes.is_single_attempt = is_single_attempt;
+    // Packets with different waits share no batch, and this wait cannot expire the record.
+    packet.submission_time = follows_payload ? polling_time_ : packet.submission_time;
     append_first_step(step_key, packet);
   }
 }

@@ -49,12 +49,14 @@ void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& conn
     connection.mixes_directions = true;
   }
   if (connection.has_queue) {
-    release_packets(key, connection);
+    release_packets(key, connection, get_action(verdict) > Action::kDrop);
   }
 }
 
-void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connection) {
+void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connection,
+                                          bool follows_failure) {
   Queue& queue = queues_.at(key);
+  const bool follows_payload = is_payload_class(connection.packet_class) && !follows_failure;
   const bool changes_class = connection.in_flight_count == 0 &&
                              !connection.can_add_packet({key, queue.packets.front().packet_class,
                                                          queue.packets.front().ingress_bit});
@@ -70,7 +72,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
         !connection.can_add_packet(access)) {
       break;
     }
-    released_packets_.push_back({packet.id, is_single_attempt});
+    released_packets_.push_back({packet.id, is_single_attempt, follows_payload});
     connection.add_packet(access);
     ++released_count;
     if (packet.packet_class == kBarrierClass) {
@@ -95,7 +97,7 @@ void ConnectionSequencer::release_overdue_payloads(Duration submission_time) {
   for (const ConnectionKey key : keys) {
     if (Connection& connection = connections_.at(key); is_payload_class(connection.packet_class)) {
       connection.mixes_directions = true;
-      release_packets(key, connection);
+      release_packets(key, connection, false);
     }
   }
 }

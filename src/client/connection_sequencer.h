@@ -40,6 +40,8 @@ class ConnectionSequencer {
     std::uint64_t id;
     /// It is in flight with other classes, so a failure must end it with `timeout`.
     bool is_single_attempt;
+    /// It has waited for a payload, which restarts the record's idle timer.
+    bool follows_payload;
   };
 
   /// `request` is the packet's first step.
@@ -163,7 +165,8 @@ class ConnectionSequencer {
   static Access classify_control_packet(ConnectionKey key, const ShortRequest& request,
                                         std::uint8_t ingress_bit);
   void advance_connection(ConnectionKey key, Connection& connection, Verdict verdict);
-  void release_packets(ConnectionKey key, Connection& connection);
+  /// `follows_failure`: the last packet in flight was refused or timed out.
+  void release_packets(ConnectionKey key, Connection& connection, bool follows_failure);
 
   boost::unordered_flat_map<ConnectionKey, Connection> connections_;
   /// No queue is empty.

@@ -64,6 +64,9 @@ class EmbeddedCard final : public IngressSession,
     header.device_path_id = *device_path_ids_[batch.device_path_index];
     header.batch_id = batch_index;
     header.set_queueing_delay(queueing_delay);
+    if (batch.earlier_wait.count() != 0) [[unlikely]] {
+      header.submission_ns = to_clock_ns(get_router_time() - queueing_delay - batch.earlier_wait);
+    }
     router_.route_packets(std::span(descriptors, batch.count), 0, header, get_router_time());
   }
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,

@@ -67,6 +67,9 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::vector<std::uint64_t> packet_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
   Duration submission_time{};
+  /// From the submission of its packets until `submission_time`, which they spent behind other
+  /// packets of their connections or in earlier steps. It is no idle time of a record either.
+  std::chrono::milliseconds earlier_wait{};
   std::uint32_t batch_sequence = 0;
   std::uint16_t ingress_index = 0;
   /// See CardDirectory::add_device_path().

@@ -46,12 +46,6 @@ template <typename Address>
       lookup.value.prepared_mask |= direction_bit;
       lookup.change = RecordChange::kWrite;
     }
-    // The packet was submitted in time, but its next step has a later submission time.
-    if (has_record && attempt.value.last_seen_ms == now_ms &&
-        is_expired(request.key, lookup.value, *rules.timeouts, now_ms)) {
-      restart_idle_timer(lookup.value, now_ms);
-      lookup.change = RecordChange::kWrite;
-    }
     return lookup;
   }
 

@@ -108,6 +108,16 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_reset_waits) {
   EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
 }
 
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_a_lookup) {
+  open_almost_expired_connection();
+  a_.pause_process();
+  submit_packet(kLookup);
+  const auto data = submit_packet(kData);
+  environment_.run_for(500ms);
+  a_.resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+}
+
 TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {
   open_almost_expired_connection();
   environment_.run_for(1100ms);
