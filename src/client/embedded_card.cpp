@@ -34,7 +34,7 @@ EmbeddedCard::Status EmbeddedCard::get_status() const {
   if (is_suspected_ || driver_.has_unreported_failure() || long_gap_count_ > 1) {
     return Status::kSuspected;
   }
-  return long_gap_count_ == 0 ? Status::kAvailable : Status::kDraining;
+  return long_gap_count_ == 0 && !missing_path_index_ ? Status::kAvailable : Status::kDraining;
 }
 
 bool EmbeddedCard::has_lost_membership() const {
@@ -64,6 +64,7 @@ std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_inde
                                        TimePoint /*now*/) {
   PacketBatch& batch = batches[batch_indexes.front()];
   if (!find_device_path_id(batch.device_path_index)) {
+    missing_path_index_ = batch.device_path_index;
     return 0;
   }
   const void* descriptors = batch.storage.get();
@@ -149,6 +150,9 @@ TimePoint EmbeddedCard::process_timeouts(TimePoint now) {
       (!agent_->is_joined() && agent_->get_config().controller_addresses !=
                                    directory_.get_view().controller_addresses)) [[unlikely]] {
     join_again();
+  }
+  if (missing_path_index_ && find_device_path_id(*missing_path_index_)) [[unlikely]] {
+    missing_path_index_.reset();
   }
   driver_.monitor_links(now);
   const TimePoint next_time = agent_->process_timeouts(now);

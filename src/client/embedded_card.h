@@ -24,7 +24,8 @@ class EmbeddedCard final : public IngressSession,
  public:
   enum class Status : std::uint8_t {
     kAvailable,
-    /// The application has stopped polling for a while. New packets prefer a standalone card.
+    /// The application has stopped polling for a while, or the card's log lacks a packet's device
+    /// path. New packets prefer a standalone card.
     kDraining,
     /// The cluster suspects the card, or a link has failed while the leader is silent, or the
     /// application keeps polling too rarely for a request to meet its deadline. Pending packets
@@ -126,6 +127,8 @@ class EmbeddedCard final : public IngressSession,
   bool has_view_change_ = false;
   /// By path index.
   std::array<std::optional<DevicePathId>, kMaxDevicePathId + 1> device_path_ids_;
+  /// Of a batch that send_batches() could not take, until the log has its path.
+  std::optional<std::size_t> missing_path_index_;
 
   std::size_t batch_count_ = 0;
   std::vector<VerdictGroup> verdicts_;

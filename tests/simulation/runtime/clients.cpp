@@ -118,6 +118,13 @@ std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint
   return operation_index;
 }
 
+void Clients::select_device_path(std::size_t client_index, const DevicePath& path) {
+  ClientProcess& client = *processes_[client_index];
+  client.post_action([&client, path](TimePoint) {
+    client.core.select_device_path(client.core.add_device_path(path));
+  });
+}
+
 void Clients::record_result(std::uint64_t packet_id, Verdict verdict) {
   Flow& flow = flows_.at(packet_id >> 32U);
   const auto operation_index = static_cast<std::uint32_t>(packet_id);

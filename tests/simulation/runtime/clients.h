@@ -21,6 +21,9 @@ class Clients {
   /// Returns the index of the new operation. Its client must have connected.
   std::uint32_t submit_packet(Flow& flow, const Packet& packet, std::uint32_t ingress_id);
 
+  /// Gives `path` to the client's later packets, which wait until it is registered.
+  void select_device_path(std::size_t client_index, const DevicePath& path);
+
   std::deque<Flow>& get_flows() { return flows_; }
   Process& get_process(std::size_t client_index) const;
   bool is_steering(std::size_t client_index) const;
