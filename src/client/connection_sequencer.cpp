@@ -80,7 +80,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
     }
   }
   queue.remove_first_packets(released_count);
-  queue.has_advanced |= released_count != 0;
+  queue.has_advanced |= released_count != 0 && !follows_failure;
   connection.has_queue = !queue.packets.empty();
   if (!connection.has_queue) {
     queues_.erase(key);

@@ -157,7 +157,8 @@ class ConnectionSequencer {
 
     std::vector<WaitingPacket> packets;
     std::size_t run_count = 0;
-    /// A packet was released since the last take_expired_packets(), which sets `progress_time`.
+    /// A verdict has released a packet since the last take_expired_packets(), which sets
+    /// `progress_time`.
     bool has_advanced = false;
     Duration progress_time{};
   };

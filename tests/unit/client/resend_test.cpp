@@ -268,6 +268,18 @@ TEST_F(ResendTest, queue_that_advances_does_not_expire) {
   EXPECT_EQ(results, expected_results_);
 }
 
+TEST_F(ResendTest, queue_behind_failed_packets_expires) {
+  for (int index = 0; index < 8; ++index) {
+    submit_frame(kTcpSynAck, true);
+  }
+  for (int index = 0; index < 3; ++index) {
+    const auto packets = receive_packets(kCardA);
+    send_keep_alives(kCardA, view.max_hold / 2);
+    answer_packets(kCardA, packets, make_verdict(Action::kTimeout, Reason::kUnavailable));
+  }
+  EXPECT_EQ(results.at(7), make_verdict(Action::kRefused, Reason::kUnavailable));
+}
+
 TEST_F(ResendTest, burst_of_datagrams_in_both_directions_survives_a_failure) {
   protocol_ = ip_protocol::kUdp;
   for (int index = 0; index < 200; ++index) {
