@@ -9,7 +9,7 @@ they never had a controller again, and `status` said `healthy`. With an intact d
 
 **Fix.** The decision stays provisional (`start_conflict.cpp`).
 
-- Cards that start before the cluster runs have provisional ids. If the controller then continues an earlier generation, `up`, `join` or the supervisor replaces the daemons whose ids are not this host's.
+- Cards that start before the cluster runs have provisional ids. Once it runs, `up`, `join` or the supervisor replaces the daemons whose ids belong to another host or role, and removes the host's stale members.
 - A controller notes the service cards of another cluster that seek it, reports `second_cluster`, and starts no table beside them. If its own cluster is stopped, or is empty and has no other host,
   the host moves its store aside and restarts. The old cards then restore the store, as after any loss of it.
 

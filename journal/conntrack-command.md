@@ -69,3 +69,8 @@ since a crash loses the held ones, so they are sent at once and a card's death i
 
 Removing the lease check, the position check or the expiry check made a simulated test fail.
 Removing the check for a complete copy, or for an unchanged rewrite, did not, so each got a test.
+
+## The exit code of `-E` after a gap
+
+It stays 0. conntrack(8) warns about lost events, continues, and exits with 0 at SIGINT or SIGTERM, and the manual has always promised its exit codes.
+The stream has no end at which it could be complete, each gap is reported on standard error, and a code of 1 would mark a routine stop of a service as failed.

@@ -39,6 +39,8 @@ class AdminBackend {
   /// has started, since the log then reserves them.
   virtual std::optional<CardId> allocate_card_ids(std::uint32_t count) = 0;
 
+  /// Records that the member with this id and pid has exited, as proof for a start of the cluster.
+  virtual void confirm_exit(CardId card_id, std::uint32_t pid) = 0;
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
 
   BridgeRegistry& get_bridges() { return bridges_; }

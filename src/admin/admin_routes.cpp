@@ -180,6 +180,15 @@ json allocate_card_ids(AdminBackend& backend, const HttpRequest& request) {
   return {{"first_id", *first_id}};
 }
 
+json confirm_exits(AdminBackend& backend, const HttpRequest& request) {
+  const json body = parse_body(request);
+  for (const json& member : body.at("members")) {
+    backend.confirm_exit(parse_integer("id", member.at("id")),
+                         parse_integer("pid", member.at("pid")));
+  }
+  return json::object();
+}
+
 json get_bootstrap_files(AdminBackend& backend, const HttpRequest& /*request*/) {
   const BootstrapFiles& files = backend.get_bootstrap_files();
   json content = {{"config", files.config_text}};
@@ -267,6 +276,7 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["POST /v1/bridges/report"] = make_handler(store_bridge_report);
   routes["POST /v1/bridges/remove"] = make_handler(remove_bridge_report);
   routes["POST /v1/cards/allocate"] = make_handler(allocate_card_ids);
+  routes["POST /v1/cards/confirm-exits"] = make_handler(confirm_exits);
   routes["POST /v1/cards/wait"] = make_handler(wait_until_balanced);
   routes["POST /v1/cards/remove"] = make_handler(remove_cards<Mode::kRemove>);
   routes["POST /v1/cards/force-remove"] = make_handler(remove_cards<Mode::kForce>);

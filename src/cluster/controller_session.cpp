@@ -10,6 +10,8 @@ namespace flowring {
 namespace {
 
 constexpr std::uint32_t kMaxUnansweredHeartbeats = 2;
+/// A controller without a store listens for only seconds before it starts a new cluster.
+constexpr Duration kMaxHeartbeatInterval = std::chrono::milliseconds(750);
 
 }  // namespace
 
@@ -155,7 +157,8 @@ TimePoint ControllerSession::process_timeouts(TimePoint now) {
 
 void ControllerSession::send_heartbeat(TimePoint now) {
   // The members of a host share a clock. They send together, so that a relay can combine them.
-  const Duration interval = state_.get_settings().heartbeat_interval;
+  const Duration interval =
+      std::min(state_.get_settings().heartbeat_interval, kMaxHeartbeatInterval);
   heartbeat_time_ = now + interval * 3 / 2;
   heartbeat_time_ -= heartbeat_time_.time_since_epoch() % interval;
   if (leader_ == config_.node_id) {

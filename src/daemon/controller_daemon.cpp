@@ -113,6 +113,14 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     });
   }
 
+  void confirm_exit(CardId card_id, std::uint32_t pid) override {
+    post_to_polling_thread([this, card_id, pid] {
+      for (const Member& member : controller_.get_state().get_members()) {
+        if (member.card_id == card_id && member.pid == pid) exit_prober_.record_exit(member);
+      }
+    });
+  }
+
   const BootstrapFiles& get_bootstrap_files() const override { return bootstrap_files_; }
 
  private:

@@ -14,14 +14,20 @@ class ExitProber {
   explicit ExitProber(std::string local_host) : local_host_(std::move(local_host)) {}
 
   /// Returns true if the local host has no process with the member's pid, or once the member's host
-  /// has reported its UDP port as closed. Call it repeatedly: it sends the probes.
+  /// has itself reported its UDP port as closed, and has then answered a TCP SYN to that port. A
+  /// firewall's rejection comes from another address, or covers TCP too. Call it repeatedly: it
+  /// sends the probes.
   bool poll_exit(const Member& member, TimePoint now);
+  /// Accepts the proof of a command on the member's host.
+  void record_exit(const Member& member) { probes_[member.node_id] = {.step = Step::kConfirmed}; }
 
  private:
+  enum class Step : std::uint8_t { kDatagram, kStream, kConfirmed };
+
   struct Probe {
-    FileDescriptor socket;
+    FileDescriptor socket{};
     TimePoint send_time = TimePoint::min();
-    bool is_refused = false;
+    Step step = Step::kDatagram;
   };
 
   std::string local_host_;

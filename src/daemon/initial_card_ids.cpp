@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text_file.h"
+#include "daemon/start_record.h"
 
 namespace flowring {
 
@@ -17,7 +18,11 @@ InitialCardIds::InitialCardIds(const ControllerOptions& options)
   std::uint64_t stored_generation = 0;
   CardId stored_id = 0;
   std::ifstream(path_) >> stored_generation >> stored_id;
-  if (stored_generation == start_generation_) highest_id_ = std::max(highest_id_, stored_id);
+  // The cards of a start that never happened may still be waiting, with their ids.
+  if (stored_generation == start_generation_ ||
+      !has_start_record(options.data_directory, stored_generation)) {
+    highest_id_ = std::max(highest_id_, stored_id);
+  }
 }
 
 CardId InitialCardIds::allocate_ids(std::uint32_t count) {

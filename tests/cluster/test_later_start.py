@@ -2,10 +2,11 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 
-from cluster import wait_until
+from cluster import Cluster, wait_until
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -66,3 +67,28 @@ def test_join_without_waiting_raises_the_timeouts(start_cluster, create_cluster)
     cluster.wait_until_balanced()
     timeout_ms = cluster.run_json("settings", "show")["suspicion_timeout_ms"]
     assert timeout_ms >= 480  # For six cards on one core.
+
+
+def test_join_raises_the_timeouts_with_the_election_allowance(start_cluster, create_cluster):
+    cluster = start_cluster("--capacity=100k", "--metadata-store=etcd")
+    crowded_host = create_cluster(("taskset", "--cpu-list", min(os.sched_getaffinity(0))))
+    crowded_host.run(*cluster.get_join_arguments(), "--host=host2", "--service-cards=5",
+                     "--interface-cards=1")
+    settings = cluster.run_json("settings", "show")
+    assert settings["suspicion_timeout_ms"] >= 480
+    assert settings["max_hold_ms"] == 4 * settings["suspicion_timeout_ms"] + 2000
+
+
+def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, tmp_path):
+    """The first four cards may grow to 0.96 GB, and each further one to 0.24 GB."""
+    path = tmp_path / "meminfo"
+    path.write_text("MemAvailable: 1100000 kB\n")
+    script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
+    prefix = ("unshare", "--map-root-user", "--mount", "sh", "-c", script, path)
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    cluster = create_cluster()
+    cluster.run_up("--capacity=2200k")
+    assert "too little memory" in Cluster(cluster.directory, prefix).run_failing("card", "add")
+    path.write_text("MemAvailable: 1400000 kB\n")
+    Cluster(cluster.directory, prefix).run("card", "add")

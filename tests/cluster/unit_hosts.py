@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -40,6 +41,17 @@ class UnitHost(Cluster):
         for descriptor in exit_descriptors:  # Readable once the last thread has ended.
             assert select.select([descriptor], [], [], COMMAND_TIMEOUT_S)[0]
             os.close(descriptor)
+
+    @contextlib.contextmanager
+    def reject_packets(self, hook, match):
+        """Answers what the nftables expression matches with ICMP "port unreachable"."""
+        command = [*map(str, self.command_prefix), "nft"]
+        subprocess.run([*command, f"table ip firewall {{ chain filter {{ type filter hook {hook} "
+                        f"priority 0; {match} reject; }}; }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run([*command, "delete table ip firewall"], check=True)
 
     def replace_disk(self, backup_directory=None):
         shutil.rmtree(self.directory)

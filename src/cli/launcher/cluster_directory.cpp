@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_por
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
                                    controllers, uses_etcd, etcd_members, wire_version,
-                                   is_supervised, relay_count, runs_relays, previously_used_etcd)
+                                   is_supervised, relay_count, runs_relays, previously_used_etcd,
+                                   stopped_host)
 
 namespace {
 
@@ -95,6 +96,19 @@ FileDescriptor ClusterDirectory::acquire_lock() const {
   return lock;
 }
 
+FileDescriptor ClusterDirectory::suspend_card_restarts() const {
+  const fs::path path = path_ / kProcessDirectoryName;
+  const std::string operation = "cannot lock directory=" + path.string();
+  FileDescriptor lock(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::flock(lock.get(), LOCK_SH), operation);
+  return lock;
+}
+
+bool ClusterDirectory::are_card_restarts_suspended() const {
+  const FileDescriptor lock(::open((path_ / kProcessDirectoryName).c_str(), O_RDONLY | O_CLOEXEC));
+  return ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 bool ClusterDirectory::has_host_state() const { return fs::exists(path_ / kHostStateFileName); }
 
 HostState ClusterDirectory::load_host_state() const {
@@ -111,6 +125,7 @@ HostState ClusterDirectory::load_host_state() const {
     state.emplace("is_supervised", false);
     state.emplace("relay_count", 1);
     state.emplace("runs_relays", true);
+    state.emplace("stopped_host", "");
     state.emplace("previously_used_etcd", state.at("uses_etcd").get<bool>());
     return state;
   } catch (const nlohmann::json::exception& error) {

@@ -41,6 +41,9 @@ class ClusterDirectory {
   /// Waits until no other command starts or stops processes here. Closing the result unlocks.
   /// Files that this process and its children create afterwards are private. Checks the owner.
   [[nodiscard]] FileDescriptor acquire_lock() const;
+  /// Until the result is closed, the supervisor restarts no card.
+  [[nodiscard]] FileDescriptor suspend_card_restarts() const;
+  bool are_card_restarts_suspended() const;
 
   bool has_host_state() const;
   HostState load_host_state() const;

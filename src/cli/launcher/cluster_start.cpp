@@ -20,6 +20,8 @@ HostState load_previous_state(const ClusterDirectory& directory) {
   HostState state = directory.has_host_state() ? directory.load_host_state() : HostState{};
   if (!has_start_record(directory.get_path(), state.start_generation)) {
     state.uses_etcd = state.previously_used_etcd;
+  } else {
+    state.stopped_host.clear();
   }
   return state;
 }
@@ -137,6 +139,17 @@ ClusterKey choose_key(const ClusterDirectory& directory, const HostOptions& opti
              : generate_cluster_key();
 }
 
+/// No probe reaches the cards of an earlier name or address. On the same machine, claim_directory()
+/// checks that they have exited. On another, only `down` shows that.
+std::string find_stopped_host(const ClusterDirectory& directory, const HostState& previous_state,
+                              const NodeAddress& address) {
+  if (!previous_state.stopped_host.empty()) return previous_state.stopped_host;  // A repeated `up`.
+  const NodeAddress& previous = previous_state.address;
+  const bool has_stopped = previous.host == address.host ? previous.ip_address != address.ip_address
+                                                         : directory.list_process_names().empty();
+  return has_stopped ? previous.host : "";
+}
+
 /// The decisions that need neither the directory nor a port.
 struct ClusterPlan {
   CardCounts counts;
@@ -144,8 +157,6 @@ struct ClusterPlan {
   std::uint64_t capacity = 0;
   SettingValues timeouts;
   HostState state;
-  /// The directory's previous host name, if it differs and `down` ran under it.
-  std::string stopped_host;
 };
 
 ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
@@ -207,7 +218,7 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   } else if (!is_loopback_address(state.address.ip_address)) {
     controller.start_delay_ms = kNetworkStartDelayMs;
   }
-  controller.stopped_host = plan.stopped_host;
+  controller.stopped_host = state.stopped_host;
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
@@ -220,9 +231,7 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   controller.settings = options.settings;
   if (options.policy_text) controller.policy_file = install_policy(directory, *options.policy_text);
   const std::size_t local_count = state.controllers.size() - options.controller_peers.size();
-  for (const std::size_t index : list_local_etcd_members(state)) {
-    start_etcd_member(directory, state, index, launch);
-  }
+  start_etcd_members(directory, state, launch);
   for (std::size_t index = 0; index < local_count; ++index) {
     start_controller(launch, state, index, first_controller_id + index, controller);
   }
@@ -255,9 +264,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   const HostState previous_state = load_previous_state(directory);
   ClusterPlan plan = plan_cluster(options, previous_state);
   HostState& state = plan.state;
-  if (previous_state.address.host != state.address.host && directory.list_process_names().empty()) {
-    plan.stopped_host = previous_state.address.host;
-  }
+  state.stopped_host = find_stopped_host(directory, previous_state, state.address);
   FileDescriptor lock = claim_directory(directory);
   state.start_generation = choose_start_generation(previous_state);
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {

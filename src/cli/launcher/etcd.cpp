@@ -19,15 +19,18 @@ std::filesystem::path get_addition_marker_path(const ClusterDirectory& directory
   return directory.get_path() / name / "added-to-cluster";
 }
 
-httplib::Client make_client(const ClusterDirectory& directory, const EtcdMember& member) {
+std::unique_ptr<httplib::SSLClient> make_client(const ClusterDirectory& directory,
+                                                const EtcdMember& member) {
   const TlsFiles files = directory.get_tls_files();
-  httplib::Client client(format_etcd_client_url(member), files.certificate, files.private_key);
-  client.set_ca_cert_path(files.authority);
-  client.set_connection_timeout(std::chrono::seconds(2));
+  // The library cannot parse a URL whose IPv6 address has a letter.
+  auto client = std::make_unique<httplib::SSLClient>(member.ip_address, member.client_port,
+                                                     files.certificate, files.private_key);
+  client->set_ca_cert_path(files.authority);
+  client->set_connection_timeout(std::chrono::seconds(2));
   return client;
 }
 
-nlohmann::json call_member_api(httplib::Client& client, const std::string& operation,
+nlohmann::json call_member_api(httplib::SSLClient& client, const std::string& operation,
                                const nlohmann::json& request) {
   const httplib::Result response =
       client.Post("/v3/cluster/member/" + operation, request.dump(), "application/json");
@@ -100,23 +103,30 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
 }
 
 bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member) {
-  const httplib::Result response = make_client(directory, member).Get("/health");
+  const httplib::Result response = make_client(directory, member)->Get("/health");
+  return response && response->status == kHttpOk;
+}
+
+bool is_etcd_started(const ClusterDirectory& directory, const EtcdMember& member) {
+  // The client port serves only once the member has seen a quorum.
+  const EtcdMember peer_endpoint{member.ip_address, member.peer_port, member.peer_port};
+  const httplib::Result response = make_client(directory, peer_endpoint)->Get("/version");
   return response && response->status == kHttpOk;
 }
 
 bool reset_etcd_member(const ClusterDirectory& directory, const HostState& state,
                        std::size_t member_index, const EtcdMember& peer) {
   using nlohmann::json;
-  httplib::Client client = make_client(directory, peer);
+  const auto client = make_client(directory, peer);
   const json urls = json::array({format_peer_url(state.etcd_members.at(member_index))});
-  const json list = call_member_api(client, "list", json::object());
+  const json list = call_member_api(*client, "list", json::object());
   for (const json& member : list.at("members")) {
     if (member.at("peerURLs") == urls) {
-      call_member_api(client, "remove", {{"ID", member.at("ID")}});
+      call_member_api(*client, "remove", {{"ID", member.at("ID")}});
       return false;
     }
   }
-  call_member_api(client, "add", {{"peerURLs", urls}});
+  call_member_api(*client, "add", {{"peerURLs", urls}});
   const std::string name = get_etcd_process_name(member_index);
   std::filesystem::remove_all(directory.get_path() / name);
   std::filesystem::create_directory(directory.get_path() / name);

@@ -23,6 +23,9 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
 /// Returns whether `member` answers and is part of a quorum.
 bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member);
 
+/// Returns whether `member` answers its peers, with or without a quorum.
+bool is_etcd_started(const ClusterDirectory& directory, const EtcdMember& member);
+
 /// Takes one step towards making the stopped member `member_index` a new member without data,
 /// through `peer`. Returns true when it is ready to start. Throws HttpError if etcd refuses for
 /// now.

@@ -50,7 +50,7 @@ void start_local_controller(const ClusterDirectory& directory, std::size_t index
   ControllerOptions options = source.controller;
   // The cluster may already run.
   options.start_delay_ms = std::max(options.start_delay_ms, ControllerOptions{}.start_delay_ms);
-  start_etcd_member(directory, state, index, launch);
+  start_etcd_members(directory, state, launch);
   start_controller(launch, state, index, source.id - source_index + index, options);
 }
 
@@ -91,6 +91,9 @@ std::vector<NodeAddress> list_known_controllers(const ClusterDirectory& director
 
 /// Returns the `timeouts` that a host may raise: none if `up --set` chose one of them.
 SettingValues select_raisable_timeouts(SettingValues timeouts, const ControllerOptions& options) {
+  if (options.metadata_store == "etcd" && timeouts.contains("max_hold_ms")) {
+    timeouts = add_election_allowance(timeouts);
+  }
   // An operator's fragment timeout does not keep failure detection from being raised.
   if (options.settings.contains("fragment_timeout_ms")) timeouts.erase("fragment_timeout_ms");
   const auto is_named = [&](const auto& timeout) {

@@ -8,7 +8,6 @@
 #include "admin/status_json.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
-#include "cli/launcher/sizing.h"
 
 namespace flowring {
 namespace {
@@ -36,17 +35,6 @@ std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
   return stopped_members;
 }
 
-void check_returning_memory(const std::vector<DaemonConfig>& cards) {
-  CardCounts counts;
-  std::uint64_t total_record_limit = 0;
-  for (const DaemonConfig& card : cards) {
-    const bool is_service_card = card.role == MemberRole::kServiceCard;
-    ++(is_service_card ? counts.service : counts.interface);
-    total_record_limit += is_service_card ? card.record_limit : 0;
-  }
-  check_memory(inspect_machine(), counts, total_record_limit / std::max(counts.service, 1U));
-}
-
 /// Returns the id of the first controller in the running cluster. Controllers have consecutive ids.
 std::optional<CardId> find_first_controller_id(const HostState& state,
                                                const nlohmann::json& members) {
@@ -62,6 +50,25 @@ std::optional<CardId> find_first_controller_id(const HostState& state,
   return std::nullopt;
 }
 
+void replace_etcd_member(const ClusterDirectory& directory, const HostState& state,
+                         std::size_t index, Launch& launch) {
+  const std::string name = get_etcd_process_name(index);
+  const auto is_healthy = [&](const EtcdMember& member) {
+    return is_etcd_healthy(directory, member);
+  };
+  launch.remove_process(name);
+  fmt::print(stderr, "{} cannot rejoin with its data (see {}): replacing that member\n", name,
+             directory.get_log_path(name).string());
+  launch.wait_until("the other etcd members have a quorum, and accept a new " + name, [&] {
+    const auto peer = std::ranges::find_if(state.etcd_members, is_healthy);
+    return peer != state.etcd_members.end() && reset_etcd_member(directory, state, index, *peer);
+  });
+  launch.restart_process(name);
+  launch.wait_until(name + " has caught up", [&] { return is_healthy(state.etcd_members[index]); });
+}
+
+}  // namespace
+
 CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
   json reply;
   launch.wait_until("a controller allocates card ids", [&] {
@@ -74,8 +81,6 @@ CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch&
   });
   return reply.at("first_id");
 }
-
-}  // namespace
 
 bool is_cluster_running(AdminClient& client, const Launch& launch) {
   std::string phase;
@@ -126,7 +131,6 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
         }
       }
     }
-    check_returning_memory(cards);
     // They start first: an election may need them, and only a leader allocates ids.
     if (!cards.empty()) launch.start_cards(std::move(cards));
   } else {
@@ -135,6 +139,23 @@ void start_joining_cards(const ClusterDirectory& directory, const HostState& sta
   if (counts.get_total() != 0) {
     launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), weight);
   }
+}
+
+void confirm_local_exits(const ClusterDirectory& directory, const HostState& state,
+                         AdminClient& client) {
+  const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  json members = json::array();
+  for (const json& member : client.list_host_members(state.address.host)) {
+    const auto address = member.get<NodeAddress>();
+    // A daemon of the directory is that member, or proves its exit by asking to join.
+    if (address.ip_address == state.address.ip_address &&
+        std::ranges::count(daemons, address, &DaemonConfig::address) == 0 &&
+        (is_relay_port(state, address.port) || is_udp_port_free(address))) {
+      members.push_back({{"id", member.at("id")}, {"pid", member.at("pid")}});
+    }
+  }
+  if (members.empty()) return;
+  client.call_any_controller("/v1/cards/confirm-exits", json{{"members", members}}.dump());
 }
 
 void remove_stale_members(const ClusterDirectory& directory, const HostState& state,
@@ -156,28 +177,33 @@ void remove_stale_members(const ClusterDirectory& directory, const HostState& st
   });
 }
 
-void start_etcd_member(const ClusterDirectory& directory, const HostState& state, std::size_t index,
-                       Launch& launch) {
-  const std::string name = get_etcd_process_name(index);
-  const EtcdMember& member = state.etcd_members.at(index);
-  const auto peer = std::ranges::find_if(state.etcd_members, [&](const EtcdMember& other) {
-    return other.ip_address != member.ip_address && is_etcd_healthy(directory, other);
-  });
-  launch.restart_process(name);
-  if (peer == state.etcd_members.end()) return;
-  const auto wait_until_current = [&] {
-    launch.wait_until(name + " has caught up", [&] { return is_etcd_healthy(directory, member); });
+void start_etcd_members(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
+  const std::vector<std::size_t> indexes = list_local_etcd_members(state);
+  const std::vector<EtcdMember>& members = state.etcd_members;
+  if (indexes.empty()) return;
+  const auto is_healthy = [&](const EtcdMember& member) {
+    return is_etcd_healthy(directory, member);
   };
+  const auto is_started = [&](const EtcdMember& member) {
+    return is_etcd_started(directory, member);
+  };
+  const bool has_quorum = std::ranges::any_of(members, is_healthy);
+  for (const std::size_t index : indexes) launch.restart_process(get_etcd_process_name(index));
   try {
-    wait_until_current();
-  } catch (const std::runtime_error&) {
-    if (directory.is_process_running(name)) throw;
-    launch.remove_process(name);
-    fmt::print(stderr, "{} cannot rejoin with its data: replacing that member\n", name);
-    launch.wait_until("etcd accepts a new " + name,
-                      [&] { return reset_etcd_member(directory, state, index, *peer); });
-    launch.restart_process(name);
-    wait_until_current();
+    for (const std::size_t index : indexes) {
+      launch.wait_until(
+          get_etcd_process_name(index) + (has_quorum ? " has caught up" : " has started"),
+          [&] { return has_quorum ? is_healthy(members[index]) : is_started(members[index]); });
+    }
+  } catch (const ProcessExitError&) {
+    std::vector<std::size_t> exited_indexes = indexes;
+    std::erase_if(exited_indexes, [&](std::size_t index) {
+      return directory.is_process_running(get_etcd_process_name(index));
+    });
+    // A peer rejects a member without data also while it has no quorum.
+    const bool has_peer = indexes.size() > 1 || std::ranges::any_of(members, is_started);
+    if (exited_indexes.size() != 1 || !has_peer) throw;
+    replace_etcd_member(directory, state, exited_indexes.front(), launch);
   }
 }
 

@@ -38,6 +38,8 @@ struct HostState {
   bool uses_etcd = false;
   /// The store of the last successful start, which counts until `start_generation` has started.
   bool previously_used_etcd = false;
+  /// The directory's earlier host name, if its cards have exited and had another name or address.
+  std::string stopped_host;
   /// They never change, because the data directories of etcd record them.
   std::vector<EtcdMember> etcd_members;
 };

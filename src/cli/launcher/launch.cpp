@@ -15,6 +15,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
+#include "cli/launcher/sizing.h"
 #include "client/client_config.h"
 #include "daemon/process_resources.h"
 
@@ -41,6 +42,39 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(input, line);) last_line = line;
   return last_line;
+}
+
+/// Returns the resident memory of `pid` that is neither a file's nor shared.
+std::uint64_t read_private_bytes(pid_t pid) {
+  std::uint64_t mapped_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::uint64_t shared_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped_page_count >> resident_page_count >>
+      shared_page_count;
+  return (resident_page_count - shared_page_count) * static_cast<std::uint64_t>(::getpagesize());
+}
+
+/// Tables grow on demand, so the existing cards count with the memory that they may still take.
+void check_host_memory(const ClusterDirectory& directory, std::vector<DaemonConfig> cards,
+                       const std::vector<DaemonConfig>& existing_daemons) {
+  Machine machine = inspect_machine();
+  for (const DaemonConfig& daemon : existing_daemons) {
+    const ProcessHandle process = read_pid_file(directory.get_pid_path(get_process_name(daemon)));
+    // A card that another host has removed still has its files.
+    if (daemon.role == MemberRole::kController || !is_running(process)) continue;
+    cards.push_back(daemon);
+    machine.available_memory_bytes += read_private_bytes(process.pid);
+  }
+  machine.available_memory_bytes =
+      std::min(machine.available_memory_bytes, machine.memory_limit_bytes);
+  CardCounts counts;
+  std::uint64_t total_record_limit = 0;
+  for (const DaemonConfig& card : cards) {
+    const bool is_service_card = card.role == MemberRole::kServiceCard;
+    ++(is_service_card ? counts.service : counts.interface);
+    total_record_limit += is_service_card ? card.record_limit : 0;
+  }
+  check_memory(machine, counts, total_record_limit / std::max(counts.service, 1U));
 }
 
 ClientConfig make_client_config(const ClusterDirectory& directory, const HostState& state,
@@ -187,6 +221,7 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
 
 void Launch::start_cards(std::vector<DaemonConfig> cards) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
+  check_host_memory(directory_, cards, existing_daemons);
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
   for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {

@@ -55,6 +55,7 @@ void apply_cgroup_limits(const path& directory, Machine& machine) {
   for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
     if (std::uint64_t limit = 0; std::ifstream(directory / file_name) >> limit) {
       machine.available_memory_bytes = std::min(machine.available_memory_bytes, limit);
+      machine.memory_limit_bytes = std::min(machine.memory_limit_bytes, limit);
     }
   }
   std::int64_t quota_us = 0;

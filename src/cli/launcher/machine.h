@@ -12,6 +12,8 @@ struct Machine {
   /// The size of `cpus`, or less if a cgroup limits CPU time.
   std::uint32_t core_count = 1;
   std::uint64_t available_memory_bytes = 0;
+  /// Of the cgroups. It includes the memory that is in use.
+  std::uint64_t memory_limit_bytes = UINT64_MAX;
   /// Whether other work already occupies every CPU.
   bool is_overloaded = false;
 };

@@ -22,9 +22,14 @@ constexpr std::uint32_t kSupervisorTimeoutSeconds = 30;
 
 enum class StartOutcome : std::uint8_t {
   kUnknown,
-  kStarted,     ///< The cluster has started with this host's `start_generation`.
-  kContinued,   ///< It runs with another generation, so it has not seen the provisional ids.
+  kStarted,     ///< The cluster runs: a new one, or an earlier one that was heard late.
   kSuperseded,  ///< See StartGuard::is_superseded().
+};
+
+struct StartReport {
+  StartOutcome outcome = StartOutcome::kUnknown;
+  /// /v1/members, after kStarted.
+  json members = nullptr;
 };
 
 bool has_controller(const ClusterDirectory& directory) {
@@ -33,27 +38,31 @@ bool has_controller(const ClusterDirectory& directory) {
   });
 }
 
-StartOutcome query_start_outcome(const ClusterDirectory& directory, const HostState& state) {
+/// Also gives a waiting controller this host's proofs of exits.
+StartReport query_start_outcome(const ClusterDirectory& directory, const HostState& state) {
   const ClusterKey key = load_cluster_key(directory.get_key_path());
-  StartOutcome outcome = StartOutcome::kUnknown;
+  const bool is_provisional = fs::exists(directory.get_provisional_marker_path());
+  StartReport report;
   // Only the leader knows that the table is empty.
   for (const NodeAddress& controller : state.controllers) {
-    json reply;
     try {
-      reply = AdminClient({controller}, key)
-                  .call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+      AdminClient client({controller}, key);
+      const json reply = client.call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+      if (reply.value("superseded", false)) {
+        return {has_controller(directory) ? StartOutcome::kSuperseded : StartOutcome::kUnknown};
+      }
+      if (is_provisional && reply.at("start_phase") == "waiting") {
+        confirm_local_exits(directory, state, client);
+      }
+      if (is_provisional && report.members.is_null() && reply.at("start_phase") == "started") {
+        report.members = client.call_any_controller("/v1/members");
+        report.outcome = StartOutcome::kStarted;
+      }
     } catch (const HttpError&) {
-      continue;
-    }
-    if (reply.value("superseded", false)) {
-      return has_controller(directory) ? StartOutcome::kSuperseded : StartOutcome::kUnknown;
-    }
-    if (reply.at("start_phase") == "started") {
-      outcome = reply.at("start_generation") == state.start_generation ? StartOutcome::kStarted
-                                                                       : StartOutcome::kContinued;
+      // Another controller may answer.
     }
   }
-  return outcome;
+  return report;
 }
 
 /// Restarts the daemons with an empty store, which the earlier cluster's cards then restore.
@@ -95,14 +104,14 @@ void abandon_store(const ClusterDirectory& directory, const HostState& state, La
   for (const std::string& name : process_names) launch.restart_process(name);
 }
 
-/// Keeps the cards that have the id of a member of this host and role. They may already serve.
+/// Replaces only the cards whose ids belong to another host or role. Any other may already serve.
 void replace_provisional_daemons(const ClusterDirectory& directory, const HostState& state,
                                  const json& members, AdminClient& client, Launch& launch) {
   CardCounts counts;
   double weight = 1;
   for (const DaemonConfig& card : directory.load_daemon_configs()) {
     const json member = find_member(members, card.id);
-    if (card.role == MemberRole::kController ||
+    if (card.role == MemberRole::kController || member.empty() ||
         (member.value("host", "") == card.address.host &&
          member.value("role", "") == to_string(card.role))) {
       continue;
@@ -113,69 +122,65 @@ void replace_provisional_daemons(const ClusterDirectory& directory, const HostSt
     launch.remove_process(get_process_name(card));
   }
   restore_controller_ids(directory, state, members, launch);
+  if (counts.get_total() == 0) return;
   start_joining_cards(directory, state, counts, weight, client, launch);
   update_client_config(directory, state, members);
 }
 
 void apply_start_outcome(const ClusterDirectory& directory, const HostState& state,
-                         StartOutcome outcome, Launch& launch) {
-  AdminClient client = directory.connect();
-  // Not Launch::fetch_members(), which fails because a refused card has exited.
-  const json members =
-      outcome == StartOutcome::kContinued ? client.call_any_controller("/v1/members") : json();
-  const FileDescriptor lock = directory.acquire_lock();
+                         const StartReport& report, Launch& launch) {
+  FileDescriptor lock = directory.acquire_lock();
   if (directory.list_process_names().empty() ||
       directory.load_host_state().start_generation != state.start_generation) {
     throw std::runtime_error("`down` has stopped the processes of this start");
   }
-  if (outcome == StartOutcome::kSuperseded) {
+  if (report.outcome == StartOutcome::kSuperseded) {
     abandon_store(directory, state, launch);
     return;
   }
-  if (outcome == StartOutcome::kContinued) {
-    if (members.empty()) return;  // Another controller than this one has the log.
-    replace_provisional_daemons(directory, state, members, client, launch);
-  }
+  // The supervisor and a command can both get here.
+  if (!fs::exists(directory.get_provisional_marker_path())) return;
+  AdminClient client = directory.connect();
+  replace_provisional_daemons(directory, state, report.members, client, launch);
   fs::remove(directory.get_provisional_marker_path());
+  lock = {};
+  // An election may have to wait for that.
+  remove_stale_members(directory, state, client, launch);
 }
 
 }  // namespace
 
 void wait_for_final_ids(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
-  while (fs::exists(directory.get_provisional_marker_path())) {
-    StartOutcome outcome{};
+  const auto are_ids_final = [&] { return !fs::exists(directory.get_provisional_marker_path()); };
+  while (!are_ids_final()) {
+    StartReport report;
     const auto poll_outcome = [&] {
-      return (outcome = query_start_outcome(directory, state)) != StartOutcome::kUnknown;
+      report = query_start_outcome(directory, state);
+      return report.outcome != StartOutcome::kUnknown;
     };
     try {
-      launch.wait_until("every started process has joined the cluster", poll_outcome);
+      launch.wait_until("every started process has joined the cluster",
+                        [&] { return poll_outcome() || are_ids_final(); });
     } catch (const ProcessExitError&) {
       // A leader refuses a card whose id is in use.
-      if (!poll_outcome() || outcome != StartOutcome::kContinued) throw;
+      if (!poll_outcome()) throw;
     }
-    apply_start_outcome(directory, state, outcome, launch);
+    if (report.outcome != StartOutcome::kUnknown)
+      apply_start_outcome(directory, state, report, launch);
   }
 }
 
 void poll_start_conflict(const ClusterDirectory& directory, const HostState& state) {
-  const bool is_provisional = fs::exists(directory.get_provisional_marker_path());
   // No link can have been cut on loopback.
-  if (!is_provisional &&
-      (is_loopback_address(state.address.ip_address) || !has_controller(directory) ||
-       state.controllers.front().ip_address != state.controllers.back().ip_address)) {
-    return;
-  }
-  const StartOutcome outcome = query_start_outcome(directory, state);
-  if (outcome == StartOutcome::kUnknown ||
-      (outcome != StartOutcome::kSuperseded && !is_provisional)) {
-    return;
-  }
+  const bool may_be_superseded =
+      !is_loopback_address(state.address.ip_address) && has_controller(directory) &&
+      state.controllers.front().ip_address == state.controllers.back().ip_address;
+  if (!may_be_superseded && !fs::exists(directory.get_provisional_marker_path())) return;
+  const StartReport report = query_start_outcome(directory, state);
+  if (report.outcome == StartOutcome::kUnknown) return;
   Launch launch(directory, state, kSupervisorTimeoutSeconds);
   launch.commit();
-  apply_start_outcome(directory, state, outcome, launch);
-  if (outcome != StartOutcome::kContinued) return;
-  AdminClient client = directory.connect();
-  remove_stale_members(directory, state, client, launch);
+  apply_start_outcome(directory, state, report, launch);
 }
 
 }  // namespace flowring

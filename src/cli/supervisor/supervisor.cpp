@@ -108,7 +108,7 @@ class Supervisor {
     if (card_names.empty()) return;
     const nlohmann::json membership = query_membership();
     for (const std::string& name : card_names) {
-      if (membership.is_null()) {
+      if (membership.is_null() || directory_.are_card_restarts_suspended()) {
         processes_.at(name).restart_time = Clock::now() + kMinCardRestartDelay;
       } else {
         restart_process(name, membership);

@@ -55,8 +55,10 @@ StartPhase StartGuard::get_phase(TimePoint now) const {
   if (is_started()) {
     return StartPhase::kStarted;
   }
-  return now < listening_end_time_ || peers_.has_newer_peer(now) ? StartPhase::kListening
-                                                                 : StartPhase::kWaiting;
+  // After a recorded start, only the log is missing.
+  return has_cluster_started_ || now < listening_end_time_ || peers_.has_newer_peer(now)
+             ? StartPhase::kListening
+             : StartPhase::kWaiting;
 }
 
 std::size_t StartGuard::count_required_cards() const {

@@ -1,0 +1,19 @@
+# A new start gave away the ids of waiting or crashed cards
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** After a repeated `up`, two hosts had the same ids and the cluster never started. After a power loss of all hosts, `restart --crashed` started no card and exited with 0, or collided with another host's `join`.
+
+**Cause.** Each `up` allocated ids from the beginning. `restart --crashed` kept those of the earlier start, and took an id on another host for a removal.
+
+**Fix.** The allocation continues after a start that never happened. `restart --crashed` gives new ids to the cards of an earlier start. A card whose provisional id turns out to be another's is replaced.
+A controller that has recorded its start, but cannot read the log yet, allocates no ids.
+
+**Tests.** `test_repeated_up_allocates_no_id_of_a_waiting_host` and `test_crashed_cards_get_new_ids_in_a_new_start`.
+
+**Cost.** `restart --crashed` also starts a card that another host had removed in the earlier start, if its id has been reused since. The log no longer tells that from a crash.
+
+**Failed attempt.** At first, the supervisor started the cards with their old ids while `restart --crashed` waited for the controller. The command then stopped two serving cards, and partitions were lost.
+It now suspends the supervisor's card restarts, and stops no running card (`test_restart_of_crashed_cards_runs_beside_up_and_join`).
+
+**Limit.** A repeated `up` that names more cards than before takes the ids of a waiting host. If too few cards then remain for the start, that host needs `down` and `join`.

@@ -1,0 +1,167 @@
+"""A new table starts after a stop of all hosts, and only then."""
+
+import contextlib
+import time
+
+import pytest
+
+from cluster import Cluster, wait_until
+from known_issue import check_promise, mark_known_issue
+from test_host_restarts import (
+    count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
+from unit_hosts import UnitDeployment, finish_commands, start_units
+
+
+@pytest.fixture(params=["sqlite"])
+def deployment(request, tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield UnitDeployment(tmp_path, cleanup, request.param)
+
+
+def count_cards_by_host(deployment):
+    status = deployment.hosts[0].wait_until_balanced()
+    cards = status["service_cards"] + status["interface_cards"]
+    return [sum(card["host"] == host.name and card["state"] == "active" for card in cards)
+            for host in deployment.hosts]
+
+
+def cut_all_power(deployment):
+    for host in deployment.hosts:
+        host.cut_power()
+
+
+@pytest.mark.parametrize("hook, first_index, protocols", [
+    ("input", 1, "tcp, udp"),
+    ("output", 0, "udp"),
+    pytest.param("input", 1, "udp", marks=mark_known_issue(
+        "such a host answers exactly like one whose cards have exited")),
+])
+def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols):
+    start_without_total_card_count(deployment)
+    first_host = deployment.hosts[0]
+    create_connections(first_host, range(1000, 1005))
+    first_host.cut_power()
+    firewall_hosts = deployment.hosts[first_index:] if first_index else [first_host]
+    match = f"meta l4proto {{ {protocols} }} ip " + (
+        "saddr 192.0.2.1" if first_index else "daddr != 192.0.2.1")
+    with contextlib.ExitStack() as faults:
+        faults.enter_context(deployment.network.drop_packets(
+            ["iifname eth0 ip daddr 192.0.2.1 ip protocol udp"]))
+        for host in firewall_hosts:
+            faults.enter_context(host.reject_packets(hook, match))
+        command = first_host.start_unit()
+        time.sleep(8)  # The listening time, and several rounds of probes.
+        check_promise(command.poll() is None, "up started a new table beside running cards")
+    finish_commands([command])
+    wait_until_rejoined(deployment)
+    assert count_connections(first_host) == 5
+
+
+def test_repeated_up_allocates_no_id_of_a_waiting_host(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    finish_commands([first_host.start_unit("--no-wait")])
+    finish_commands([second_host.start_unit("--no-wait", "--no-restart")])
+    first_host.run("down", "--no-wait")
+    start_units([first_host, third_host])
+    assert count_cards_by_host(deployment) == [3, 3, 3]
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_cluster_starts_with_relays_on_the_ports_of_old_cards(deployment):
+    first_host = deployment.hosts[0]
+    finish_commands([first_host.start_unit("--relay-count=2"),
+                     *(host.start_unit() for host in deployment.hosts[1:])])
+    cut_all_power(deployment)
+    first_host.start_arguments.append("--relay-count=4")
+    start_units(deployment.hosts)
+    assert count_cards_by_host(deployment) == [3, 3, 3]
+
+
+@pytest.mark.parametrize("needs_all_hosts", [False, True])
+def test_crashed_cards_get_new_ids_in_a_new_start(deployment, needs_all_hosts):
+    first_host, second_host, third_host = deployment.hosts
+    first_host.service_card_count = 3
+    first_host.start_arguments.remove("--total-service-cards=6")
+    for host in deployment.hosts:
+        start_units([host])
+    cut_all_power(deployment)
+    # The third host now gets the ids that the second had.
+    if needs_all_hosts:
+        commands = [first_host.start_unit("--total-service-cards=7")]
+        finish_commands([third_host.start_unit("--no-wait")])
+    else:
+        commands = []
+        start_units([first_host])
+        start_units([third_host])
+    second_host.run("restart", "--crashed")
+    finish_commands(commands)
+    assert count_cards_by_host(deployment) == [4, 3, 3]
+
+
+def test_restart_of_crashed_cards_runs_beside_up_and_join(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_without_total_card_count(deployment)
+    cut_all_power(deployment)
+    finish_commands([first_host.start_unit(), second_host.start("restart", "--crashed"),
+                     third_host.start_unit()])
+    assert "restarted service-card" not in second_host.read_logs("supervisor")  # With an old id.
+    wait_until_rejoined(deployment)
+    assert count_cards_by_host(deployment) == [4, 4, 4]
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_host_with_an_empty_disk_waits_for_the_etcd_quorum(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_units(deployment.hosts)
+    first_host.run("settings", "set", "unconfirmed_quota_percent=21")
+    cut_all_power(deployment)
+    third_host.replace_disk()
+    commands = [first_host.start_unit(), third_host.start_unit()]
+    wait_until(lambda: "already been bootstrapped" in third_host.read_logs("etcd"))
+    finish_commands([second_host.start_unit(), *commands])
+    assert count_cards_by_host(deployment) == [3, 3, 3]
+    assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+def test_long_heartbeat_interval_starts_no_second_cluster(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    create_connections(host, [1000])
+    host.run("settings", "set", "heartbeat_interval_ms=5000", "heartbeat_timeout_ms=15000")
+    host.cut_power()
+    host.replace_disk()
+    # Heartbeats are due at multiples of the interval, so none is due while `up` listens.
+    time.sleep(10.2 - time.monotonic() % 5)
+    finish_commands([host.start_unit("--no-restart")])
+    assert count_connections(host) == 1
+
+
+def test_host_starts_at_a_new_address_although_its_old_pids_are_in_use(deployment):
+    old_host, new_host, _ = deployment.hosts
+    # Each boot has the same pids, and its end kills the processes.
+    script = '"$@" && "$1" down --no-wait'
+    for host in (old_host, new_host):
+        prefix = (*host.command_prefix, "unshare", "--pid", "--fork", "--mount-proc",
+                  "sh", "-c", script, "sh")
+        with deployment.isolate_host(old_host):
+            Cluster(old_host.directory, prefix).run_up(
+                "--host=host1", f"--address={host.ip_address}", "--capacity=100k", "--timeout=60")
+
+
+def test_cluster_starts_without_icmp_after_a_card_addition(deployment):
+    start_units(deployment.hosts)
+    deployment.hosts[1].run("card", "add")
+    cut_all_power(deployment)
+    with deployment.network.drop_packets(["ip protocol icmp"]):
+        start_units(deployment.hosts)
+    assert count_cards_by_host(deployment) == [3, 3, 3]
+
+
+@pytest.mark.parametrize("number", [1, 3])
+def test_up_replaces_a_damaged_local_etcd_member(start_cluster, number):
+    cluster = start_cluster("--capacity=100k", "--metadata-store=etcd")
+    cluster.run("settings", "set", "unconfirmed_quota_percent=21")
+    cluster.run("down", "--no-wait")
+    (cluster.directory / f"etcd-{number}/member/snap/db").write_bytes(b"damaged" * 10_000)
+    assert "replacing that member" in cluster.run_up("--capacity=100k").stderr
+    assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
