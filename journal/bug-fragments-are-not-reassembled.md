@@ -1,17 +1,46 @@
-# Open: an incomplete datagram lends its verdict, and fragmented checksums are not verified
+# Partly open: fragmented checksums were not verified, and an incomplete datagram lent its verdict
 
 **Found by.** A review of the documented exceptions.
 
-**Symptom.** A later fragment that precedes its own first fragment takes the verdict of an incomplete older datagram with its
-identifier. A corrupt fragmented packet can create or close a record.
+**Symptom.** A corrupt fragmented packet created or closed a record. A later fragment that preceded its own first fragment took the
+verdict of an incomplete older datagram with its identifier.
 
-**Cause.** The first fragment is decided alone, and no payload is reassembled.
+**Cause.** The first fragment was decided alone, and no payload is reassembled.
 
-**Fix.** None. In the first case, the fragment's headers equal those of the older datagram's missing fragment, so no rule can
-separate them; Linux joins them too, and then fails the checksum. Both cases thus need the transport checksum before the first
-fragment is decided. Every fragment would have to wait for its whole datagram, across clients, and the connection's next packets
-for that fragment. One lost or withheld fragment would then stall a saved connection for the fragment timeout, or its order would
-have to be given up. Verifying only the datagrams that are complete within 2 ms at one client is possible, and was not built.
+**Fix.** The parser gives each fragment its share of the checksum, which is linear for SCTP's CRC too, so no payload is kept.
 
-**Test.** `reordered_fragment_does_not_join_an_incomplete_older_datagram` and `test_corrupt_fragmented_packet_creates_no_record`
-are expected to fail.
+- A first fragment that needs verification waits until its datagram is complete, for at most the 2 ms hold time. A bad sum makes it
+  `invalid`. Any other packet of its connection ends the wait, so the order holds and nothing stalls.
+- A later last fragment that would give this client's datagram a bad sum starts another datagram. Its read ignores the older one's write,
+  by its nonce, so it gets the verdict of its own first fragment at any client, or is an orphan. Dropping it at once would lose the
+  next datagram of a sender whose fragments change paths.
+
+**Test.** `test_corrupt_fragmented_packet_creates_no_record`, `test_packet_does_not_overtake_a_first_fragment_that_awaits_its_checksum`
+and `FragmentChecksumTest`.
+
+**Cost.** With verification, every later fragment's payload is read, and an incomplete datagram takes one more round trip.
+
+## Open: a corrupt datagram that is late, or spread over clients
+
+Its first fragment can still create or close a record. `corrupt_datagram_with_a_late_fragment_creates_no_record` is expected to fail.
+A longer wait at one client does not remove this: a client cannot tell a late fragment from one at another client, so it must either
+decide unverified in the end, or lose every new connection whose fragments take two paths. A fix is possible, and was not built. The shares
+would have to travel backwards through the cluster, in replies that now hold one byte, and one lost fragment would stall its connection's
+later packets for the fragment timeout.
+
+## Open: a stray fragment that no checksum identifies
+
+`reordered_fragment_does_not_join_an_incomplete_older_datagram` is expected to fail, and no fix is possible for it. Without a checksum, the
+packets *first, last, next first* are the same whether that last fragment belongs to the older datagram or to the next. A middle fragment
+has no checksum to fail until the datagram is complete.
+
+Linux joins them too. A router with kernel 7.3, nftables and `ct state invalid drop` got the first of three fragments for an accepted
+port, and then the fragments 1, 2, 0 (or 1, 0, 2) of a datagram with the same identifier for a denied port:
+
+| UDP checksum | Rule that counted the joined datagram | Denied port's rule |
+|---|---|---|
+| 0 | The older datagram's `accept` | No packet |
+| Set | `ct state invalid drop` | No packet |
+
+So Linux never gives such a fragment its own datagram's verdict either. With a checksum it forwards nothing, because it holds every
+fragment until the end; Flowring forwards the stray middle fragment, and a receiver can make no valid datagram of it.

@@ -85,9 +85,9 @@ other value was measured, and no verdict depends on it.
 
 ## Checksums
 
-The first fragment is decided before its datagram is complete, to keep its connection's order. A
-fragmented datagram's transport checksum is therefore not verified. TCP segments without SYN, FIN or
-RST are not verified either: they are most of the bytes, and neither create nor close a record.
+The first fragment waits only briefly for its datagram, to keep its connection's order, so
+[not every fragmented datagram is verified](bug-fragments-are-not-reassembled.md). TCP segments without SYN, FIN or
+RST are not verified: they are most of the bytes, and neither create nor close a record.
 
 ## Later fragments overtook their first
 

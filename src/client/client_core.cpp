@@ -127,6 +127,7 @@ template <typename Address>
 inline void ClientCore::submit_descriptors(std::size_t ingress_index,
                                            std::span<const Descriptor<Address>> descriptors,
                                            std::uint64_t first_packet_id, bool can_route) {
+  fragments_.submit_deferred_fragments(descriptors);
   std::array<StoredRequest<Address>, PacketBatch::kCapacity> requests;
   hasher_.make_requests(descriptors, requests.data());
   PacketKeys keys;
@@ -188,6 +189,7 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
     const std::uint32_t input_group = directory_.get_device_path(selected_path_index_).input.group;
     fragments_.add_fragment({ingress_index, selected_path_index_, input_group}, steps, packet_id);
   } else if (steps.has_follow_up()) [[unlikely]] {
+    fragments_.submit_deferred_fragments(std::span(&steps.get_descriptor(), 1));
     start_steps({steps, packet_id, {ingress_index, selected_path_index_}});
   } else {
     submit_descriptors(ingress_index, std::span(&steps.get_descriptor(), 1), packet_id, false);

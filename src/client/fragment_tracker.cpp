@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 #include <utility>
+
+#include <boost/container_hash/hash.hpp>
 
 #include "packet/aes.h"
 #include "packet/packet_parser.h"
@@ -55,7 +58,7 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
                        origin.device_path_index, origin.input_group,
                        resize_address<Ipv6Address>(descriptor.source_address),
                        resize_address<Ipv6Address>(descriptor.destination_address)},
-                      header.extent, descriptors);
+                      header, descriptors);
   auto& [id, datagram] = *iterator;
   const HeldFragment fragment{header.extent, packet_id, origin.ingress_index};
   update_counts(datagram, 1);
@@ -66,6 +69,9 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
   if (header.extent.begin != 0 && !datagram.is_invalid &&
       add_to_run(iterator, fragment, is_repeated)) {
     remember_fragments(id, 1);
+    if (datagram.deferred_fragment) {
+      update_datagram(iterator);
+    }
     return;
   }
   if (datagram.held_fragments.empty()) {
@@ -78,17 +84,57 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
     datagram.held_prefix_packet_id = preceding_packet_id_.value_or(packet_id);
   }
   if (header.extent.begin == 0 && !datagram.is_invalid && !datagram.is_first_undecided) {
-    // It is submitted at once, to stay in order with the other packets of its connection.
     if (datagram.first_descriptors.empty()) {
       datagram.first_verdict = Datagram::kNoFirstVerdict;  // Any other is its predecessor's.
     }
     datagram.first_descriptors.assign(descriptors.begin(), descriptors.end());
     datagram.record_offset = 0;
     datagram.is_first_undecided = true;
-    requesters_.emplace(next_serial_number_, Requester{iterator, std::nullopt});
-    listener_.submit_fragment_request(origin, steps, next_serial_number_++);
+    const std::size_t connection_hash = hash_connection(steps.get_descriptor());
+    submit_deferred_fragment(connection_hash);
+    if (header.checksum.type == FragmentChecksum::Type::kNone) {
+      submit_first_fragment(iterator, origin, steps);
+    } else {
+      datagram.deferred_fragment =
+          std::make_unique<DeferredFragment>(DeferredFragment{origin, steps, connection_hash});
+      deferred_datagrams_.emplace(connection_hash, iterator);
+    }
   }
   update_datagram(iterator);
+}
+
+template <typename Address>
+std::size_t FragmentTracker::hash_connection(const Descriptor<Address>& descriptor) {
+  const auto hash_endpoint = [&](const Address& address, std::uint16_t port) {
+    return boost::hash_value(std::tie(address, port, descriptor.zone, descriptor.protocol));
+  };
+  return hash_endpoint(descriptor.source_address, descriptor.source_port) +
+         hash_endpoint(descriptor.destination_address, descriptor.destination_port);
+}
+
+template std::size_t FragmentTracker::hash_connection(const Ipv4Descriptor&);
+template std::size_t FragmentTracker::hash_connection(const Ipv6Descriptor&);
+
+void FragmentTracker::submit_deferred_fragment(std::size_t connection_hash) {
+  const auto position = deferred_datagrams_.find(connection_hash);
+  if (position == deferred_datagrams_.end()) {
+    return;
+  }
+  const DatagramIterator iterator = position->second;
+  deferred_datagrams_.erase(position);
+  Datagram& datagram = iterator->second;
+  const std::unique_ptr<DeferredFragment> first = std::move(datagram.deferred_fragment);
+  // A finished run was an orphan, and may stand for a fragment that has reached another client.
+  if (!datagram.has_finished_run && datagram.fragments.has_bad_checksum()) {
+    std::visit([](auto& steps) { steps.mark_invalid(); }, first->steps);
+  }
+  submit_first_fragment(iterator, first->origin, first->steps);
+}
+
+void FragmentTracker::submit_first_fragment(DatagramIterator iterator, const Origin& origin,
+                                            const AnyPacketSteps& steps) {
+  requesters_.emplace(next_serial_number_, Requester{iterator, std::nullopt});
+  listener_.submit_fragment_request(origin, steps, next_serial_number_++);
 }
 
 template void FragmentTracker::add_fragment(const Origin&, const Ipv4PacketSteps&, std::uint64_t);
@@ -128,8 +174,9 @@ bool FragmentTracker::add_to_run(DatagramIterator iterator, const HeldFragment& 
 }
 
 FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const DatagramKey& key,
-                                                                   const FragmentExtent& extent,
+                                                                   const FragmentHeader& header,
                                                                    ByteSpan descriptors) {
+  const FragmentExtent& extent = header.extent;
   const DatagramId new_id{key, next_serial_number_++};
   const auto position = datagrams_.lower_bound(new_id);
   if (position == datagrams_.begin() || std::prev(position)->first.key != key) {
@@ -138,11 +185,16 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
   const auto latest = std::prev(position);
   Datagram& datagram = latest->second;
   const bool has_other_first = extent.begin == 0 && !datagram.first_descriptors.empty() &&
-                               !std::ranges::equal(datagram.first_descriptors, descriptors);
+                               (!std::ranges::equal(datagram.first_descriptors, descriptors) ||
+                                datagram.fragments.has_other_checksum(header));
   // Other clients may have completed a shared datagram, so what seems to overlap or to repeat its
   // fragments may belong to the next one.
   const bool is_repeated = datagram.is_idle() && datagram.fragments.has_fragment(extent);
-  if (!datagram.is_closed && !is_repeated &&
+  // The fragment is corrupt, or precedes the first fragment of the next datagram.
+  const bool is_mismatch =
+      !extent.has_more_fragments && extent.begin == datagram.last_write.offset &&
+      extent.begin == datagram.record_offset && datagram.fragments.would_have_bad_checksum(header);
+  if (!datagram.is_closed && !is_repeated && !is_mismatch &&
       !(datagram.fragments.has_conflict(extent) ? datagram.is_shared : has_other_first)) {
     return latest;
   }
@@ -151,6 +203,9 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
     successor->second.first_verdict = datagram.first_verdict;
     successor->second.record_offset = datagram.record_offset;
     successor->second.verdict_expiry_time = datagram.verdict_expiry_time;
+  }
+  if (is_mismatch) {
+    successor->second.ignored_write = datagram.last_write;
   }
   datagram.is_closed = true;
   update_datagram(latest);
@@ -171,6 +226,9 @@ void FragmentTracker::update_datagram(DatagramIterator iterator) {
 
 void FragmentTracker::update_held_fragments(DatagramIterator iterator) {
   Datagram& datagram = iterator->second;
+  if (datagram.deferred_fragment && (datagram.is_closed || datagram.hold_end_time)) {
+    submit_deferred_fragment(datagram.deferred_fragment->connection_hash);
+  }
   if (datagram.is_first_undecided) {
     return;
   }
@@ -390,8 +448,13 @@ void FragmentTracker::submit_step(DatagramIterator iterator, Runs::iterator run_
   const bool is_by_writer =
       step != kWrite && offset == datagram.record_offset && now_ < datagram.verdict_expiry_time;
   const Verdict verdict = step == kRead ? datagram.first_verdict : run.verdict;
-  const FragmentChange change{static_cast<std::uint32_t>(verdict), is_by_writer ? 1U : 0U,
-                              last_nonce_};
+  const bool ignores_write = step == kRead && offset == datagram.ignored_write.offset;
+  const FragmentChange change{static_cast<std::uint32_t>(verdict), ignores_write ? 1U : 0U,
+                              is_by_writer ? 1U : 0U,
+                              ignores_write ? datagram.ignored_write.nonce : last_nonce_};
+  if (step == kWrite && offset == datagram.record_offset) {
+    datagram.last_write = {offset, last_nonce_};
+  }
   const bool is_non_blocking = step == kPeek || (step == kRead && run.follows_orphan);
   if (step == kRead && !is_non_blocking) {
     blocking_reads_.insert(next_serial_number_);
@@ -449,6 +512,7 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
     add_result(fragment.packet_id, run.verdict);
   }
   update_counts(iterator->second, -std::ssize(run.fragments));
+  iterator->second.has_finished_run = true;
   const Verdict verdict = run.verdict;
   const std::uint32_t end_offset = run.extent.end;
   runs.erase(run_iterator);

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -23,7 +24,8 @@ namespace flowring {
 ///
 /// Fragments are grouped into datagrams in submission order, as in reassembly: once a datagram is
 /// complete, its identifier starts another. One that is complete within kHoldTime needs only the
-/// verdict of its first fragment.
+/// verdict of its first fragment. If its checksum is to be verified, that fragment is *deferred*
+/// until the datagram is complete, kHoldTime ends, or its connection has another packet.
 ///
 /// Otherwise the missing fragments may be at other clients, and the datagram is *shared*: its
 /// verdict passes from each *run* of adjacent fragments to the next through a fragment record,
@@ -85,6 +87,14 @@ class FragmentTracker {
   template <typename Address>
   void add_fragment(const Origin& origin, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
+  /// Call before any other packet is submitted, with its first step. Keeps its connection's order.
+  template <typename Address>
+  void submit_deferred_fragments(std::span<const Descriptor<Address>> descriptors) {
+    for (std::size_t index = 0; !deferred_datagrams_.empty() && index < descriptors.size();
+         ++index) {
+      submit_deferred_fragment(hash_connection(descriptors[index]));
+    }
+  }
   /// See Client::get_preceding_fragment_id().
   std::optional<std::uint64_t> get_preceding_packet_id() const { return preceding_packet_id_; }
   void handle_verdict(std::uint64_t request_id, Verdict verdict);
@@ -151,6 +161,18 @@ class FragmentTracker {
   /// By the offset at which they begin.
   using Runs = std::multimap<std::uint32_t, Run>;
 
+  struct DeferredFragment {
+    Origin origin;
+    AnyPacketSteps steps;
+    std::size_t connection_hash;
+  };
+
+  /// A write of a fragment record. No write has offset 0.
+  struct RecordWrite {
+    std::uint32_t offset = 0;
+    std::uint32_t nonce = 0;
+  };
+
   struct Datagram {
     static constexpr Verdict kNoFirstVerdict = make_verdict(Action::kRefused, Reason::kUnavailable);
 
@@ -166,6 +188,13 @@ class FragmentTracker {
     /// The offset of the record to which this client alone has passed `first_verdict`, or 0. A
     /// datagram inherits these three values if it may be a late duplicate of its predecessor.
     std::uint32_t record_offset = 0;
+    /// The latest write at `record_offset`.
+    RecordWrite last_write;
+    /// The predecessor's `last_write`, if this datagram began with a fragment that would have
+    /// completed the predecessor with a bad checksum.
+    RecordWrite ignored_write;
+    /// The first fragment, until it is submitted. It counts as undecided.
+    std::unique_ptr<DeferredFragment> deferred_fragment;
     /// After this time, no duplicate of a later fragment gets `first_verdict`.
     TimePoint verdict_expiry_time;
     /// The end of the held fragments that arrived in order from a held first fragment, or 0.
@@ -182,6 +211,7 @@ class FragmentTracker {
     bool has_split_timer = false;
     bool is_first_undecided = false;
     bool is_shared = false;
+    bool has_finished_run = false;
     bool is_invalid = false;
     /// Further fragments with this key belong to another datagram.
     bool is_closed = false;
@@ -213,7 +243,13 @@ class FragmentTracker {
     std::optional<Runs::iterator> run;
   };
 
-  DatagramIterator select_datagram(const DatagramKey& key, const FragmentExtent& extent,
+  /// Equal for both directions. A collision only ends a deferral early.
+  template <typename Address>
+  static std::size_t hash_connection(const Descriptor<Address>& descriptor);
+  void submit_deferred_fragment(std::size_t connection_hash);
+  void submit_first_fragment(DatagramIterator iterator, const Origin& origin,
+                             const AnyPacketSteps& steps);
+  DatagramIterator select_datagram(const DatagramKey& key, const FragmentHeader& header,
                                    std::span<const std::byte> descriptors);
   /// Returns false if `fragment` neither repeats nor continues a run.
   bool add_to_run(DatagramIterator iterator, const HeldFragment& fragment, bool is_repeated);
@@ -247,6 +283,8 @@ class FragmentTracker {
   Listener& listener_;
   std::uint32_t last_nonce_;
   std::map<DatagramId, Datagram> datagrams_;
+  /// By the `connection_hash` of their deferred fragments.
+  boost::unordered_flat_map<std::size_t, DatagramIterator> deferred_datagrams_;
   /// By request id.
   boost::unordered_flat_map<std::uint64_t, Requester> requesters_;
   /// The ids of the reads that may wait on their service card, and have not been cancelled.

@@ -30,6 +30,12 @@ struct FragmentHistory {
     }
   }
 
+  /// Returns true if the stored verdict is not that of the datagram of `read`.
+  bool is_ignored_by(FragmentChange read) const {
+    return read.ignores_write != 0 && read.verdict < kNoFragmentVerdict &&
+           read.nonce == write_nonce;
+  }
+
   /// Returns true if `read` keeps the verdict that its client has written, although it was deleted.
   /// Each deletion then belonged to another writer's copy of the datagram, as in a series of
   /// firewalls, so no client has continued this one's.

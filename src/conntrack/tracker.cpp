@@ -578,10 +578,11 @@ class PacketDecider {
   void find_fragment_verdict(const RecordValue* existing) {
     const auto read = std::bit_cast<FragmentChange>(event_.sequence);
     const bool has_record = load_record(existing) && matches_fragment_path();
-    if (has_record && decision_.value.shared_flags != kNoFragmentVerdict) {
+    const auto history = std::bit_cast<FragmentHistory>(decision_.value.max_ack);
+    if (has_record && decision_.value.shared_flags != kNoFragmentVerdict &&
+        !history.is_ignored_by(read)) {
       decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
-    } else if (has_record &&
-               std::bit_cast<FragmentHistory>(decision_.value.max_ack).keeps_verdict(read)) {
+    } else if (has_record && history.keeps_verdict(read)) {
       decision_.verdict = static_cast<Verdict>(read.verdict);
     } else {
       decision_.verdict = kOrphanFragmentVerdict;

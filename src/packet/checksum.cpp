@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <optional>
+
 #include "packet/ip_protocol.h"
 
 namespace flowring {
@@ -9,20 +11,49 @@ namespace {
 
 bool is_cut_short(PacketView bytes) { return bytes.get_captured_length() < bytes.get_length(); }
 
-/// The checksum is the CRC32c of the packet with 0 in its own field (RFC 9260, appendix A).
-bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
-  constexpr std::size_t kChecksumOffset = 8;
-  std::uint32_t crc = UINT32_MAX;
+constexpr std::size_t kSctpChecksumOffset = 8;
+
+std::uint32_t update_crc(std::uint32_t crc, PacketView bytes) {
   std::size_t offset = 0;
-  for (; offset + 4 <= packet.get_length(); offset += 4) {
-    crc =
-        _mm_crc32_u32(crc, offset == kChecksumOffset ? 0 : packet.read_raw<std::uint32_t>(offset));
+  for (; offset + 8 <= bytes.get_length(); offset += 8) {
+    crc = static_cast<std::uint32_t>(_mm_crc32_u64(crc, bytes.read_raw<std::uint64_t>(offset)));
   }
-  for (; offset < packet.get_length(); ++offset) {
-    crc = _mm_crc32_u8(crc, packet.read_uint8(offset));
+  for (; offset < bytes.get_length(); ++offset) {
+    crc = _mm_crc32_u8(crc, bytes.read_uint8(offset));
   }
-  const auto checksum = packet.read_raw<std::uint32_t>(kChecksumOffset);
-  return checksum != ~crc && (mode != ChecksumMode::kVerifyUnlessOffloaded || checksum != 0);
+  return crc;
+}
+
+std::uint32_t append_zeros(std::uint32_t crc, std::size_t byte_count) {
+  return update_crc(crc, PacketView({}, byte_count));
+}
+
+/// The checksum is the complement of the CRC32c of the packet with 0 in its own field (RFC 9260,
+/// appendix A).
+std::uint32_t compute_sctp_crc(PacketView packet) {
+  const std::uint32_t crc = update_crc(UINT32_MAX, packet.get_prefix(kSctpChecksumOffset));
+  return update_crc(append_zeros(crc, 4), packet.get_suffix(kSctpChecksumOffset + 4));
+}
+
+bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
+  const auto checksum = packet.read_raw<std::uint32_t>(kSctpChecksumOffset);
+  return checksum != ~compute_sctp_crc(packet) &&
+         (mode != ChecksumMode::kVerifyUnlessOffloaded || checksum != 0);
+}
+
+/// Returns nullopt unless `protocol` has the checksum of RFC 1071.
+std::optional<std::size_t> get_checksum_offset(std::uint8_t protocol) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      return 16;
+    case ip_protocol::kUdp:
+      return 6;
+    case ip_protocol::kIcmp:
+    case ip_protocol::kIcmpv6:
+      return 2;
+    default:
+      return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -38,24 +69,14 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
   if (is_cut_short(bytes) || segment.is_fragment || omits_checksum(segment)) {
     return false;
   }
-  std::uint16_t checksum = 0;
-  switch (segment.protocol) {
-    case ip_protocol::kTcp:
-      checksum = bytes.read_uint16(16);
-      break;
-    case ip_protocol::kUdp:
-      checksum = bytes.read_uint16(6);
-      break;
-    case ip_protocol::kIcmpv6:
-      checksum = bytes.read_uint16(2);
-      break;
-    case ip_protocol::kIcmp:
-      return fold_words(bytes) != 0 &&
-             (mode != ChecksumMode::kVerifyUnlessOffloaded || bytes.read_uint16(2) != 0);
-    case ip_protocol::kSctp:
-      return has_bad_sctp_checksum(bytes, mode);
-    default:
-      return false;
+  const std::optional<std::size_t> offset = get_checksum_offset(segment.protocol);
+  if (!offset) {
+    return segment.protocol == ip_protocol::kSctp && has_bad_sctp_checksum(bytes, mode);
+  }
+  const std::uint16_t checksum = bytes.read_uint16(*offset);
+  if (segment.protocol == ip_protocol::kIcmp) {
+    return fold_words(bytes) != 0 &&
+           (mode != ChecksumMode::kVerifyUnlessOffloaded || checksum != 0);
   }
   // For segmentation offload, a sender may omit the length from the pseudo-header.
   const std::uint32_t sum_without_length =
@@ -66,6 +87,57 @@ bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addr
                             checksum % kChecksumModulus == sum_without_length;
   return (mode != ChecksumMode::kVerifyUnlessOffloaded || !is_offloaded) &&
          (pseudo_header_sum + fold_words(bytes)) % kChecksumModulus != 0;
+}
+
+FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment,
+                                                 PacketView addresses, std::size_t extension_length,
+                                                 ChecksumMode mode) {
+  using enum FragmentChecksum::Type;
+  const PacketView& bytes = segment.bytes;
+  const bool may_be_zero = mode == ChecksumMode::kVerifyUnlessOffloaded;
+  if (is_cut_short(bytes) || omits_checksum(segment)) {
+    return {};
+  }
+  if (segment.protocol == ip_protocol::kSctp) {
+    const auto checksum = bytes.read_raw<std::uint32_t>(kSctpChecksumOffset);
+    return {may_be_zero && checksum == 0 ? kNone : kCrc, 0, compute_sctp_crc(bytes), ~checksum};
+  }
+  const std::optional<std::size_t> offset = get_checksum_offset(segment.protocol);
+  if (!offset || (may_be_zero && bytes.read_uint16(*offset) == 0)) {
+    return {};
+  }
+  if (segment.protocol == ip_protocol::kIcmp) {
+    return {kSum, static_cast<std::uint16_t>(fold_words(bytes))};
+  }
+  const std::size_t sum = fold_words(bytes) + fold_words(addresses) + segment.protocol +
+                          kChecksumModulus - extension_length;
+  return {kSumWithLength, static_cast<std::uint16_t>(sum % kChecksumModulus)};
+}
+
+FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode mode) {
+  if (mode == ChecksumMode::kIgnore || mode == ChecksumMode::kVerifyIpHeader ||
+      is_cut_short(data)) {
+    return {};
+  }
+  return {FragmentChecksum::Type::kPart, static_cast<std::uint16_t>(fold_words(data)),
+          update_crc(0, data)};
+}
+
+bool has_bad_datagram_checksum(std::span<const FragmentHeader> fragments) {
+  using enum FragmentChecksum::Type;
+  const FragmentChecksum& first = fragments.front().checksum;
+  std::uint64_t sum = first.type == kSumWithLength ? fragments.back().extent.end : 0;
+  std::uint32_t crc = 0;
+  for (const FragmentHeader& fragment : fragments) {
+    if (fragment.checksum.type == kNone) {
+      return false;
+    }
+    sum += fragment.checksum.word_sum;
+    if (first.type == kCrc) {  // A CRC is linear in its register and in its data.
+      crc = append_zeros(crc, fragment.extent.end - fragment.extent.begin) ^ fragment.checksum.crc;
+    }
+  }
+  return first.type == kCrc ? crc != first.expected_crc : sum % kChecksumModulus != 0;
 }
 
 }  // namespace flowring

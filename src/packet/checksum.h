@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "flowring/checksum_mode.h"
+#include "packet/fragment_header.h"
 #include "packet/ip_protocol.h"
 #include "packet/transport_header.h"
 
@@ -51,5 +53,14 @@ bool has_bad_ipv4_checksum(PacketView header, ChecksumMode mode);
 /// Checks TCP, UDP, ICMP, ICMPv6 and SCTP. `addresses` are the two addresses of the IP header.
 bool has_bad_transport_checksum(const TransportSegment& segment, PacketView addresses,
                                 ChecksumMode mode);
+
+/// `segment` follows `extension_length` bytes of IPv6 extension headers in the fragment's data.
+FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment,
+                                                 PacketView addresses, std::size_t extension_length,
+                                                 ChecksumMode mode);
+FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode mode);
+
+/// `fragments` are those of a whole datagram, in order. Returns false if one is not verified.
+bool has_bad_datagram_checksum(std::span<const FragmentHeader> fragments);
 
 }  // namespace flowring

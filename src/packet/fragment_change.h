@@ -15,7 +15,9 @@ struct FragmentChange {
   static constexpr std::uint32_t kMaxNonce = (1U << kNonceBitCount) - 1;
 
   /// The Verdict to store, or in a read with `is_by_writer` the one that was stored.
-  std::uint32_t verdict : 31 - kNonceBitCount;
+  std::uint32_t verdict : 30 - kNonceBitCount;
+  /// In a read: the write with `nonce` belongs to another datagram.
+  std::uint32_t ignores_write : 1;
   /// In a read or a deletion: the same client has written this record for its datagram.
   std::uint32_t is_by_writer : 1;
   /// Lets the owner recognize a re-sent request that it has applied. 0 means none.

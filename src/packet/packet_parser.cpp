@@ -157,6 +157,8 @@ template <typename Address>
     PacketSteps<Address> steps(
         make_descriptor(header, {{}, PacketKind::kLaterFragment}, frame.zone));
     steps.fragment = make_fragment_header(header);
+    steps.fragment.checksum = compute_later_fragment_checksum(
+        packet.get_suffix(header.fragment_data_offset), frame.checksum_mode);
     return steps;
   }
 
@@ -173,11 +175,12 @@ template <typename Address>
   if (is_redirect) {
     transport.kind = PacketKind::kRelated;
   }
+  const bool is_verified = transport.kind != PacketKind::kTruncated &&
+                           needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
+                           !header.has_remaining_route;
   if (transport.kind != PacketKind::kTruncated &&
       ((frame.is_routed && header.hop_limit <= 1) ||
-       (needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
-        !header.has_remaining_route &&
-        has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
+       (is_verified && has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
   }
   Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
@@ -196,6 +199,11 @@ template <typename Address>
   }
   if (header.has_more_fragments) {
     steps.fragment = make_fragment_header(header);
+    if (is_verified) {
+      steps.fragment.checksum = compute_first_fragment_checksum(
+          segment, addresses, header.header_length - header.fragment_data_offset,
+          frame.checksum_mode);
+    }
   }
   return steps;
 }

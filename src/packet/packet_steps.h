@@ -54,6 +54,12 @@ class PacketSteps {
     start_preparation();
   }
 
+  /// Skips to the last step, which has the packet's own tuple, and makes it kInvalid.
+  void mark_invalid() {
+    step_index_ = step_count_ - 1;
+    get_descriptor().kind = PacketKind::kInvalid;
+  }
+
   /// Returns the descriptor of the current step.
   const Descriptor<Address>& get_descriptor() const { return descriptors_[step_index_]; }
   Descriptor<Address>& get_descriptor() { return descriptors_[step_index_]; }

@@ -10,7 +10,6 @@ from bridge_support import *  # noqa: F401,F403
 from bridge_support import (build_frame, can_ping, exchange_frames, exchange_ordered_frames,
                             read_log_until, start_bridge, stop_bridge, wait_for_frame_count)
 from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES
-from known_issue import check_promise, mark_known_issue
 from synthetic_packets import SYN, TCP, UDP, Direction
 from test_bridge_operation import on_one_backend, wait_for_state
 from test_devices import load_rules
@@ -146,13 +145,14 @@ def test_frame_that_the_device_refuses_delays_no_other(topology, cluster):
 
 
 @on_one_backend
-@mark_known_issue("the transport checksum of a fragmented packet is not verified")
 def test_corrupt_fragmented_packet_creates_no_record(topology, cluster):
     cluster.run("settings", "set", "tcp_half_open_timeout_ms=600000")
     bridge = start_bridge(cluster)
     fragments = FLOW.build_fragments(TCP, FLOW.pack_tcp(SYN, length=100), identifier=1)
     frames = [build_frame(packet, 0x0800) for packet in (*fragments, FLOW.build_udp())]
-    assert exchange_frames(topology.subscriber, topology.server, frames, 1)
+    # Only the fragments that the bridge reads within 2 ms are verified together.
+    assert exchange_frames(topology.subscriber, topology.server, frames, 1,
+                           stopped_process=bridge) == {frames[-1]}
     stop_bridge(bridge)
     listing = cluster.run("conntrack", "-L", "-p", "tcp").stdout
-    check_promise("SYN_SENT" not in listing, f"a corrupt SYN created a record: {listing}")
+    assert "SYN_SENT" not in listing

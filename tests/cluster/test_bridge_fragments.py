@@ -7,7 +7,7 @@ import pytest
 from bridge_support import *  # noqa: F401,F403
 from bridge_support import (build_frame, exchange_frames, exchange_ordered_frames, start_bridge,
                             stop_bridge, wait_for_frame_count)
-from synthetic_packets import UDP, Direction
+from synthetic_packets import RST, SYN, TCP, UDP, Direction
 from test_devices import load_rules
 
 FLOW = Direction("100.64.0.9", "203.0.113.9")
@@ -53,6 +53,15 @@ def test_threads_keep_fragmented_and_whole_datagrams_in_order(topology, cluster)
                            build_frame(flow.build_udp(), *tags, ether_type)]
             hosts = topology.subscriber, topology.server
             assert exchange_ordered_frames(*hosts, frames, len(frames)) == frames
+
+
+def test_packet_does_not_overtake_a_first_fragment_that_awaits_its_checksum(topology, cluster):
+    bridge = start_bridge(cluster)
+    first, _ = FLOW.build_fragments(TCP, FLOW.build_tcp(SYN, 0, 0, 100)[20:], identifier=1)
+    packets = first, FLOW.build_tcp(RST, 1), FLOW.build_udp()
+    frames = [build_frame(packet, 0x0800) for packet in packets]
+    hosts = topology.subscriber, topology.server
+    assert exchange_frames(*hosts, frames, 3, stopped_process=bridge) == set(frames)
 
 
 # The first case reaches the limit of a client, and the second that of the service cards.

@@ -579,6 +579,7 @@ TEST_F(Ipv4FragmentTrackerTest, chosen_identifier_finds_no_record_of_another_dev
   EXPECT_EQ(clients_[0].results.at(1), kOrphanFragmentVerdict);
 }
 
+// Without a checksum, these are also the packets of a whole datagram and the next first fragment.
 TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_older_datagram) {
   this->submit_fragment(kFirst);
   this->advance_time(10ms);

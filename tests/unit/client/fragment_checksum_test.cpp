@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <random>
+
+#include "packet/checksum.h"
+#include "support/known_issue.h"
+#include "support/packet_builder.h"
+#include "unit/client/fragment_client.h"
+
+namespace flowring::test_packets {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr Verdict kAccepted = make_verdict(Action::kAccept, Reason::kNew);
+constexpr Verdict kDenied = make_verdict(Action::kDrop, Reason::kPolicy);
+constexpr std::uint8_t kSynFlag = 2;
+constexpr std::size_t kFragmentSize = 64;
+
+void store_checksum(Bytes& bytes, std::size_t offset, const Bytes& covered_bytes) {
+  const std::uint32_t sum =
+      fold_words({std::as_bytes(std::span(covered_bytes)), covered_bytes.size()});
+  std::ranges::copy(encode_integers(2, {kChecksumModulus - sum}), &bytes.at(offset));
+}
+
+template <typename Address>
+class FragmentChecksumTest : public testing::Test {
+ protected:
+  /// Returns a first packet of `length` bytes with random data and a valid checksum.
+  Bytes make_segment(std::uint8_t protocol, std::uint16_t port, std::uint16_t length) {
+    protocol_ = protocol;
+    const std::uint16_t source_port = next_port_++;
+    Bytes bytes = make_udp_header(source_port, port, length);
+    if (protocol == ip_protocol::kTcp) {
+      bytes = make_tcp_segment(source_port, port, kSynFlag);
+    } else if (protocol == ip_protocol::kSctp) {  // An INIT chunk.
+      bytes = encode_integers(2, {source_port, port, 0, 0, 0, 0, 0x100, length - 12U, 0, 1});
+    } else if (protocol != ip_protocol::kUdp) {
+      bytes = encode_integers(2, {kIsIpv6<Address> ? 0x8000U : 0x800U, 0, source_port, 0});
+    }
+    std::generate_n(std::back_inserter(bytes), length - bytes.size(), std::ref(random_));
+    if (protocol == ip_protocol::kSctp) {
+      const std::uint32_t crc = ~std::accumulate(
+          bytes.begin(), bytes.end(), UINT32_MAX,
+          [](std::uint32_t value, std::uint8_t byte) { return _mm_crc32_u8(value, byte); });
+      std::memcpy(&bytes[8], &crc, sizeof crc);
+      return bytes;
+    }
+    Bytes pseudo_header;
+    if (protocol != ip_protocol::kIcmp) {
+      pseudo_header = encode_integers(2, {protocol, length});
+      for (const std::uint8_t host : {1, 2}) {
+        std::ranges::copy(make_address<Address>(host), std::back_inserter(pseudo_header));
+      }
+    }
+    const std::size_t offset =
+        protocol == ip_protocol::kTcp ? 16 : (protocol == ip_protocol::kUdp ? 6 : 2);
+    store_checksum(bytes, offset, join_bytes({pseudo_header, bytes}));
+    return bytes;
+  }
+
+  void submit_fragment(const Bytes& payload, std::size_t index, std::size_t client_index = 0) {
+    const std::size_t begin = index * kFragmentSize;
+    const std::size_t end = std::min(begin + kFragmentSize, payload.size());
+    Bytes packet = make_ip_packet<Address>({.protocol = protocol_,
+                                            .fragment_offset = static_cast<std::uint16_t>(begin),
+                                            .has_more_fragments = end != payload.size()},
+                                           Bytes(payload.data() + begin, payload.data() + end));
+    if (!kIsIpv6<Address>) {
+      store_checksum(packet, 10, Bytes(packet.begin(), packet.begin() + 20));
+    }
+    const auto steps =
+        std::get<PacketSteps<Address>>(parse_packet({.link_type = 101,
+                                                     .bytes = std::as_bytes(std::span(packet)),
+                                                     .checksum_mode = ChecksumMode::kVerify}));
+    last_descriptor_ = steps.get_descriptor();
+    clients_.at(client_index).tracker.add_fragment({}, steps, packet_count_++);
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      ++cluster_.now_ms;
+      for (FragmentClient& client : clients_) {
+        client.poll_cluster(now_);
+      }
+    }
+  }
+
+  std::vector<Verdict> take_verdicts() {
+    advance_time(3s);
+    std::vector<Verdict> verdicts(std::exchange(packet_count_, 0), kNotIpVerdict);
+    for (FragmentClient& client : clients_) {
+      for (const auto& [packet_id, verdict] : std::exchange(client.results, {})) {
+        verdicts.at(packet_id) = verdict;
+      }
+      EXPECT_EQ(client.tracker.get_pending_count() + client.tracker.get_datagram_count(), 0);
+    }
+    return verdicts;
+  }
+
+  std::size_t count_connections() const {
+    return std::ranges::count_if(cluster_.records, [](const auto& entry) {
+      return entry.second.state > RecordState::kFragment;
+    });
+  }
+
+  MapTracker cluster_{make_chain_text("ct state invalid drop; udp dport 23 drop; accept")};
+  std::array<FragmentClient, 2> clients_{FragmentClient(cluster_),
+                                         FragmentClient(cluster_, 1U << 20U)};
+  std::uint8_t protocol_ = 0;
+  std::uint16_t next_port_ = 1000;
+  Descriptor<Address> last_descriptor_{};
+  std::size_t packet_count_ = 0;
+  TimePoint now_;
+  std::mt19937 random_{1};
+};
+
+using AddressTypes = testing::Types<Ipv4Address, Ipv6Address>;
+TYPED_TEST_SUITE(FragmentChecksumTest, AddressTypes);
+
+TYPED_TEST(FragmentChecksumTest, only_an_intact_datagram_creates_a_record) {
+  for (const std::uint8_t protocol : {ip_protocol::kTcp, ip_protocol::kUdp, ip_protocol::kSctp,
+                                      ip_protocol::kIcmpOf<TypeParam>}) {
+    for (int round = 0; round < 40; ++round) {
+      Bytes payload = this->make_segment(protocol, 443, protocol == ip_protocol::kSctp ? 152 : 151);
+      if (kIsIpv6<TypeParam> && round % 4 < 2) {
+        payload = join_bytes({{protocol, 0, 1, 4, 0, 0, 0, 0}, payload});
+        this->protocol_ = ip_protocol::kDestinationOptions;
+      }
+      const bool is_corrupt = round % 2 == 1;
+      payload[40 + this->random_() % 110] ^= is_corrupt ? 1 : 0;
+      std::array indexes = {0, 1, 2};
+      std::ranges::shuffle(indexes, this->random_);
+      const std::size_t connection_count = this->count_connections();
+      for (const int index : indexes) {
+        this->submit_fragment(payload, index);
+        this->advance_time(indexes.back() == 0 && index != 0 ? 5ms : 0ms);
+      }
+      ASSERT_THAT(this->take_verdicts(), Each(is_corrupt ? kMalformedVerdict : kAccepted))
+          << "protocol " << int{protocol} << ", round " << round;
+      ASSERT_EQ(this->count_connections(), connection_count + (is_corrupt ? 0 : 1));
+    }
+  }
+}
+
+TYPED_TEST(FragmentChecksumTest, intact_datagrams_keep_their_verdicts_on_any_path) {
+  for (const std::size_t client_count : {1, 2}) {
+    std::vector<Verdict> expected_verdicts;
+    for (int round = 0; round < 500; ++round) {
+      const bool is_denied = this->random_() % 2 == 0;
+      const Bytes payload = this->make_segment(ip_protocol::kUdp, is_denied ? 23 : 443, 150);
+      std::array indexes = {0, 1, 2};
+      std::ranges::shuffle(indexes, this->random_);
+      for (const int index : indexes) {
+        this->submit_fragment(payload, index, this->random_() % client_count);
+        this->advance_time(this->random_() % 3 * 3ms);
+        expected_verdicts.push_back(is_denied ? kDenied : kAccepted);
+      }
+      this->advance_time(client_count == 1 ? 0ms : 600ms);
+    }
+    EXPECT_EQ(this->take_verdicts(), expected_verdicts);
+  }
+}
+
+TYPED_TEST(FragmentChecksumTest, last_fragment_does_not_complete_an_older_datagram) {
+  for (const auto& [spacing, client_index] : {std::pair(0ms, 0), {10ms, 0}, {10ms, 1}}) {
+    this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);
+    this->advance_time(10ms);
+    const Bytes payload = this->make_segment(ip_protocol::kUdp, 23, 100);
+    this->submit_fragment(payload, 1);
+    this->advance_time(spacing);
+    this->submit_fragment(payload, 0, client_index);
+    EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kDenied, kDenied));
+  }
+}
+
+TYPED_TEST(FragmentChecksumTest, next_packet_of_the_connection_ends_the_deferral) {
+  FragmentClient& client = this->clients_[0];
+  this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);
+  Descriptor<TypeParam> descriptor = this->last_descriptor_;
+  std::swap(descriptor.source_address, descriptor.destination_address);
+  client.tracker.template submit_deferred_fragments<TypeParam>({&descriptor, 1});
+  EXPECT_EQ(client.request_count, 0);
+  std::swap(descriptor.source_port, descriptor.destination_port);
+  client.tracker.template submit_deferred_fragments<TypeParam>({&descriptor, 1});
+  EXPECT_EQ(client.request_count, 1);
+  EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted));
+}
+
+TYPED_TEST(FragmentChecksumTest, corrupt_datagram_with_a_late_fragment_creates_no_record) {
+  Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 100);
+  payload.back() ^= 1U;
+  this->submit_fragment(payload, 0);
+  this->advance_time(10ms);
+  this->submit_fragment(payload, 1);
+  EXPECT_EQ(this->take_verdicts().back(), kOrphanFragmentVerdict);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(this->count_connections(), 0));
+}
+
+}  // namespace
+}  // namespace flowring::test_packets
