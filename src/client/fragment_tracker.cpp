@@ -204,6 +204,8 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
     successor->second.record_offset = datagram.record_offset;
     successor->second.verdict_expiry_time = datagram.verdict_expiry_time;
   }
+  successor->second.superseded_write =
+      datagram.last_write.offset != 0 ? datagram.last_write : datagram.superseded_write;
   if (is_mismatch) {
     successor->second.ignored_write = datagram.last_write;
   }
@@ -242,6 +244,9 @@ void FragmentTracker::update_held_fragments(DatagramIterator iterator) {
     datagram.is_closed = true;
   };
   if (datagram.is_invalid || (datagram.fragments.is_complete() && !datagram.is_shared)) {
+    if (!datagram.is_invalid && !datagram.held_fragments.empty()) {
+      delete_obsolete_verdicts(iterator, datagram.held_fragments.front().ingress_index);
+    }
     close_datagram(datagram.is_invalid ? kMalformedVerdict : datagram.first_verdict);
   }
   if (!datagram.hold_end_time) {
@@ -298,15 +303,37 @@ void FragmentTracker::cancel_oldest_reads() {
     const auto [iterator, run_iterator] = requesters_.at(*blocking_reads_.begin());
     blocking_reads_.erase(blocking_reads_.begin());
     update_counts(iterator->second, 0, -1);
-    ++cancellation_count_;
-    const DatagramKey& key = iterator->first.key;
     const Run& run = (*run_iterator)->second;
-    listener_.submit_fragment_request(
-        {run.ingress_index, key.device_path_index, key.input_group},
-        make_record_request(key, run.extent.begin, PacketKind::kLaterFragment,
-                            kCancelFragmentReads),
-        next_serial_number_++);
+    submit_cancellation(iterator->first.key, run.ingress_index, run.extent.begin,
+                        PacketKind::kLaterFragment, kCancelFragmentReads);
   }
+}
+
+/// After a repeated first fragment, two chains of records exist, and the last fragment ends one.
+void FragmentTracker::delete_obsolete_verdicts(DatagramIterator iterator,
+                                               std::size_t ingress_index) {
+  Datagram& datagram = iterator->second;
+  if (datagram.superseded_write.offset == 0) {
+    return;
+  }
+  for (const RecordWrite write :
+       {std::exchange(datagram.superseded_write, {}), std::exchange(datagram.last_write, {})}) {
+    if (write.offset != 0) {
+      const FragmentChange change{
+          .verdict = 0, .names_write = 1, .is_by_writer = 1, .nonce = write.nonce};
+      submit_cancellation(iterator->first.key, ingress_index, write.offset,
+                          PacketKind::kDeleteFragmentRecord, std::bit_cast<std::uint32_t>(change));
+    }
+  }
+}
+
+void FragmentTracker::submit_cancellation(const DatagramKey& key, std::size_t ingress_index,
+                                          std::uint32_t offset, PacketKind kind,
+                                          std::uint32_t sequence) {
+  ++cancellation_count_;
+  listener_.submit_fragment_request({ingress_index, key.device_path_index, key.input_group},
+                                    make_record_request(key, offset, kind, sequence),
+                                    next_serial_number_++);
 }
 
 void FragmentTracker::start_split_timer(DatagramIterator iterator) {
@@ -513,6 +540,9 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
   }
   update_counts(iterator->second, -std::ssize(run.fragments));
   iterator->second.has_finished_run = true;
+  if (!run.extent.has_more_fragments && is_decided(run.verdict) && run.verdict != kOrphanVerdict) {
+    delete_obsolete_verdicts(iterator, run.ingress_index);
+  }
   const Verdict verdict = run.verdict;
   const std::uint32_t end_offset = run.extent.end;
   runs.erase(run_iterator);
@@ -560,7 +590,7 @@ AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std:
 void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict) {
   const auto requester = requesters_.find(request_id);
   if (requester == requesters_.end()) {
-    --cancellation_count_;  // The cancelled read has its own verdict.
+    --cancellation_count_;
     return;
   }
   const auto [iterator, run_iterator] = requester->second;

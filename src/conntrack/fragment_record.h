@@ -30,10 +30,10 @@ struct FragmentHistory {
     }
   }
 
-  /// Returns true if the stored verdict is not that of the datagram of `read`.
-  bool is_ignored_by(FragmentChange read) const {
-    return read.ignores_write != 0 && read.verdict < kNoFragmentVerdict &&
-           read.nonce == write_nonce;
+  /// Returns true if `request` names the latest write as obsolete.
+  bool is_obsolete(FragmentChange request) const {
+    return request.names_write != 0 && request.verdict < kNoFragmentVerdict &&
+           request.nonce == write_nonce;
   }
 
   /// Returns true if `read` keeps the verdict that its client has written, although it was deleted.

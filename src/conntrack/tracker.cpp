@@ -566,7 +566,8 @@ class PacketDecider {
     auto history = has_record ? std::bit_cast<FragmentHistory>(value.max_ack) : FragmentHistory{};
     if (event_.is_resent && history.has_change(deletes_verdict, change.nonce)) {
       decision_.verdict = kFoundVerdict;
-    } else if (!deletes_verdict || (has_record && has_fragment_verdict())) {
+    } else if (!deletes_verdict || (has_record && has_fragment_verdict() &&
+                                    (change.names_write == 0 || history.is_obsolete(change)))) {
       create_record(existing, RecordState::kFragment,
                     deletes_verdict ? kNoFragmentVerdict : change.verdict);
       history.add_change(deletes_verdict, change);
@@ -580,7 +581,7 @@ class PacketDecider {
     const bool has_record = load_record(existing) && matches_fragment_path();
     const auto history = std::bit_cast<FragmentHistory>(decision_.value.max_ack);
     if (has_record && decision_.value.shared_flags != kNoFragmentVerdict &&
-        !history.is_ignored_by(read)) {
+        !history.is_obsolete(read)) {
       decision_.verdict = static_cast<Verdict>(decision_.value.shared_flags);
     } else if (has_record && history.keeps_verdict(read)) {
       decision_.verdict = static_cast<Verdict>(read.verdict);

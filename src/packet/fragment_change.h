@@ -16,8 +16,8 @@ struct FragmentChange {
 
   /// The Verdict to store, or in a read with `is_by_writer` the one that was stored.
   std::uint32_t verdict : 30 - kNonceBitCount;
-  /// In a read: the write with `nonce` belongs to another datagram.
-  std::uint32_t ignores_write : 1;
+  /// `nonce` is that of an obsolete write. A read ignores its verdict, and a deletion any other.
+  std::uint32_t names_write : 1;
   /// In a read or a deletion: the same client has written this record for its datagram.
   std::uint32_t is_by_writer : 1;
   /// Lets the owner recognize a re-sent request that it has applied. 0 means none.

@@ -640,6 +640,29 @@ TYPED_TEST(FragmentTrackerTest, fragment_behind_several_duplicates_passes_its_ve
   }
 }
 
+TYPED_TEST(FragmentTrackerTest, complete_datagram_leaves_no_verdict_after_a_repeated_first) {
+  for (const std::vector<FragmentExtent>& earlier_extents :
+       {std::vector{kFirst}, {kFirst, kMiddle}}) {
+    for (const bool repeats_middle : {false, true}) {
+      for (const FragmentExtent& extent : earlier_extents) {
+        this->submit_fragment(extent);
+        this->advance_time(10ms);
+      }
+      this->submit_fragment(kFirst);
+      if (repeats_middle || earlier_extents.size() == 1) {
+        this->submit_fragment(kMiddle);
+      }
+      this->submit_fragment(kLast);
+      this->advance_time(20ms);
+      const FragmentExtent early_extent = repeats_middle ? kLast : kRemainder;
+      this->submit_fragment(early_extent, kDenied);
+      this->advance_time(10ms);
+      this->submit_fragment({0, early_extent.begin, true}, kDenied);
+      this->expect_datagram_verdicts();
+    }
+  }
+}
+
 TYPED_TEST(FragmentTrackerTest, run_ignores_an_older_datagrams_record_within_it) {
   this->submit_fragment(kFirst);
   this->submit_fragment(kMiddle);

@@ -1,0 +1,17 @@
+# A repeated first fragment left its verdict to the next datagram
+
+**Found by.** An independent random test of fragments, run again after other fixes.
+
+**Symptom.** One client got a first fragment, its duplicate 20 ms later, and the last fragment. That datagram was complete, yet a denied
+datagram with its identifier passed with `accept` where its fragments preceded their first.
+
+**Cause.** The duplicate started another datagram, which was complete within the hold time and read no record. The original's record stayed.
+
+**Fix.** A datagram remembers the write of the one that it supersedes. When its last fragment has a verdict, it deletes that write and its own.
+The deletions name the writes' nonces, so they remove no later verdict.
+
+**Test.** `complete_datagram_leaves_no_verdict_after_a_repeated_first`.
+
+**Cost.** Up to two more requests for a datagram that follows an incomplete one with its identifier.
+
+**Remaining.** A duplicate that arrives after the last fragment, or at another client, is an [incomplete datagram](bug-fragments-are-not-reassembled.md).
