@@ -183,19 +183,34 @@ bool AdmissionControl::check_held_records(const SketchKey& source, const Occupan
          std::max(compute_failover_room(occupancy) / kHeavyRoomDivisor, kMinHeavyCount);
 }
 
-bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occupancy& occupancy,
-                                             TimePoint now) {
-  // A source gets two thirds of the room that the others leave.
-  constexpr std::int64_t kFragmentRoomFactor = 2;
+void AdmissionControl::decay_fragment_counts(TimePoint now) {
   if (now >= fragment_period_end_time_) {
     // Many records of the last period still exist.
     for (auto& [address, previous_count] : fragment_record_counts_) {
       previous_count /= 2;
     }
+    dropped_fragment_record_count_ /= 2;
     erase_if(fragment_record_counts_, [](const auto& entry) { return entry.second == 0; });
     fragment_period_end_time_ =
         now + std::chrono::milliseconds(settings_.timeouts.fragment_record_ms);
   }
+}
+
+bool AdmissionControl::count_dropped_fragment_record(const Occupancy& occupancy, TimePoint now) {
+  constexpr std::int64_t kDroppedRoomDivisor = 8;
+  decay_fragment_counts(now);
+  if (dropped_fragment_record_count_ * kDroppedRoomDivisor >= get_ordinary_room(occupancy)) {
+    return false;
+  }
+  ++dropped_fragment_record_count_;
+  return true;
+}
+
+bool AdmissionControl::count_fragment_record(const SketchKey& source, const Occupancy& occupancy,
+                                             TimePoint now) {
+  // A source gets two thirds of the room that the others leave.
+  constexpr std::int64_t kFragmentRoomFactor = 2;
+  decay_fragment_counts(now);
   std::int64_t& count = fragment_record_counts_[source];
   if (count >= kFragmentRoomFactor * get_table_room(occupancy)) {
     return false;

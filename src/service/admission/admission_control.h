@@ -86,7 +86,8 @@ class AdmissionControl {
   /// Returns why `request` must not create the fragment record `value`. A nearly full table takes
   /// those of saved connections, and those of the other accepted datagrams as it does connections,
   /// both up to a limit for each source.
-  /// The fragments of a dropped datagram are dropped without a record too.
+  /// The fragments of a dropped datagram are dropped without a record too, so their records never
+  /// make the table nearly full.
   template <typename Address>
   std::optional<Reason> admit_fragment(const Request<Address>& request, const RecordValue& value,
                                        const Occupancy& occupancy, TimePoint now) {
@@ -100,7 +101,7 @@ class AdmissionControl {
                   (is_limited &&
                    !count_fragment_record(make_sketch_key(request.key, request.is_reversed(), true),
                                           occupancy, now))
-            : is_limited;
+            : !request.is_resent() && !count_dropped_fragment_record(occupancy, now);
     return is_refused ? std::optional(Reason::kTableFull) : std::nullopt;
   }
 
@@ -166,6 +167,11 @@ class AdmissionControl {
   static std::int64_t get_table_room(const Occupancy& occupancy) {
     return static_cast<std::int64_t>((occupancy.free_record_count + 1) / 2);
   }
+  /// Returns how many more records the card can own before it is nearly full.
+  std::int64_t get_ordinary_room(const Occupancy& occupancy) const {
+    return std::min(get_table_room(occupancy) - capacity_ / kNearlyFullDivisor,
+                    capacity_ - occupancy.owned_record_count);
+  }
   /// Records beyond the capacity take the room that a failover needs.
   bool is_nearly_full(const Occupancy& occupancy) const {
     return occupancy.owned_record_count >= capacity_ ||
@@ -184,14 +190,16 @@ class AdmissionControl {
     unchecked_time_ = now;
     unchecked_count_ = std::min({std::min(get_quota_room(occupancy), get_table_room(occupancy)) -
                                      quota_ / kCountingRoomDivisor,
-                                 get_table_room(occupancy) - capacity_ / kNearlyFullDivisor,
-                                 capacity_ - occupancy.owned_record_count}) -
+                                 get_ordinary_room(occupancy)}) -
                        1;
   }
   /// Returns true if `source` holds too many records for the remaining room.
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// Returns false, and counts nothing, if `source` has created too many for the remaining room.
   bool count_fragment_record(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
+  /// The same for the records of all dropped datagrams, and the room until the table is nearly full.
+  bool count_dropped_fragment_record(const Occupancy& occupancy, TimePoint now);
+  void decay_fragment_counts(TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
     sketch_.decay_counts(has_ample_room_ && now < full_check_end_time_, now);
@@ -293,6 +301,8 @@ class AdmissionControl {
   /// The fragment records that each source has created in a nearly full table, halved after each
   /// period of one record timeout. They expire too soon for `source_sample_`.
   boost::unordered_flat_map<SketchKey, std::int64_t> fragment_record_counts_;
+  /// Halved likewise.
+  std::int64_t dropped_fragment_record_count_ = 0;
   TimePoint fragment_period_end_time_ = TimePoint::min();
 };
 

@@ -271,6 +271,28 @@ TEST_F(AdmissionControlTest, nearly_full_table_takes_only_the_fragment_records_t
   EXPECT_EQ(admit_fragment(kHeavyPrefix, Action::kAccept, Reason::kEstablished), std::nullopt);
 }
 
+TEST_F(AdmissionControlTest, dropped_fragments_do_not_make_the_table_nearly_full) {
+  constexpr std::uint64_t kHeavyPrefix = 1;
+  const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kDrop, Reason::kPolicy));
+  hold_connections(kCapacity / 4, [] { return kHeavyPrefix; });
+  std::deque<TimePoint> expiry_times;
+  for (const TimePoint end_time = now_ + 10s; now_ < end_time; now_ += 20us) {
+    while (!expiry_times.empty() && expiry_times.front() <= now_) {
+      expiry_times.pop_front();
+    }
+    Occupancy occupancy = get_occupancy();
+    occupancy.owned_record_count += std::ssize(expiry_times);
+    occupancy.free_record_count -= 2 * expiry_times.size();
+    if (!admission_.admit_fragment(make_request(random_(), 2),
+                                   {{}, 0, RecordState::kFragment, verdict, 0, 0}, occupancy,
+                                   now_)) {
+      expiry_times.push_back(now_ + 3s);  // With the delay of the expiry sweep.
+    }
+    ASSERT_LT(expiry_times.size(), kCapacity / 4);
+  }
+  EXPECT_GT(expiry_times.size(), kCapacity / 32);
+}
+
 TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fill_the_table) {
   const auto admit_fragment = [&](std::uint64_t source_prefix) {
     const auto verdict =
