@@ -10,7 +10,7 @@ datagram with its identifier passed with `accept` where its fragments preceded t
 **Fix.** A datagram remembers the write of the one that it supersedes. When its last fragment has a verdict, it deletes that write and its own.
 The deletions name the writes' nonces, so they remove no later verdict.
 
-**Test.** `complete_datagram_leaves_no_verdict_after_a_repeated_first`.
+**Test.** `complete_datagram_leaves_no_verdict_after_a_repeated_first`, `no_timing_of_a_repeated_first_fragment_leaves_a_verdict`.
 
 **Cost.** Up to two more requests for a datagram that follows an incomplete one with its identifier.
 

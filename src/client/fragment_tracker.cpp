@@ -62,6 +62,7 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
   auto& [id, datagram] = *iterator;
   const HeldFragment fragment{header.extent, packet_id, origin.ingress_index};
   update_counts(datagram, 1);
+  datagram.has_passed_last = false;
   preceding_packet_id_.reset();
   const bool is_repeated = datagram.fragments.has_fragment(header.extent);
   datagram.is_invalid = !datagram.fragments.add_fragment(header);
@@ -89,6 +90,9 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
     }
     datagram.first_descriptors.assign(descriptors.begin(), descriptors.end());
     datagram.record_offset = 0;
+    if (datagram.last_write.offset != 0) {
+      datagram.superseded_write = datagram.last_write;
+    }
     datagram.is_first_undecided = true;
     const std::size_t connection_hash = hash_connection(steps.get_descriptor());
     submit_deferred_fragment(connection_hash);
@@ -313,11 +317,13 @@ void FragmentTracker::cancel_oldest_reads() {
 void FragmentTracker::delete_obsolete_verdicts(DatagramIterator iterator,
                                                std::size_t ingress_index) {
   Datagram& datagram = iterator->second;
-  if (datagram.superseded_write.offset == 0) {
+  if (!datagram.superseded_write) {
     return;
   }
+  datagram.record_offset = 0;
+  datagram.is_closed = true;  // Any fragment that it lacks has passed with its predecessor.
   for (const RecordWrite write :
-       {std::exchange(datagram.superseded_write, {}), std::exchange(datagram.last_write, {})}) {
+       {std::exchange(*datagram.superseded_write, {}), std::exchange(datagram.last_write, {})}) {
     if (write.offset != 0) {
       const FragmentChange change{
           .verdict = 0, .names_write = 1, .is_by_writer = 1, .nonce = write.nonce};
@@ -540,12 +546,16 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
   }
   update_counts(iterator->second, -std::ssize(run.fragments));
   iterator->second.has_finished_run = true;
-  if (!run.extent.has_more_fragments && is_decided(run.verdict) && run.verdict != kOrphanVerdict) {
-    delete_obsolete_verdicts(iterator, run.ingress_index);
-  }
+  iterator->second.has_passed_last |=
+      !run.extent.has_more_fragments && is_decided(run.verdict) && run.verdict != kOrphanVerdict;
+  const std::size_t ingress_index = run.ingress_index;
   const Verdict verdict = run.verdict;
   const std::uint32_t end_offset = run.extent.end;
   runs.erase(run_iterator);
+  // A deletion could overtake the write of a repeated first fragment.
+  if (iterator->second.has_passed_last && !runs.contains(0)) {
+    delete_obsolete_verdicts(iterator, ingress_index);
+  }
   for (auto [next, end] = runs.equal_range(end_offset); next != end; ++next) {
     if (next->second.step == Run::Step::kFollow) {
       next->second.verdict = verdict;

@@ -193,8 +193,8 @@ class FragmentTracker {
     /// The predecessor's `last_write`, if this datagram began with a fragment that would have
     /// completed the predecessor with a bad checksum.
     RecordWrite ignored_write;
-    /// The `last_write` of the latest predecessor that has one. No fragment may have read it.
-    RecordWrite superseded_write;
+    /// The last write before the latest first fragment, also a predecessor's. It may be unread.
+    std::optional<RecordWrite> superseded_write;
     /// The first fragment, until it is submitted. It counts as undecided.
     std::unique_ptr<DeferredFragment> deferred_fragment;
     /// After this time, no duplicate of a later fragment gets `first_verdict`.
@@ -214,6 +214,8 @@ class FragmentTracker {
     bool is_first_undecided = false;
     bool is_shared = false;
     bool has_finished_run = false;
+    /// The last fragment has got the verdict since the latest fragment arrived.
+    bool has_passed_last = false;
     bool is_invalid = false;
     /// Further fragments with this key belong to another datagram.
     bool is_closed = false;
@@ -263,7 +265,7 @@ class FragmentTracker {
   /// Adds to the counts of `datagram`, and to the totals.
   void update_counts(Datagram& datagram, std::ptrdiff_t pending_change, int read_change = 0);
   void cancel_oldest_reads();
-  /// Call when the datagram's last fragment has its verdict.
+  /// Requires that the datagram's last fragment has its verdict.
   void delete_obsolete_verdicts(DatagramIterator iterator, std::size_t ingress_index);
   /// Submits a request whose verdict has no effect.
   void submit_cancellation(const DatagramKey& key, std::size_t ingress_index, std::uint32_t offset,

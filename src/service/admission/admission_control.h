@@ -197,7 +197,8 @@ class AdmissionControl {
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
   /// Returns false, and counts nothing, if `source` has created too many for the remaining room.
   bool count_fragment_record(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
-  /// The same for the records of all dropped datagrams, and the room until the table is nearly full.
+  /// The same for the records of all dropped datagrams, and the room until the table is nearly
+  /// full.
   bool count_dropped_fragment_record(const Occupancy& occupancy, TimePoint now);
   void decay_fragment_counts(TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.

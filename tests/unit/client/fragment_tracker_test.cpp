@@ -654,12 +654,30 @@ TYPED_TEST(FragmentTrackerTest, complete_datagram_leaves_no_verdict_after_a_repe
       }
       this->submit_fragment(kLast);
       this->advance_time(20ms);
-      const FragmentExtent early_extent = repeats_middle ? kLast : kRemainder;
+      const FragmentExtent early_extent = repeats_middle ? kLast : kMiddle;
       this->submit_fragment(early_extent, kDenied);
       this->advance_time(10ms);
       this->submit_fragment({0, early_extent.begin, true}, kDenied);
       this->expect_datagram_verdicts();
     }
+  }
+}
+
+TYPED_TEST(FragmentTrackerTest, no_timing_of_a_repeated_first_fragment_leaves_a_verdict) {
+  for (int round = 0; round < 4 * 16 * 16; ++round) {
+    this->cluster_delay_ = round / 256 * 1ms;
+    for (const Duration spacing : {round % 16 * 1ms, round / 16 % 16 * 1ms}) {
+      this->submit_fragment(kFirst);
+      this->advance_time(spacing);
+    }
+    this->submit_fragment(kRemainder);
+    this->advance_time(50ms);
+    this->submit_fragment(kRemainder, kDenied);
+    this->advance_time(10ms);
+    this->submit_fragment(kFirst, kDenied);
+    ASSERT_THAT(this->take_verdicts(),
+                ElementsAre(kAccepted, kAccepted, kAccepted, kDenied, kDenied))
+        << "round " << round;
   }
 }
 
