@@ -12,6 +12,8 @@
 
 **What is still lost.** The changes during the cut existed only on the rebooted host: its new connections are unknown, and those that it closed, deleted, or denied under a policy that has since been replaced, return. No controller can know whether there were any, so each restored partition counts in `lost_partition_count`. Avoiding that would mean refusing every change while one of two hosts is down.
 
+**Still open: a cut-off host of two suspects the other.** After a cut and after the other host's crash, the controller receives exactly the same messages, namely none. So it cannot both fail over the crash and suspect nobody in the cut, and no fix is possible without a third party. Surviving the crash has priority. `cut_off_host_of_two_suspects_no_card` is expected to fail.
+
 **Cost.**
 
 - After such a reboot the partitions wait for the other host, or for its forced removal, even if it has long been off.

@@ -107,6 +107,10 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
     tokens_ = std::move(tokens);
     ring_input_hash_ = entry.ring_change().input_hash();
   }
+  if (entry.has_staged_policy()) {
+    // The policy that was staged before never becomes active.
+    command_history_.resolve_staged_records(CommandRecord::State::kDiscarded);
+  }
   for (const CommandRecord& record : commands) {
     command_history_.add_record(record);
   }

@@ -105,6 +105,9 @@ bool AdminQueue::commit_command(const PendingCommand& command, EntryBuilder& bui
     return false;
   }
   if (record->state == CommandRecord::State::kDiscarded) {
+    if (context_.state.get_latest_policy().version > record->commit_version) {
+      throw std::invalid_argument("a later command replaced the policy before it became active");
+    }
     throw std::invalid_argument("the policy was discarded, and the old one stays active: " +
                                 describe_outage(context_));
   }

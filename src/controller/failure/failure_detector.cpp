@@ -152,6 +152,9 @@ double FailureDetector::compute_heard_fraction(const MemberTable& members,
   if (hosts.has_single_host_failure()) {
     return 1;
   }
+  if (hosts.is_cut_off()) {
+    return 0;
+  }
   // A drain on another host must not give a cut-off controller its quorum.
   const bool counts_drained_cards = hosts.may_be_cut_off();
   int card_count = 0;

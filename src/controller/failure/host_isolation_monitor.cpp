@@ -10,20 +10,15 @@ bool HostIsolationMonitor::detect_isolation(const MemberTable& members,
                                             const std::set<NodeId>& drained_cards, TimePoint now) {
   const Duration timeout = state_.get_settings().suspicion_timeout;
   const std::string& own_host = members.find_member(self_)->address.host;
-  // The card that each host is probed at: the one least likely to have failed.
+  // The member that each host is probed at: the one least likely to have failed.
   std::map<std::string_view, NodeId> last_heard_cards;
-  int remote_majority = 0;
+  bool has_undrained_member = false;
   TimePoint reply_time = TimePoint::min();
   for (const Member& member : members.get_members()) {
-    if (member.role == MemberRole::kController || !member.is_reachable() ||
-        drained_cards.contains(member.node_id)) {
+    if (!member.is_reachable() || member.address.host == own_host) {
       continue;
     }
-    if (member.address.host == own_host) {
-      --remote_majority;
-      continue;
-    }
-    ++remote_majority;
+    has_undrained_member |= !drained_cards.contains(member.node_id);
     const PeerRecord& record = peers_.get_record(member.node_id);
     reply_time = std::max(reply_time, record.last_probe_reply_time);
     if (reply_time >= now - timeout / 2) {
@@ -34,7 +29,7 @@ bool HostIsolationMonitor::detect_isolation(const MemberTable& members,
       card = member.node_id;
     }
   }
-  if (last_heard_cards.size() < 2 || remote_majority <= 0) {
+  if (last_heard_cards.size() < 2 || !has_undrained_member) {
     return false;
   }
   if (probe_time_ < now - timeout / 2) {

@@ -16,9 +16,9 @@ class HostIsolationMonitor {
                        ControlChannel& channel)
       : self_(self), state_(state), peers_(peers), channel_(channel) {}
 
-  /// Returns true if most unsuspected cards are on two or more other hosts, and none of those has
-  /// answered a probe within `suspicion_timeout`. Their other messages cross a one-way cut.
-  /// `drained_cards` do not count.
+  /// Returns true if two or more other hosts have unsuspected members, not all of them
+  /// `drained_cards`, and none has answered a probe within `suspicion_timeout`. Their other
+  /// messages cross a one-way cut.
   bool detect_isolation(const MemberTable& members, const std::set<NodeId>& drained_cards,
                         TimePoint now);
 

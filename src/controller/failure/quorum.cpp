@@ -36,7 +36,13 @@ void HostTally::add_member(const Member& member, bool is_heard) {
 }
 
 void HostTally::add_witness(const Member& member, bool is_heard) {
-  has_witness_ |= is_heard && member.address.host != own_host_;
+  if (member.address.host == own_host_) {
+    return;
+  }
+  other_hosts_.insert(member.address.host);
+  if (is_heard) {
+    witness_time_ = std::max(witness_time_, peers_.get_record(member.node_id).last_message_time);
+  }
 }
 
 bool HostTally::has_single_host_failure() const {
@@ -51,7 +57,8 @@ bool HostTally::has_single_host_failure() const {
   const auto survivor_count = std::ranges::count_if(hosts_, [&](const auto& item) {
     return item.second.is_heard && item.second.last_message_time > failure_time;
   });
-  return survivor_count + 1 == std::ssize(hosts_) && has_all_partitions_without(silent_nodes_);
+  return (other_hosts_.size() < 2 || witness_time_ > failure_time) &&
+         survivor_count + 1 == std::ssize(hosts_) && has_all_partitions_without(silent_nodes_);
 }
 
 bool HostTally::is_host_isolated() const {
@@ -71,7 +78,7 @@ bool HostTally::is_host_isolated() const {
 }
 
 bool HostTally::may_be_cut_off() const {
-  return !has_witness_ && hosts_.size() > hosts_.count(own_host_);
+  return witness_time_ == TimePoint::min() && hosts_.size() > hosts_.count(own_host_);
 }
 
 bool HostTally::has_all_partitions_without(const std::vector<NodeId>& nodes) const {

@@ -35,6 +35,8 @@ class HostTally {
   bool is_host_isolated() const;
   /// Returns whether other hosts have added members, and no witness outside `own_host` is heard.
   bool may_be_cut_off() const;
+  /// Returns whether that holds for two or more other hosts, which no single crash explains.
+  bool is_cut_off() const { return may_be_cut_off() && other_hosts_.size() >= 2; }
 
  private:
   struct Host {
@@ -48,8 +50,10 @@ class HostTally {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   std::string_view own_host_;
-  /// A member outside `own_host_` is heard.
-  bool has_witness_ = false;
+  /// Of the witnesses and the added members.
+  std::set<std::string_view> other_hosts_;
+  /// The latest message of a heard member of those.
+  TimePoint witness_time_ = TimePoint::min();
   std::map<std::string_view, Host> hosts_;
   std::vector<NodeId> heard_nodes_;
   std::vector<NodeId> silent_nodes_;

@@ -47,6 +47,26 @@ TEST_F(CommandOrderTest, command_repeated_at_a_new_leader_succeeds_and_changes_n
   EXPECT_EQ(get_state().find_card(1)->weight, 1);
 }
 
+TEST_F(CommandOrderTest, load_that_is_replaced_before_its_activation_fails) {
+  const LoadPolicyCommand load{.text = "first", .token = issue_token()};
+  const auto set_sweeps_finished = [&](bool is_finished) {
+    for (const auto& [card_id, card] : cards_) {
+      card->set_sweep_finished(is_finished);
+    }
+  };
+  set_sweeps_finished(false);
+  get_leader().submit_command(load);
+  ASSERT_TRUE(network_.run_until([&] { return get_state().get_staged_policy().version != 0; }, 1s));
+  get_leader().crash_process(false);
+  network_.run_for(2s);
+  get_leader().submit_command(LoadPolicyCommand{"second"});
+  network_.run_for(200ms);
+  set_sweeps_finished(true);
+  network_.run_for(1s);
+  EXPECT_THAT(run_command(load).error_message, HasSubstr("before it became active"));
+  EXPECT_EQ(*get_state().get_active_policy().text, "second");
+}
+
 TEST_F(CommandOrderTest, repeated_drain_waits_for_the_move) {
   const RemoveCardsCommand drain{{5}, "", RemoveCardsCommand::Mode::kDrain, issue_token()};
   get_leader().submit_command(drain);

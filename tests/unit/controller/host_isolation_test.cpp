@@ -50,5 +50,37 @@ TEST_P(HostIsolationTest, leader_whose_host_cannot_receive_suspects_no_other_hos
 
 INSTANTIATE_TEST_SUITE_P(Hosts, HostIsolationTest, testing::Values(3, 4, 6));
 
+/// The parameter says whether there is traffic. host1 leads.
+class UnequalHostIsolationTest : public HostIsolationTest {
+ protected:
+  void SetUp() override {
+    host_count_ = 3;
+    has_traffic_ = GetParam() != 0;
+    start_cluster(6, 3, 3);
+    network_.run_for(2s);
+    ASSERT_EQ(get_leader().get_address().host, "host1");
+  }
+};
+
+TEST_P(UnequalHostIsolationTest, cut_off_leader_with_half_of_the_cards_suspects_no_other_host) {
+  const std::vector<CardId> added_ids = {7, 10, 2101};
+  for (const CardId card_id : added_ids) {
+    start_card(card_id);
+  }
+  wait_until_balanced(added_ids);
+  network_.run_for(2s);
+  check_cut_of_leader_host(/*cuts_outbound=*/true, /*cuts_inbound=*/true);
+}
+
+TEST_P(UnequalHostIsolationTest, cut_off_leader_beside_a_drained_host_suspects_no_other_host) {
+  ASSERT_EQ(
+      run_command(RemoveCardsCommand{{}, "host0", RemoveCardsCommand::Mode::kDrain}).error_message,
+      "");
+  network_.run_for(2s);
+  check_cut_of_leader_host(/*cuts_outbound=*/true, /*cuts_inbound=*/true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Traffic, UnequalHostIsolationTest, testing::Values(0, 1));
+
 }  // namespace
 }  // namespace flowring::test
