@@ -13,8 +13,9 @@ A first version lacked the second condition. It also hid a slow card, which is s
 
 **Test.** `cut_link_of_the_clients_with_all_load_fails_over_no_service_card` failed before, and now the clients are suspected first.
 
-**Still open.** In that test the clients then send their backlog of 1.1 s through the standalone cards, all of it to the one
-service card. The standalone cards report that wait, and 330 ms later the card is failed over as slow after all ("36% of the
-packets"). The test's last expectation is expected to fail.
+**A second cause.** The clients then sent their backlog of 1.1 s through the standalone cards, all of it to the one service card. Re-sent packets
+cost more than others, so 330 ms later the card was failed over as slow after all ("36% of the packets"). A backlog that begins within a second of
+a suspicion now needs three times the evidence, as in a saturated cluster, unless the card has nearly stopped. The same test's last expectation shows it.
 
 **Cost.** Where only embedded clients send packets, the first report of a slow card can come one of its duty cycles later.
+A card that loses half of its speed just after another failover goes about 300 ms later.

@@ -1,6 +1,6 @@
-# A slow card or host stays, and saved packets fail (open)
+# A slow card or host stays, and saved packets fail (partly open)
 
-**Found by** the audits on real hosts, and the simulator on new seeds. Each test is expected to fail.
+**Found by** the audits on real hosts, and the simulator on new seeds. The first row is fixed; the other tests are expected to fail.
 
 | Trigger | Result in the simulator | Cause | Test |
 |---|---|---|---|
@@ -9,4 +9,10 @@
 | A host is capped 0.3 s after an overload | It goes after 780 ms, and packets wait over 1 s | `is_rest_overloaded` remembers the overload for a second | `host_that_is_capped_just_after_an_overload_loses_its_load` |
 | Another host stalls for 200 ms as the capped host's lease ends | Up to 2,000 saved packets fail | The detection, the lease, the stall and the backlog add up to more than `max_hold_ms` | `stalls_during_the_failover_of_a_capped_host_fail_no_saved_packet` |
 
-**A failed attempt** at the first row: any backlog that began after the other failover may displace it, once that failover is a second old. The capped host then went after 510 ms with no failed packet, and every existing scenario passed. But a failover itself gives the successors such a backlog. A successor that also stalls then replaced the really capped host, which came back: there were six suspicions in place of three in 3 of 6 seeds, against none before, and 9,028 packets failed in another schedule. It was reverted (`experiments/earlier_displacement.patch`). A fix needs evidence that the suspected part has recovered, and a card without load gives none.
+**A failed attempt** at the first row: any backlog that began after the other failover may displace it, once that failover is a second old. The capped host then went after 510 ms with no failed packet, and every existing scenario passed. But a failover itself gives the successors such a backlog. A successor that also stalls then replaced the really capped host, which came back: there were six suspicions in place of three in 3 of 6 seeds, against none before, and 9,028 packets failed in another schedule. It was reverted (`experiments/earlier_displacement.patch`).
+
+**Fix of the first row.** A backlog that begins within that second displaces the earlier part if its card decides under a quarter of a healthy rate, both overall and in the last 50 ms. The capped host decides 6 to 12%, a successor that stalls 43 to 69%. Without that condition, or with only the overall rate, the stalling successor again replaced the capped host; `stalls_of_a_successor_do_not_bring_a_capped_host_back` checks that.
+
+**Cost.** A host that keeps over a quarter of its rate still waits for the earlier part's return.
+
+**The second row stays open by design.** Failing over both cards would break the promise that at most one slow part is out, which keeps an overload from cascading. Two slow cards are two failures.

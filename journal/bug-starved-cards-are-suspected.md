@@ -1,14 +1,18 @@
-# Cluster tests fail on a starved machine (open)
+# Cluster tests fail on a starved machine (partly open)
 
 **Found by** CI on busy machines. [fault-tests.md](fault-tests.md#on-a-starved-machine) lists the seven failures. The tests themselves were not rerun under contention; their symptoms were reproduced as follows.
 
 | Symptom | Reproduction | State |
 |---|---|---|
 | Timeouts behind delays of seconds | [CPU contention, simulated and real](bug-cpu-contention-collapses-the-rate.md). It was not shown that those four tests had this cause | Open |
-| A needless failover for slowness | [Two stalls in a row](bug-healthy-card-is-failed-over.md) | Open |
+| A needless failover for slowness | [Two stalls in a row](bug-healthy-card-is-failed-over.md) | Fixed |
 | A changed verdict | [A re-sent packet](bug-resent-packet-acts-twice.md) | See there |
-| Five of six service cards suspected | With stalls of up to 600 ms of every member, the simulator has 7 suspicions in 3 s at 1% of the peak, and 8,894 saved packets fail | Open |
+| Five of six service cards suspected | With stalls of up to 600 ms of every member, the simulator had 7 suspicions in 3 s at 1% of the peak, and 8,894 saved packets failed | Fixed |
 
-**Cause of the last.** A card that is runnable gets at most `max_stall_ms` more to answer a probe, so that one starved card is failed over before its packets expire. If all cards are starved, the failover helps nobody, but the detector does not tell the two apart. No fix was tried.
+**Cause of the last.** A card that is runnable gets at most `max_stall_ms` more to answer a probe, so that one starved card is failed over before its packets expire. If all cards are starved, the failover helps nobody, but the detector did not tell the two apart.
 
-**Test.** `cards_that_wait_long_for_a_cpu_are_not_suspected` is expected to fail.
+**Fix.** That limit becomes `heartbeat_timeout_ms` while over a quarter of the cards, beyond the one in question, have missed a heartbeat within that time. With several hosts only the cards outside the leader's host count, so one starved host is failed over as before.
+
+**Cost.** In such a cluster, a card that hangs while runnable is failed over up to 750 ms later. Stalls of that length still fail saved packets: about 2,000 in the last run of the scenario.
+
+**Test.** `cards_that_wait_long_for_a_cpu_are_not_suspected`. It was not repeated on real processes.

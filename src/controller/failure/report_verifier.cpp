@@ -1,6 +1,7 @@
 #include "controller/failure/report_verifier.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include <fmt/core.h>
@@ -105,6 +106,7 @@ TimePoint ReportVerifier::get_next_deadline(TimePoint now) const {
 void ReportVerifier::update_evidence(TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times();
+  update_stall_limit(now);
   for (auto& [node, probe] : probes_) {
     update_deadline(node, probe, now);
   }
@@ -137,13 +139,39 @@ void ReportVerifier::update_answer_times() {
   }
 }
 
+// A failover helps only if the cards that take over have CPU time.
+void ReportVerifier::update_stall_limit(TimePoint now) {
+  constexpr int kMaxStarvedDivisor = 4;
+  const Settings& settings = state_.get_settings();
+  const std::string& own_host = state_.find_member(self_)->address.host;
+  // Only the cards of `own_host` are known to be runnable, and other hosts can take their load.
+  std::array<int, 2> card_counts{};
+  std::array<int, 2> starved_counts{};
+  for (const Member& card : state_.get_members()) {
+    const TimePoint message_time = peers_.get_record(card.node_id).last_message_time;
+    if (card.role == MemberRole::kController || !card.is_reachable() ||
+        message_time == TimePoint::min()) {
+      continue;
+    }
+    TimePoint& silence_time = replies_[card.node_id].last_silence_time;
+    silence_time = message_time < now - 2 * settings.heartbeat_interval ? now : silence_time;
+    const std::size_t index = card.address.host == own_host ? 0 : 1;
+    ++card_counts[index];
+    starved_counts[index] += silence_time > now - settings.heartbeat_timeout ? 1 : 0;
+  }
+  const std::size_t index = card_counts[1] == 0 ? 0 : 1;
+  const bool is_cluster_starved =
+      kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
+  stall_limit_ = is_cluster_starved ? std::max(settings.max_stall, settings.heartbeat_timeout)
+                                    : settings.max_stall;
+}
+
 void ReportVerifier::update_deadline(NodeId node, Probe& probe, TimePoint now) {
   probe.queueing_delay = std::max(probe.queueing_delay, channel_.get_queueing_delay(node));
   const TimePoint due_time =
       timeouts_.get_probe_deadline(probe.send_time, probe.report_time, probe.queueing_delay);
   probe.deadline = std::max(due_time, probe.stall_end_time);
-  if (now < probe.deadline || now >= due_time + state_.get_settings().max_stall ||
-      !state_.is_reachable(node)) {
+  if (now < probe.deadline || now >= due_time + stall_limit_ || !state_.is_reachable(node)) {
     return;
   }
   const bool is_runnable =
@@ -216,7 +244,7 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
       // A card that is short of CPU time explains its overdue links, but only for a while.
-      const bool is_explained = now - link.first_report_time < state_.get_settings().max_stall &&
+      const bool is_explained = now - link.first_report_time < stall_limit_ &&
                                 (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
       // An overloaded service card must not move all embedded cards' packets to a few standalone
       // ones. See journal/embedded-steering.md.

@@ -71,6 +71,8 @@ class ReportVerifier {
     TimePoint last_time = TimePoint::min();
     /// The last one that took so long that the member itself had stalled.
     TimePoint last_late_time = TimePoint::min();
+    /// When it had last missed a heartbeat.
+    TimePoint last_silence_time = TimePoint::min();
   };
 
   Probe& start_probe(NodeId node, TimePoint now);
@@ -82,6 +84,7 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
+  void update_stall_limit(TimePoint now);
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
@@ -95,6 +98,8 @@ class ReportVerifier {
   std::map<NodeId, Replies> replies_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;
+  /// How long a lack of CPU time can delay a suspicion.
+  Duration stall_limit_{};
   std::uint64_t last_probe_id_ = 0;
   /// By (reporter, peer).
   std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;

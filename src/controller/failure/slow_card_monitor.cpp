@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -27,6 +28,8 @@ constexpr double kMinSaturatedRateFraction = 0.25;
 /// It must also have fallen this far behind such a card, so a milder slowdown must last longer.
 constexpr int kMinLostTimeFactor = 3;
 constexpr int kMaxMeasurementFactor = 10;
+/// A probe reply that takes longer ends a stall.
+constexpr int kMinStallFactor = 2;
 /// A shorter backlog can be a retransmission or a stall, so it starts no overload.
 constexpr int kLongBacklogFactor = 4;
 /// Multiplies both if a failover would itself make packets wait, or the cause may soon end.
@@ -137,6 +140,13 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   if (backlog.is_severe()) {
     record.severe_report_time = now;
   }
+  if (state_.find_member(reporter)->is_embedded()) {
+    std::erase_if(record.client_report_times,
+                  [&](const auto& item) { return item.second < now - kRecurrenceInterval; });
+    record.client_report_times[reporter] = now;
+  } else {
+    record.standalone_report_time = now;
+  }
   if (reporter != record.reporter && start_time >= record.backlog_start_time &&
       is_backlogged(backlog.node(), now)) {
     return;
@@ -220,6 +230,29 @@ bool SlowCardMonitor::is_saturated(const CardRecord& record, TimePoint now) cons
              kMinBusyFraction * (record.replies.back().clock_seconds - first->clock_seconds);
 }
 
+std::vector<NodeId> SlowCardMonitor::list_clients_with_slow_link(NodeId node, TimePoint now) const {
+  constexpr double kMinBusyFraction = 0.5;
+  const CardRecord& record = records_.at(node);
+  const auto first =
+      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  if (record.standalone_report_time > now - state_.get_settings().slow_delay ||
+      first == record.replies.end() || answers_late(node) ||
+      record.replies.back().busy_seconds - first->busy_seconds >=
+          kMinBusyFraction * (record.replies.back().clock_seconds - first->clock_seconds)) {
+    return {};
+  }
+  std::vector<NodeId> clients;
+  std::set<std::string_view> hosts;
+  for (const auto& [client, report_time] : record.client_report_times) {
+    if (const Member* member = state_.find_member(client);
+        member != nullptr && report_time >= record.backlog_start_time) {
+      clients.push_back(client);
+      hosts.insert(member->address.host);
+    }
+  }
+  return hosts.size() == 1 ? clients : std::vector<NodeId>{};
+}
+
 bool SlowCardMonitor::has_recurring_backlog(NodeId node, TimePoint now) const {
   const auto found = records_.find(node);
   return found != records_.end() && found->second.last_report_time > now - kRecurrenceInterval &&
@@ -241,15 +274,49 @@ bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
 
 // A card without load shows no rate, so `suspect` may have recovered, whereas `node` does harm now.
 // Two parts that have been slow together must not alternate, because each failover adds a repair.
-bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect) const {
+bool SlowCardMonitor::displaces_card(NodeId node, NodeId suspect, TimePoint now) const {
   if (answers_late(suspect) || !records_.contains(suspect)) {
     return !answers_late(suspect);
   }
   const CardRecord& record = records_.at(node);
   const TimePoint suspicion_time = records_.at(suspect).slow_suspicion_start_time;
+  // That failover gives its successors a backlog too, but leaves them most of their rate.
+  const Duration min_interval = has_nearly_stopped(node, now) ? Duration{} : kRecurrenceInterval;
   return std::min(record.backlog_start_time, record.first_saturation_time) >
-             suspicion_time + kRecurrenceInterval &&
+             suspicion_time + min_interval &&
          record.slow_suspicion_end_time + kRecurrenceInterval < suspicion_time;
+}
+
+// A rate that cards have recently reached, or a saturated network would make one look slow. The
+// others must also still have the time for it, or a change to costlier packets would.
+double SlowCardMonitor::compute_healthy_rate(const Member& card) const {
+  const HealthyRates& medians = healthy_rates_.at(card.role);
+  return std::min(std::max(records_.at(card.node_id).peak_rate, medians.peak_rate),
+                  medians.busy_rate);
+}
+
+/// Returns the higher of the rates since `first` and in the last `slow_delay`, because a card that
+/// has its speed back empties its queue sooner than a failover would. `first` is not the last
+/// reply.
+double SlowCardMonitor::measure_rate(const Member& card, const ReplyIterator& first,
+                                     TimePoint now) const {
+  const std::deque<LoadSample>& replies = records_.at(card.node_id).replies;
+  const auto compute_rate = [&](const LoadSample& start) {
+    return (replies.back().packet_count - start.packet_count) / card.weight /
+           (replies.back().clock_seconds - start.clock_seconds);
+  };
+  const auto recent = std::ranges::lower_bound(
+      first, replies.end() - 2, now - state_.get_settings().slow_delay, {}, &LoadSample::time);
+  return std::max(compute_rate(*first), compute_rate(*recent));
+}
+
+bool SlowCardMonitor::has_nearly_stopped(NodeId node, TimePoint now) const {
+  const CardRecord& record = records_.at(node);
+  const Member& card = *state_.find_member(node);
+  const auto first =
+      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  return record.replies.end() - first >= 2 &&
+         measure_rate(card, first, now) < kMinSaturatedRateFraction * compute_healthy_rate(card);
 }
 
 std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const {
@@ -264,6 +331,11 @@ std::vector<NodeId> SlowCardMonitor::list_backlogged_cards(TimePoint now) const 
 
 void SlowCardMonitor::send_probes(TimePoint now) {
   std::erase_if(records_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
+  const std::ptrdiff_t suspected_count = std::ranges::count_if(
+      state_.get_all_members(), [](const Member& member) { return member.is_suspected; });
+  if (std::exchange(suspected_count_, suspected_count) < suspected_count) {
+    failover_time_ = now;
+  }
   for (auto& [node, record] : records_) {
     const Member& card = *state_.find_member(node);
     const bool was_out = std::exchange(record.is_out_for_slowness, is_suspected_for_slowness(card));
@@ -404,6 +476,12 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
          });
 }
 
+/// A failover gives the other cards a backlog of re-sent packets, which cost more than others.
+bool SlowCardMonitor::follows_failover(const CardRecord& record) const {
+  return record.backlog_start_time > failover_time_ &&
+         record.backlog_start_time < failover_time_ + kRecurrenceInterval;
+}
+
 bool SlowCardMonitor::is_card_starting_beside(const Member& card, TimePoint now) const {
   return std::ranges::any_of(state_.get_members(), [&](const Member& peer) {
     const auto record = records_.find(peer.node_id);
@@ -447,10 +525,11 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
                        compute_excess_response_time(node, {}) / 1ms);
   }
   // The card was saturated between these replies, so it decided as many packets as it could.
-  const bool is_rest_full = is_rest_saturated(card, now);
+  const bool may_be_overloaded = is_rest_saturated(card, now) || follows_failover(record);
   const bool is_costly =
       is_sole_interface_card_of_host(state_, card) || is_card_starting_beside(card, now);
-  const Duration time_unit = slow_delay * (is_costly || is_rest_full ? kCostlyFailoverFactor : 1);
+  const Duration time_unit =
+      slow_delay * (is_costly || may_be_overloaded ? kCostlyFailoverFactor : 1);
   const auto first = std::ranges::lower_bound(
       record.replies, std::max(record.backlog_start_time, now - kMaxMeasurementFactor * time_unit),
       {}, &LoadSample::time);
@@ -458,19 +537,15 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
     return {};
   }
   const double seconds = record.replies.back().clock_seconds - first->clock_seconds;
-  const auto compute_rate = [&](const LoadSample& start) {
-    return (record.replies.back().packet_count - start.packet_count) / card.weight /
-           (record.replies.back().clock_seconds - start.clock_seconds);
-  };
-  // A card that has its speed back empties its queue sooner than a failover would.
-  const auto recent = std::ranges::lower_bound(first, record.replies.end() - 2, now - slow_delay,
-                                               {}, &LoadSample::time);
-  const double rate = std::max(compute_rate(*first), compute_rate(*recent));
-  // A rate that cards have recently reached, or a saturated network would make one look slow. The
-  // others must also still have the time for it, or a change to costlier packets would.
+  // Just after a stall, no reply can show yet that the card has its speed back.
+  if (std::any_of(first, record.replies.end(), [&](const LoadSample& reply) {
+        return reply.time >= now - slow_delay && reply.response_time > kMinStallFactor * slow_delay;
+      })) {
+    return {};
+  }
+  const double rate = measure_rate(card, first, now);
   const HealthyRates& medians = healthy_rates_.at(card.role);
-  const double healthy_rate =
-      std::min(std::max(record.peak_rate, medians.peak_rate), medians.busy_rate);
+  const double healthy_rate = compute_healthy_rate(card);
   const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
   // A slow card answers probes rarely, so its replies span only a part of the time that it lost.
   // Their rate stands for the whole backlog if they span half of it.
@@ -480,7 +555,7 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const bool is_far_behind =
       rate < healthy_rate * std::min(kMinRateFraction, 1 - min_seconds / slow_seconds);
   const bool is_failing =
-      is_severe && !is_rest_full &&
+      is_severe && !may_be_overloaded &&
       seconds >= std::max(min_seconds, to_seconds(2 * kMinLostTimeFactor * slow_delay)) &&
       rate < kMinSevereRateFraction * medians.rate;
   const bool is_nearly_stopped = is_severe && !is_costly &&

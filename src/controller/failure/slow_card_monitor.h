@@ -34,6 +34,9 @@ class SlowCardMonitor {
   std::vector<NodeId> list_backlogged_cards(TimePoint now) const;
   /// Returns why the backlogged card `node` is slow, or an empty string.
   std::string find_slowness(NodeId node, TimePoint now) const;
+  /// Returns the embedded cards whose own link can explain the backlog of `node`: it is mostly
+  /// idle and answers promptly, and only clients of one host wait for it.
+  std::vector<NodeId> list_clients_with_slow_link(NodeId node, TimePoint now) const;
   /// Returns whether the backlogged or suspected card `node` answers probes `slow_delay` late.
   bool answers_late(NodeId node) const;
   /// As answers_late(), without the part of the delay that a queue on its link explains.
@@ -42,7 +45,7 @@ class SlowCardMonitor {
   }
   /// Returns whether the slow card `node` replaces `suspect` as the one part that is out for
   /// slowness.
-  bool displaces_card(NodeId node, NodeId suspect) const;
+  bool displaces_card(NodeId node, NodeId suspect, TimePoint now) const;
   /// Returns whether its backlog has recurred for over a second, unlike that of a failover.
   bool has_recurring_backlog(NodeId node, TimePoint now) const;
   /// Returns whether it had a lasting backlog within the last second. With `is_extended`, short
@@ -62,6 +65,8 @@ class SlowCardMonitor {
     /// Of a probe.
     Duration response_time{};
   };
+
+  using ReplyIterator = std::deque<LoadSample>::const_iterator;
 
   struct CardRecord {
     /// Only of a card that has joined under this leader.
@@ -88,6 +93,9 @@ class SlowCardMonitor {
     NodeId reporter = kNoNode;
     TimePoint backlog_start_time;
     TimePoint severe_report_time = TimePoint::min();
+    TimePoint standalone_report_time = TimePoint::min();
+    /// The last report of each embedded card.
+    std::map<NodeId, TimePoint> client_report_times;
     /// Of its latest suspicion for slowness. The end advances while that lasts.
     TimePoint slow_suspicion_start_time = TimePoint::min();
     TimePoint slow_suspicion_end_time = TimePoint::min();
@@ -122,6 +130,10 @@ class SlowCardMonitor {
   void update_host_response_times(TimePoint now);
   /// Deducts the queueing delay of the path, up to `max_queueing_delay`.
   Duration compute_excess_response_time(NodeId node, Duration max_queueing_delay) const;
+  double compute_healthy_rate(const Member& card) const;
+  double measure_rate(const Member& card, const ReplyIterator& first, TimePoint now) const;
+  bool has_nearly_stopped(NodeId node, TimePoint now) const;
+  bool follows_failover(const CardRecord& record) const;
   bool is_card_starting_beside(const Member& card, TimePoint now) const;
   bool is_rest_saturated(const Member& card, TimePoint now) const;
   double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
@@ -131,6 +143,9 @@ class SlowCardMonitor {
   ControlChannel& channel_;
   RingVersion initial_version_ = state_.get_version();
   std::map<NodeId, CardRecord> records_;
+  std::ptrdiff_t suspected_count_ = 0;
+  /// When `suspected_count_` last grew.
+  TimePoint failover_time_ = TimePoint::min();
   /// Of any card's backlog.
   TimePoint last_report_time_ = TimePoint::min();
   // send_probes() computes these once for all cards.

@@ -53,7 +53,7 @@ bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
 /// Returns none if another part stays suspected for slowness.
 Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
                      const Member& slow_card, const std::string& reason,
-                     const std::vector<NodeId>& backlogged_nodes) {
+                     const std::vector<NodeId>& backlogged_nodes, TimePoint now) {
   const bool is_host = is_host_a_part(state, slow_card.address.host);
   // The low rate of a card that is filling or draining says nothing about its host.
   const bool implicates_host = !is_below_share(state, slow_card);
@@ -65,11 +65,25 @@ Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
                      fmt::format("{} on its host is slow", format_member_name(slow_card)));
       }
     } else if (is_suspected_for_slowness(member) &&
-               !monitor.displaces_card(slow_card.node_id, member.node_id)) {
+               !monitor.displaces_card(slow_card.node_id, member.node_id, now)) {
       return {};
     }
   }
   return part;
+}
+
+/// They then use standalone cards, which report the backlog if `node` is its cause.
+Suspicions suspect_clients(const ClusterState& state, const std::vector<NodeId>& clients,
+                           NodeId node) {
+  Suspicions suspicions;
+  for (const NodeId client : clients) {
+    if (state.is_reachable(client)) {
+      suspicions[client] =
+          fmt::format("only clients of its host keep waiting for {}, which has idle time",
+                      format_member_name(*state.find_member(node)));
+    }
+  }
+  return suspicions;
 }
 
 }  // namespace
@@ -93,7 +107,13 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
     if (slowness.empty()) {
       continue;
     }
-    Suspicions part = list_part(state, monitor, *state.find_member(node), slowness, nodes);
+    if (const auto clients = monitor.list_clients_with_slow_link(node, now); !clients.empty()) {
+      if (Suspicions part = suspect_clients(state, clients, node); !part.empty()) {
+        return part;
+      }
+      continue;
+    }
+    Suspicions part = list_part(state, monitor, *state.find_member(node), slowness, nodes, now);
     // The clients of a host that was slow make the interface cards that they moved to backlogged.
     const bool is_overload =
         !monitor.was_recently_slow(node, now) &&

@@ -50,7 +50,7 @@ TEST_F(CpuContentionTest, cards_that_wait_long_for_a_cpu_are_not_suspected) {
     run_with_contention(0.01, 600ms);
     return get_suspected_ids().empty();
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_suspicion));
+  EXPECT_TRUE(has_no_suspicion);
 }
 
 }  // namespace

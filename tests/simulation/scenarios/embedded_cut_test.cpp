@@ -2,7 +2,6 @@
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -49,7 +48,24 @@ TEST_F(LoadedEmbeddedCutTest, cut_link_of_the_clients_with_all_load_fails_over_n
   EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
   // The card now gets the clients' whole backlog through the standalone cards.
   environment_.run_for(1s);
-  EXPECT_KNOWN_ISSUE(EXPECT_THAT(get_suspected_ids(), testing::IsEmpty()));
+  EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
+}
+
+TEST_F(LoadedEmbeddedCutTest, flapping_link_of_the_clients_fails_over_no_service_card) {
+  ClusterConfig config = embed_clients(LoadedCluster::make_config(1));
+  config.settings = LoadedCluster::make_config(6).settings;
+  Cluster& cluster = start_load(config, 0.2);
+  const Process& card = cluster.get_member(kFirstServiceCardId);
+  for (int index = 0; index < 20; ++index) {
+    const Network::CutId cut_id =
+        cluster.network.add_cut([&card](const Process& sender, const Process& receiver, Channel) {
+          return sender.address.port >= kFirstClientPort && &receiver == &card;
+        });
+    environment_.run_for(100ms);
+    cluster.network.remove_cut(cut_id);
+    environment_.run_for(300us);
+  }
+  EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
 }
 
 }  // namespace

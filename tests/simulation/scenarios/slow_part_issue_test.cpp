@@ -1,5 +1,5 @@
-// Known issues of the failover for slowness. See journal/bug-healthy-card-is-failed-over.md and
-// journal/bug-slow-host-fails-other-hosts-packets.md.
+// Past and open issues of the failover for slowness. See journal/bug-healthy-card-is-failed-over.md
+// and journal/bug-slow-host-fails-other-hosts-packets.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"
@@ -18,7 +18,7 @@ TEST_F(SlowPartIssueTest, two_stalls_below_the_suspicion_timeout_fail_over_no_ca
     environment_.run_for(1s);
     return get_suspected_ids().empty();
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_suspicion));
+  EXPECT_TRUE(has_no_suspicion);
 }
 
 TEST_F(SlowPartIssueTest, two_slow_cards_fail_no_saved_packet) {
@@ -49,7 +49,7 @@ TEST_F(SlowPartIssueTest, earlier_failover_does_not_block_that_of_a_capped_host)
   environment_.run_for(500ms);
   cap_bandwidth(cluster.get_member(3));
   const bool is_failed_over = environment_.run_until([&] { return is_suspected(3); }, 1s);
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_failed_over));
+  EXPECT_TRUE(is_failed_over);
 }
 
 }  // namespace

@@ -97,6 +97,18 @@ TEST_F(UnevenHostTest, saturation_of_another_card_delays_no_failover_of_a_capped
   check_suspected_host(card.address.host);
 }
 
+TEST_F(UnevenHostTest, stalls_of_a_successor_do_not_bring_a_capped_host_back) {
+  Cluster& cluster = start_load(make_config(), 0.5);
+  cap_bandwidth(cluster.get_member(2));
+  wait_for_suspicion(2);
+  environment_.run_for(100ms);
+  for (int index = 0; index < 6; ++index) {
+    stall_host(cluster.get_member(kWeakCardId).host, 200ms);
+    environment_.run_for(350ms);
+    EXPECT_TRUE(is_suspected(2));
+  }
+}
+
 // See journal/bug-slow-host-fails-other-hosts-packets.md.
 TEST_F(UnevenHostTest, stalls_during_the_failover_of_a_capped_host_fail_no_saved_packet) {
   const bool has_no_failure = holds_for_seeds(6, [&] {
