@@ -7,8 +7,8 @@ could do so from another device group, if the policy treated the two devices ali
 
 **Cause.** The record's key had no room for all of the offset or for the input group, so both were combined with the identifier.
 
-**Fix.** An IPv6 key has the plain identifier, and a one-way hash of the destination, the offset and the group in place of the
-destination. The source stays, for the limits on each source. A reader or a deletion must also have the input group of the record's
+**Fix.** An IPv6 key has the plain identifier, and a 128-bit one-way hash of both interface identifiers, the offset and the group in
+place of those identifiers. The prefixes stay, for the limits on each address. A reader or a deletion must also have the input group of the record's
 device path, which is exact for IPv4.
 
 **Test.** `chosen_identifier_and_offset_find_no_record` and `chosen_identifier_finds_no_record_of_another_device_group`.

@@ -23,10 +23,17 @@ Result resize_address(const Address& address) {
 
 constexpr Verdict kOrphanVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
-/// A one-way function of all three arguments (the Davies-Meyer construction).
-Ipv6Address hash_address(const Ipv6Address& address, std::uint32_t offset, std::uint32_t group) {
-  const auto block = std::bit_cast<__m128i>(address);
-  return std::bit_cast<Ipv6Address>(Aes128(make_block(offset, group)).encrypt_block(block) ^ block);
+/// Replaces the two interface identifiers with a one-way function of them, `offset` and `group`
+/// (the Davies-Meyer construction). The prefixes remain, for the limits on each address.
+void hash_interface_ids(Ipv6Address& source, Ipv6Address& destination, std::uint32_t offset,
+                        std::uint32_t group) {
+  constexpr std::size_t kIdLength = 8;
+  const __m128i ids =
+      _mm_unpackhi_epi64(std::bit_cast<__m128i>(source), std::bit_cast<__m128i>(destination));
+  const auto hash =
+      std::bit_cast<Ipv6Address>(Aes128(make_block(offset, group)).encrypt_block(ids) ^ ids);
+  std::copy_n(hash.begin(), kIdLength, source.end() - kIdLength);
+  std::copy_n(hash.begin() + kIdLength, kIdLength, destination.end() - kIdLength);
 }
 
 bool is_decided(Verdict verdict) { return get_action(verdict) <= Action::kDrop; }
@@ -572,19 +579,21 @@ void FragmentTracker::finish_run(DatagramIterator iterator, Runs::iterator run_i
 /// identifiers do not. Five bits of the offset fit there too, above the assigned protocol
 /// numbers. The other eight take the free byte of IPv4's identifier. The input group changes that
 /// identifier too, so a datagram that crosses the firewall twice has two sets of records. IPv6's
-/// identifier has no free bit, so the offset and the group are hashed into the destination.
+/// identifier has no free bit, so the offset and the group are hashed into the addresses.
 AnyPacketSteps FragmentTracker::make_record_request(const DatagramKey& key, std::uint32_t offset,
                                                     PacketKind kind, std::uint32_t sequence) {
   const std::uint32_t ports =
       key.datagram_id ^
       (key.is_ipv6 ? 0 : (offset >> 8U) * 0x01010101U ^ (key.input_group + 1) * 0x9E3779B1U);
-  const Ipv6Address destination =
-      key.is_ipv6 ? hash_address(key.destination_address, offset, key.input_group)
-                  : key.destination_address;
+  Ipv6Address source = key.source_address;
+  Ipv6Address destination = key.destination_address;
+  if (key.is_ipv6) {
+    hash_interface_ids(source, destination, offset, key.input_group);
+  }
   const std::uint32_t protocol =
       (key.source_address < key.destination_address ? 0xC0U : 0xE0U) | (offset & 0xFFU) >> 3U;
   const auto make_steps = [&]<typename Address>(Descriptor<Address> descriptor) -> AnyPacketSteps {
-    descriptor.source_address = resize_address<Address>(key.source_address);
+    descriptor.source_address = resize_address<Address>(source);
     descriptor.destination_address = resize_address<Address>(destination);
     descriptor.source_port = static_cast<std::uint16_t>(ports >> 16U);
     descriptor.destination_port = static_cast<std::uint16_t>(ports);

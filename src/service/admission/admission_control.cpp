@@ -190,6 +190,10 @@ void AdmissionControl::decay_fragment_counts(TimePoint now) {
       previous_count /= 2;
     }
     dropped_fragment_record_count_ /= 2;
+    new_fragment_record_count_ /= 2;
+    for (std::int32_t& previous_count : new_fragment_address_counts_) {
+      previous_count /= 2;
+    }
     erase_if(fragment_record_counts_, [](const auto& entry) { return entry.second == 0; });
     fragment_period_end_time_ =
         now + std::chrono::milliseconds(settings_.timeouts.fragment_record_ms);
@@ -203,6 +207,30 @@ bool AdmissionControl::count_dropped_fragment_record(const Occupancy& occupancy,
     return false;
   }
   ++dropped_fragment_record_count_;
+  return true;
+}
+
+// An address gets half of the room, and all together two thirds. A nearly full table still has a
+// little for them, since a connection that is never answered is saved too.
+bool AdmissionControl::count_new_fragment_record(const SketchKey& source,
+                                                 const SketchKey& destination,
+                                                 const Occupancy& occupancy, TimePoint now) {
+  decay_fragment_counts(now);
+  const std::int64_t room =
+      std::max(get_ordinary_room(occupancy),
+               std::min(get_table_room(occupancy) / 4, capacity_ / kNearlyFullDivisor) + 1);
+  const auto get_count = [&](const SketchKey& address) -> std::int32_t& {
+    auto& counts = new_fragment_address_counts_;
+    return counts[sketch_.hash_key(address)[0] % counts.size()];
+  };
+  std::int32_t& source_count = get_count(source);
+  std::int32_t& destination_count = get_count(destination);
+  if (new_fragment_record_count_ >= 2 * room || std::max(source_count, destination_count) >= room) {
+    return false;
+  }
+  ++new_fragment_record_count_;
+  ++source_count;
+  ++destination_count;
   return true;
 }
 

@@ -83,26 +83,30 @@ class AdmissionControl {
     return std::nullopt;
   }
 
-  /// Returns why `request` must not create the fragment record `value`. A nearly full table takes
-  /// those of saved connections, and those of the other accepted datagrams as it does connections,
-  /// both up to a limit for each source.
-  /// The fragments of a dropped datagram are dropped without a record too, so their records never
-  /// make the table nearly full.
+  /// Returns why `request` must not create the fragment record `value`. Those of established
+  /// connections are limited only in a nearly full table, for each source. A flood can create the
+  /// others, so they get only a part of the room. The fragments of a dropped datagram are dropped
+  /// without a record too.
   template <typename Address>
   std::optional<Reason> admit_fragment(const Request<Address>& request, const RecordValue& value,
                                        const Occupancy& occupancy, TimePoint now) {
     update_quota_if_due(occupancy, now);
+    if (request.is_resent()) {
+      return std::nullopt;
+    }
     const auto verdict = static_cast<Verdict>(value.shared_flags);
-    const bool is_limited = is_nearly_full(occupancy) && !request.is_resent();
-    const bool is_refused =
-        get_action(verdict) == Action::kAccept
-            ? (get_reason(verdict) != Reason::kEstablished &&
-               is_source_over_limit(request, occupancy, now)) ||
-                  (is_limited &&
-                   !count_fragment_record(make_sketch_key(request.key, request.is_reversed(), true),
-                                          occupancy, now))
-            : !request.is_resent() && !count_dropped_fragment_record(occupancy, now);
-    return is_refused ? std::optional(Reason::kTableFull) : std::nullopt;
+    const SketchKey source = make_sketch_key(request.key, request.is_reversed(), true);
+    bool is_admitted = false;
+    if (get_action(verdict) != Action::kAccept) {
+      is_admitted = count_dropped_fragment_record(occupancy, now);
+    } else if (get_reason(verdict) == Reason::kEstablished) {
+      is_admitted = !is_nearly_full(occupancy) || count_fragment_record(source, occupancy, now);
+    } else {
+      const SketchKey destination = make_sketch_key(request.key, request.is_reversed(), false);
+      is_admitted = !is_source_over_limit(request, occupancy, now) &&
+                    count_new_fragment_record(source, destination, occupancy, now);
+    }
+    return is_admitted ? std::nullopt : std::optional(Reason::kTableFull);
   }
 
   /// Returns true if a connection needs no admit_connection(), because an earlier one of this duty
@@ -200,6 +204,9 @@ class AdmissionControl {
   /// The same for the records of all dropped datagrams, and the room until the table is nearly
   /// full.
   bool count_dropped_fragment_record(const Occupancy& occupancy, TimePoint now);
+  /// The same for the accepted datagrams that are not established, by both addresses and in total.
+  bool count_new_fragment_record(const SketchKey& source, const SketchKey& destination,
+                                 const Occupancy& occupancy, TimePoint now);
   void decay_fragment_counts(TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
@@ -302,8 +309,10 @@ class AdmissionControl {
   /// The fragment records that each source has created in a nearly full table, halved after each
   /// period of one record timeout. They expire too soon for `source_sample_`.
   boost::unordered_flat_map<SketchKey, std::int64_t> fragment_record_counts_;
-  /// Halved likewise.
+  /// These three are halved likewise. The last is indexed by a keyed hash of an address.
   std::int64_t dropped_fragment_record_count_ = 0;
+  std::int64_t new_fragment_record_count_ = 0;
+  std::array<std::int32_t, 4096> new_fragment_address_counts_{};
   TimePoint fragment_period_end_time_ = TimePoint::min();
 };
 

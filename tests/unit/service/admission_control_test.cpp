@@ -284,13 +284,38 @@ TEST_F(AdmissionControlTest, dropped_fragments_do_not_make_the_table_nearly_full
     occupancy.owned_record_count += std::ssize(expiry_times);
     occupancy.free_record_count -= 2 * expiry_times.size();
     if (!admission_.admit_fragment(make_request(random_(), 2),
-                                   {{}, 0, RecordState::kFragment, verdict, 0, 0}, occupancy,
-                                   now_)) {
+                                   RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
+                                   occupancy, now_)) {
       expiry_times.push_back(now_ + 3s);  // With the delay of the expiry sweep.
     }
     ASSERT_LT(expiry_times.size(), kCapacity / 4);
   }
   EXPECT_GT(expiry_times.size(), kCapacity / 32);
+}
+
+TEST_F(AdmissionControlTest, fragments_of_a_spoofed_flood_leave_room_for_all_others) {
+  constexpr std::uint64_t kVictimPrefix = 2;
+  hold_connections(kCapacity / 4, [&] { return random_(); });
+  std::int64_t record_count = 0;
+  const auto admit_fragment = [&](std::uint64_t destination_prefix, Reason reason) {
+    Occupancy occupancy = get_occupancy();
+    occupancy.owned_record_count += record_count;
+    occupancy.free_record_count -= 2 * record_count;
+    const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kAccept, reason));
+    return admission_.admit_fragment(make_request(random_(), destination_prefix),
+                                     RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
+                                     occupancy, now_);
+  };
+  for (int count = 0; count < kCapacity; ++count) {
+    record_count += admit_fragment(kVictimPrefix, Reason::kNew) ? 0 : 1;
+  }
+  EXPECT_NEAR(record_count, kCapacity * 3 / 8.0, kCapacity / 100.0);
+  EXPECT_EQ(admit_fragment(3, Reason::kNew), std::nullopt);
+  for (int count = 0; count < kCapacity; ++count) {
+    record_count += admit_fragment(random_(), Reason::kNew) ? 0 : 1;
+  }
+  EXPECT_NEAR(record_count, kCapacity / 2.0, kCapacity / 100.0);
+  EXPECT_EQ(admit_fragment(kVictimPrefix, Reason::kEstablished), std::nullopt);
 }
 
 TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fill_the_table) {
