@@ -31,7 +31,7 @@ constexpr auto kRetryInterval = 50ms;
                                                 httplib::to_string(error)));
 }
 
-void set_trusted_authority(httplib::Client& client, X509& authority) {
+void set_trusted_authority(httplib::SSLClient& client, X509& authority) {
   X509_STORE* const store = X509_STORE_new();
   if (store == nullptr) throw std::bad_alloc();
   X509_STORE_add_cert(store, &authority);
@@ -97,7 +97,8 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
                                   const std::function<bool()>& should_abort) const {
   // Also on loopback, where another user could bind the port of a stopped controller.
   const std::string url = "https://" + format_endpoint(controller.ip_address, controller.port);
-  httplib::Client client(url);
+  // The library's URL parser takes no letter in an IPv6 address.
+  httplib::SSLClient client(controller.ip_address, controller.port);
   set_trusted_authority(client, *authority_);
   client.set_bearer_token_auth(token_);
   client.set_tcp_nodelay(true);
