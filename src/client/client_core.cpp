@@ -200,9 +200,15 @@ void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& pack
   BatchAttributes attributes = packet.attributes;
   attributes.earlier_wait =
       std::chrono::floor<std::chrono::milliseconds>(polling_time_ - packet.submission_time);
-  const auto append_descriptor = [&](const auto& steps) {
+  const auto append_descriptor = [&]<typename Address>(const PacketSteps<Address>& steps) {
     append_descriptors(attributes, std::span(&steps.get_descriptor(), 1), &step_key,
                        packet.packet_id, true);
+    // A request id is no packet id, so no ResultGroup may start with it or span it.
+    PacketBatch& batch = pool_.get_batch(
+        find_or_add_ingress(attributes.ingress_index).open_batches[kIsIpv6<Address> ? 1 : 0]);
+    if (packet.is_fragment_request && batch.packet_ids.empty()) {
+      batch.list_pending_ids();
+    }
   };
   std::visit(append_descriptor, packet.steps);
 }

@@ -92,8 +92,12 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
     datagram.held_prefix_packet_id = preceding_packet_id_.value_or(packet_id);
   }
   if (header.extent.begin == 0 && !datagram.is_invalid && !datagram.is_first_undecided) {
-    if (datagram.first_descriptors.empty()) {
-      datagram.first_verdict = Datagram::kNoFirstVerdict;  // Any other is its predecessor's.
+    // A verdict that has been returned may be that of another datagram.
+    const auto is_pending_first = [](const HeldFragment& held) {
+      return held.extent.begin == 0 && held.packet_id;
+    };
+    if (std::ranges::count_if(datagram.held_fragments, is_pending_first) == 1) {
+      datagram.first_verdict = Datagram::kNoFirstVerdict;
     }
     datagram.first_descriptors.assign(descriptors.begin(), descriptors.end());
     datagram.record_offset = 0;

@@ -107,6 +107,25 @@ TEST_F(ClientCoreTest, groups_cover_consecutive_ids_and_mix_with_single_results)
   EXPECT_EQ(core.get_malformed_count(), 2);
 }
 
+TEST_F(ClientCoreTest, group_never_starts_with_the_id_of_a_fragment_request) {
+  Ipv4Descriptor descriptor{};
+  descriptor.kind = PacketKind::kUntracked;
+  Ipv4PacketSteps first_fragment(descriptor);
+  first_fragment.fragment.extent = {0, 8, true};
+  ASSERT_TRUE(core.submit(0, ParsedPacket(first_fragment), 1000));
+  constexpr std::uint32_t kPacketId = 2;  // The first datagram has number 0, and its request 1.
+  submit_packet(0, kPacketId);
+  const VerdictGroup verdicts{0b10, receive_packets(kCardA).at(1).reserved / 64, kAccept, {}};
+  SessionHeader header = sessions[kCardA];
+  header.header = {MessageType::kClientVerdicts};
+  header.count = 1;
+  const MessageBytes bytes = join_parts({to_bytes(header), to_bytes(verdicts)});
+  core.handle_messages({{{kCardA, Channel::kData, bytes}}}, now);
+  ResultGroup group{};
+  ASSERT_EQ(core.take_result_groups({&group, 1}), 1);
+  EXPECT_EQ(group, (ResultGroup{kPacketId, 1, kAccept}));
+}
+
 TEST_F(ClientCoreTest, exit_moves_pending_packets_at_once_and_in_order) {
   submit_packet(0, 0);
   submit_packet(0, 1);

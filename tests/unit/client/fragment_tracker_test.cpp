@@ -681,6 +681,16 @@ TYPED_TEST(FragmentTrackerTest, no_timing_of_a_repeated_first_fragment_leaves_a_
   }
 }
 
+TYPED_TEST(FragmentTrackerTest, failed_first_fragment_inherits_no_verdict_that_was_returned) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(20ms);
+  this->clients_[0].refused_kind = PacketKind::kData;
+  this->submit_fragment(kLast);
+  this->submit_fragment(kFirst);
+  EXPECT_EQ(this->take_verdicts().back(), make_verdict(Action::kRefused, Reason::kTableFull));
+}
+
 TYPED_TEST(FragmentTrackerTest, run_ignores_an_older_datagrams_record_within_it) {
   this->submit_fragment(kFirst);
   this->submit_fragment(kMiddle);
