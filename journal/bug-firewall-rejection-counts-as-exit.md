@@ -13,6 +13,6 @@ which excludes a host firewall that rejects everything.
 
 **Cost.** Where TCP to the cards' ports is blocked, or a NAT rewrites the error's source, `up` waits for the other hosts' `join` or forced removal.
 
-**Open.** A firewall on the card's host that rejects UDP alone, while the cards' heartbeats are blocked too, sends the same bytes as a host whose cards have exited. No probe can tell them apart. That case of the test is expected to fail.
+**Open.** A firewall on the card's host that rejects UDP alone, while the cards' heartbeats are blocked too, sends the same bytes as a host whose cards have exited. No probe can tell them apart, so that case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](bug-isolated-host-starts-a-second-cluster.md).
 
 **Rejected.** Without ICMP, a host that has stopped after the first one leaves no proof. `up` followed by `join`, one after another, would then hang after every full stop.

@@ -12,12 +12,16 @@ they never had a controller again, and `status` said `healthy`. With an intact d
 - Cards that start before the cluster runs have provisional ids. Once it runs, `up`, `join` or the supervisor replaces the daemons whose ids belong to another host or role, and removes the host's stale members.
 - A controller notes the service cards of another cluster that seek it, reports `second_cluster`, and starts no table beside them. If its own cluster is stopped, or is empty and has no other host,
   the host moves its store aside and restarts. The old cards then restore the store, as after any loss of it.
+- A disk from before the other hosts joined, or a firewall that imitates exits, starts the second cluster in the same log. Control messages therefore carry the start generation. A controller without service cards on other hosts
+  treats an earlier generation as another cluster if its service cards hold records or a longer log. Before, it told them to exit, or stalled behind their log.
 
-**Tests.** `test_isolated_host_with_an_empty_disk_rejoins`, `test_second_cluster_with_connections_is_reported_and_rejoins_on_request`, `test_first_host_rejoins_late_with_another_card_count` and `test_hosts_that_joined_meanwhile_rejoin_late`.
+**Tests.** `test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins`, `test_isolated_host_with_an_empty_disk_rejoins`, `test_second_cluster_with_connections_is_reported_and_rejoins_on_request`, `test_first_host_rejoins_late_with_another_card_count` and `test_hosts_that_joined_meanwhile_rejoin_late`.
 
-**Cost.** A host name in the heartbeats of a service card without a leader. Off loopback, the supervisor of a host with all controllers calls `/v1/leader` once a second.
+**Cost.** Up to 7 bytes per control message. A process that is left from an earlier start of a single host is told to exit 2 s later. A host name in the heartbeats of a service card without a leader. Off loopback, the supervisor of a host with all controllers calls `/v1/leader` once a second.
 A connection that the second cluster admits between that call and the restart is lost with it.
 
 **What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns.
 
 **Rejected.** Abandoning the second cluster whatever it holds: one forgotten host of a cluster that was replaced on purpose would then end every connection of its successor. The operator decides that case.
+
+A new cluster id for each start: an old store would then take the running cards of a later start for another cluster.

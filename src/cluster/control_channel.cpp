@@ -26,6 +26,7 @@ constexpr Duration kMaxRetryDelay = 50ms;
 void ControlChannel::send_message(std::span<const NodeId> peers, proto::ControlMessage& message) {
   message.set_cluster_id(state_.get_cluster_id());
   message.set_ring_version(state_.get_version());
+  message.set_start_generation(state_.get_start_generation());
   const auto bytes = std::make_shared<const std::string>(message.SerializeAsString());
   for (const NodeId peer : peers) {
     if (!is_blocked(peer)) {

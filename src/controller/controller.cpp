@@ -186,6 +186,9 @@ class Controller::Implementation {
   }
 
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+    if (start_guard_.intercept_earlier_start(sender, message, now)) {
+      return;
+    }
     try {
       peers_.record_message(sender, message, now);
     } catch (const LogError& error) {

@@ -51,10 +51,11 @@ def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols)
             faults.enter_context(host.reject_packets(hook, match))
         command = first_host.start_unit()
         time.sleep(8)  # The listening time, and several rounds of probes.
-        check_promise(command.poll() is None, "up started a new table beside running cards")
+        is_waiting = command.poll() is None
     finish_commands([command])
     wait_until_rejoined(deployment)
     assert count_connections(first_host) == 5
+    check_promise(is_waiting, "up started a second table while the firewall was active")
 
 
 def test_repeated_up_allocates_no_id_of_a_waiting_host(deployment):

@@ -179,11 +179,11 @@ def test_first_host_starts_alone_once_the_other_cards_have_exited(deployment):
 
 
 @contextlib.contextmanager
-def start_second_cluster(deployment):
-    """Yields while the first host is cut off, and has started a cluster on an empty disk."""
+def start_second_cluster(deployment, backup_directory=None):
+    """Yields while the first host is cut off, and has started a cluster on a new disk."""
     host = deployment.hosts[0]
     host.cut_power()
-    host.replace_disk()
+    host.replace_disk(backup_directory)
     with deployment.isolate_host(host):
         start_units([host])
         assert {member["host"] for member in host.get_members()} == {"host1"}
@@ -306,3 +306,20 @@ def test_hosts_that_joined_meanwhile_rejoin_late(deployment):
     assert {card["state"] for card in first_host.wait_until_balanced()["service_cards"]} == {
         "active"}
     assert len(first_host.get_status()["service_cards"]) == 9
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, tmp_path):
+    host = deployment.hosts[0]
+    host.service_card_count = 3
+    original_arguments, host.start_arguments = host.start_arguments, ["up", "--capacity=200k"]
+    start_units([host])
+    host.run("down")
+    shutil.copytree(host.directory, tmp_path / "backup")
+    host.start_arguments = original_arguments
+    start_without_total_card_count(deployment)
+    create_connections(host, range(1000, 1020))
+    with start_second_cluster(deployment, tmp_path / "backup"):
+        pass
+    wait_until_rejoined(deployment)
+    assert count_connections(host) == 20

@@ -11,6 +11,8 @@ namespace flowring {
 namespace {
 
 constexpr Duration kForeignCardTimeout = std::chrono::seconds(5);
+/// Every service card that seeks a leader sends a heartbeat within this time.
+constexpr Duration kEarlierStartListeningTime = std::chrono::seconds(2);
 
 MemberTable collect_members(const ControllerConfig& config, const ClusterState& state,
                             const PeerRecordTable& peers, TimePoint now) {
@@ -111,6 +113,31 @@ void StartGuard::record_foreign_card(const std::string& host, TimePoint now) {
         {ControllerEvent::Severity::kError,
          fmt::format("service cards of an earlier cluster are still running on host {}", host)});
   }
+}
+
+// The start was a mistake if it followed an old log that lists no other host, or a firewall that
+// imitated exits. A reply would tell the cards to exit, and their log must not replace this one.
+bool StartGuard::intercept_earlier_start(NodeId sender, const proto::ControlMessage& message,
+                                         TimePoint now) {
+  const auto is_remote_service_card = [&](const Member& member) {
+    return member.role == MemberRole::kServiceCard &&
+           member.address.host != config_.member.address.host;
+  };
+  if (message.ring_version() == 0 || message.start_generation() >= state_.get_start_generation() ||
+      !config_.rejoins_running_cluster || removed_nodes_.contains(sender) ||
+      std::ranges::any_of(state_.get_members(), is_remote_service_card)) {
+    return false;
+  }
+  const proto::CardStatistics& statistics = message.heartbeat().statistics();
+  if (statistics.owned_record_count() + statistics.replica_record_count() != 0 ||
+      message.ring_version() > state_.get_version()) {
+    record_foreign_card(message.heartbeat().service_card_host(), now);
+  }
+  if (std::exchange(last_earlier_message_time_, now) < now - kForeignCardTimeout) {
+    first_earlier_message_time_ = now;
+  }
+  return now < first_earlier_message_time_ + kEarlierStartListeningTime ||
+         !list_foreign_hosts(now).empty();
 }
 
 std::set<std::string> StartGuard::list_foreign_hosts(TimePoint now) const {

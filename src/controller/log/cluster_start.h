@@ -42,6 +42,9 @@ class StartGuard {
   /// Records that a service card of another cluster, on `host`, seeks its controller at this
   /// address. Ignores an empty `host`.
   void record_foreign_card(const std::string& host, TimePoint now);
+  /// Returns true if `message` must be ignored, because its sender belongs to an earlier start
+  /// whose table may still exist. The service cards of that start then count as another cluster's.
+  bool intercept_earlier_start(NodeId sender, const proto::ControlMessage& message, TimePoint now);
   /// Returns the hosts of those cards that were heard recently.
   std::set<std::string> list_foreign_hosts(TimePoint now) const;
   /// Returns whether this host must abandon its store and rejoin the cluster of those cards. That
@@ -63,6 +66,9 @@ class StartGuard {
   std::set<NodeId> removed_nodes_;
   /// By host, the time of the last heartbeat.
   std::map<std::string, TimePoint> foreign_card_times_;
+  /// The first and the last message of an earlier start, since the last pause between them.
+  TimePoint first_earlier_message_time_;
+  TimePoint last_earlier_message_time_ = TimePoint::min();
   bool has_reported_refusal_ = false;
   TimePoint listening_end_time_ = TimePoint::max();
 };
