@@ -33,8 +33,8 @@ bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
   const unsigned class_mask =
       is_payload_class(access.packet_class) ? ~unsigned{kDirectionFlag} : ~0U;
   const bool starts_run =
-      queue.packets.empty() || access.packet_class >= kExclusiveClass ||
-      ((access.packet_class ^ queue.packets.back().packet_class) & class_mask) != 0;
+      queue.packets.is_empty() || access.packet_class >= kExclusiveClass ||
+      ((access.packet_class ^ queue.packets.get_values().back().packet_class) & class_mask) != 0;
   queue.packets.push_back(
       {id, submission_time, access.packet_class, access.ingress_bit, starts_run});
   queue.run_count += starts_run ? 1 : 0;
@@ -44,12 +44,18 @@ bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
 
 void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& connection,
                                              Verdict verdict) {
-  if (verdict == make_verdict(Action::kAccept, Reason::kEstablished) &&
-      is_payload_class(connection.packet_class)) {
+  const std::uint8_t packet_class = connection.packet_class;
+  const bool is_denied = verdict == make_verdict(Action::kDrop, Reason::kPolicy);
+  // Neither direction can then create a record that would change the other's verdict.
+  const bool are_both_denied = is_denied && connection.follows_denial;
+  if (is_payload_class(packet_class) &&
+      (verdict == make_verdict(Action::kAccept, Reason::kEstablished) || are_both_denied)) {
     connection.mixes_directions = true;
   }
   if (connection.has_queue) {
     release_packets(key, connection, get_action(verdict) > Action::kDrop);
+    connection.follows_denial =
+        is_denied && connection.packet_class == (packet_class ^ kDirectionFlag);
   }
 }
 
@@ -57,16 +63,18 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
                                           bool follows_failure) {
   Queue& queue = queues_.at(key);
   const bool follows_payload = is_payload_class(connection.packet_class) && !follows_failure;
-  const bool changes_class = connection.in_flight_count == 0 &&
-                             !connection.can_add_packet({key, queue.packets.front().packet_class,
-                                                         queue.packets.front().ingress_bit});
+  const bool changes_class =
+      connection.in_flight_count == 0 &&
+      !connection.can_add_packet({key, queue.packets.get_values().front().packet_class,
+                                  queue.packets.get_values().front().ingress_bit});
   const bool is_single_attempt = changes_class && queue.run_count > kMaxWaitingRunCount;
   if (changes_class) {
-    connection = {.packet_class =
-                      is_single_attempt ? kExclusiveClass : queue.packets.front().packet_class};
+    connection = {.packet_class = is_single_attempt
+                                      ? kExclusiveClass
+                                      : queue.packets.get_values().front().packet_class};
   }
   std::size_t released_count = 0;
-  for (const WaitingPacket& packet : queue.packets) {
+  for (const WaitingPacket& packet : queue.packets.get_values()) {
     const Access access{key, packet.packet_class, packet.ingress_bit};
     if (connection.in_flight_count != 0 && !is_single_attempt &&
         !connection.can_add_packet(access)) {
@@ -81,7 +89,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
   }
   queue.remove_first_packets(released_count);
   queue.has_advanced |= released_count != 0 && !follows_failure;
-  connection.has_queue = !queue.packets.empty();
+  connection.has_queue = !queue.packets.is_empty();
   if (!connection.has_queue) {
     queues_.erase(key);
   }
@@ -90,7 +98,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
 void ConnectionSequencer::release_overdue_payloads(Duration submission_time) {
   std::vector<ConnectionKey> keys;
   for (const auto& [key, queue] : queues_) {
-    if (queue.packets.front().submission_time <= submission_time) {
+    if (queue.packets.get_values().front().submission_time <= submission_time) {
       keys.push_back(key);
     }
   }
@@ -110,26 +118,27 @@ std::vector<std::uint64_t> ConnectionSequencer::take_expired_packets(Duration po
     if (std::exchange(queue.has_advanced, false)) {
       queue.progress_time = polling_time;
     }
+    const std::span packets = queue.packets.get_values();
     std::size_t expired_count = 0;
-    for (; expired_count < queue.packets.size() &&
-           std::max(queue.packets[expired_count].submission_time, queue.progress_time) <=
-               polling_time - max_hold;
+    for (;
+         expired_count < packets.size() && std::max(packets[expired_count].submission_time,
+                                                    queue.progress_time) <= polling_time - max_hold;
          ++expired_count) {
-      ids.push_back(queue.packets[expired_count].id);
+      ids.push_back(packets[expired_count].id);
     }
     queue.remove_first_packets(expired_count);
-    if (queue.packets.empty()) {
+    if (queue.packets.is_empty()) {
       connections_.at(item.first).has_queue = false;
     }
-    return queue.packets.empty();
+    return queue.packets.is_empty();
   });
   return ids;
 }
 
 void ConnectionSequencer::Queue::remove_first_packets(std::size_t packet_count) {
-  const auto end = packets.begin() + static_cast<std::ptrdiff_t>(packet_count);
-  run_count -= std::ranges::count_if(packets.begin(), end, &WaitingPacket::starts_run);
-  packets.erase(packets.begin(), end);
+  run_count -=
+      std::ranges::count_if(packets.get_values().first(packet_count), &WaitingPacket::starts_run);
+  packets.pop_front(packet_count);
 }
 
 }  // namespace flowring

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/clock.h"
+#include "base/fifo.h"
 #include "flowring/verdict.h"
 #include "packet/ip_protocol.h"
 #include "packet/packet_kind.h"
@@ -139,9 +140,12 @@ class ConnectionSequencer {
     std::uint8_t packet_class = 0;
     /// By direction.
     std::array<std::uint8_t, 2> ingress_masks{};
-    /// A payload's verdict has shown that the record is replied, or a payload was overdue.
+    /// A payload's verdict has shown that the record is replied, or both directions were denied, or
+    /// a payload was overdue.
     bool mixes_directions : 1 = false;
     bool has_queue : 1 = false;
+    /// The previous payloads were denied, and had the opposite direction of `packet_class`.
+    bool follows_denial : 1 = false;
   };
 
   struct WaitingPacket {
@@ -155,7 +159,7 @@ class ConnectionSequencer {
   struct Queue {
     void remove_first_packets(std::size_t packet_count);
 
-    std::vector<WaitingPacket> packets;
+    Fifo<WaitingPacket> packets;
     std::size_t run_count = 0;
     /// A verdict has released a packet since the last take_expired_packets(), which sets
     /// `progress_time`.

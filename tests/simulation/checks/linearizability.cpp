@@ -133,7 +133,8 @@ class Checker {
     return flow_.type == FlowType::kUdp && std::ranges::any_of(steps_, [&](const Step& other) {
              return other.get_client_index() == step.get_client_index() &&
                     other.start_time <= step.end_time &&
-                    ((other.verdict == kAcceptEstablished && other.end_time < step.end_time) ||
+                    (((other.verdict == kAcceptEstablished || other.verdict == kDropPolicy) &&
+                      other.end_time < step.end_time) ||
                      other.end_time - other.start_time >= context_.suspicion_timeout / 8);
            });
   }

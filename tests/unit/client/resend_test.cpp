@@ -292,6 +292,17 @@ TEST_F(ResendTest, burst_of_datagrams_in_both_directions_survives_a_failure) {
   EXPECT_EQ(results, expected_results_);
 }
 
+TEST_F(ResendTest, denied_datagrams_of_both_directions_take_few_round_trips) {
+  protocol_ = ip_protocol::kUdp;
+  cluster_.load_policy(make_chain_text(""));
+  reference_.load_policy(make_chain_text(""));
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(kData, index % 2 != 0, 0);
+  }
+  EXPECT_EQ(decide_packets(false), 3);
+  EXPECT_EQ(results, expected_results_);
+}
+
 /// Something other than the client changes the record between a packet's two attempts.
 class InterleavedResendTest : public ResendTest {
  protected:
