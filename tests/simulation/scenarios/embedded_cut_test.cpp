@@ -31,6 +31,39 @@ TEST_F(EmbeddedCutTest, client_that_cannot_report_its_cut_link_uses_standalone_c
   EXPECT_TRUE(environment_.run_until([&] { return simulation_.clients.is_steering(0); }, 1s));
 }
 
+TEST_F(EmbeddedCutTest, client_steers_again_after_a_stall_without_a_controller) {
+  resume_controller();
+  open_connection();
+  controller_.pause_process();
+  const auto send_packets = [&](int packet_count) {
+    for (int index = 0; index < packet_count; ++index) {
+      EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+      environment_.run_for(10ms);
+    }
+  };
+  send_packets(50);
+  a_.pause_process();
+  const auto data = submit_packet(kData);
+  environment_.run_for(100ms);
+  a_.resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+  send_packets(5);
+  EXPECT_TRUE(simulation_.clients.is_steering(0));
+  controller_.resume_process();
+}
+
+TEST_F(EmbeddedCutTest, client_whose_log_lacks_its_device_path_uses_standalone_cards) {
+  resume_controller();
+  open_connection();
+  const std::array cuts = {cut_link(client_, controller_), cut_link(controller_, client_)};
+  simulation_.clients.select_device_path(0, {make_device("inside", 1), make_device("outside", 2)});
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  for (const Network::CutId cut : cuts) {
+    network_.remove_cut(cut);
+  }
+  EXPECT_TRUE(environment_.run_until([&] { return simulation_.clients.is_steering(0); }, 1s));
+}
+
 using LoadedEmbeddedCutTest = LoadedScenario;
 
 TEST_F(LoadedEmbeddedCutTest, cut_link_of_the_clients_with_all_load_fails_over_no_service_card) {
