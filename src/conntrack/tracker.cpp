@@ -456,6 +456,7 @@ class PacketDecider {
         value.state == RecordState::kReplied
             ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
             : value.state == RecordState::kEstablished &&
+                  (value.local_flags & tcp_flags::kAckCurrentPair) == tcp_flags::kAckCurrentPair &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
     return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
@@ -601,9 +602,10 @@ class PacketDecider {
   Decision& decision_;
 };
 
+/// A new owner needs the exact numbers to tell a right RST from a stale one.
 bool needs_ack_write(const RecordValue& before, const RecordValue& after) {
-  return ((before.max_ack[0] ^ after.max_ack[0]) | (before.max_ack[1] ^ after.max_ack[1])) >=
-         get_ack_range_size(before.local_flags);
+  return before.max_ack != after.max_ack ||
+         ((before.local_flags ^ after.local_flags) & RecordValue::kAckFlags) != 0;
 }
 
 /// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
@@ -626,8 +628,7 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
 bool has_state_change(const RecordValue& before, const RecordValue& after) {
   static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset);
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
-         (((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 &&
-          after.state != RecordState::kEstablished) ||
+         ((before.local_flags ^ after.local_flags) & tcp_flags::kProvisionalReset) != 0 ||
          before.is_listed() != after.is_listed() ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);
@@ -657,15 +658,14 @@ template <typename Address>
   } else if (has_state_change(*existing, decision.value)) {
     mark_if_transient(request.key, decision.value);
     decision.change = RecordChange::kWrite;
+  } else if (needs_ack_write(*existing, decision.value)) {
+    decision.change = RecordChange::kWrite;
   } else if (existing->has_exact_age()) {
-    if (decision.value.last_seen_ms == existing->last_seen_ms &&
-        decision.value.max_ack == existing->max_ack) {
+    if (decision.value.last_seen_ms == existing->last_seen_ms) {
       mark_if_transient(request.key, decision.value);
     }
     // This write clears the flag, so the next packets need none.
     decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
-  } else if (needs_ack_write(*existing, decision.value)) {
-    decision.change = RecordChange::kWrite;
   }
   return decision;
 }
