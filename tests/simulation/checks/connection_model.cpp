@@ -132,8 +132,10 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
     apply_data(packet, is_resent);
   }
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
-  has_challenge_ack_ = has_challenge_ack_ && phase_ == Phase::kLastAck;
-  follows_ignored_syn_ = packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent;
+  has_challenge_ack_ =
+      has_challenge_ack_ && phase_ == Phase::kLastAck && packet.kind == PacketKind::kData;
+  follows_ignored_syn_ =
+      has_challenge_ack_ || (packet.kind == PacketKind::kTcpSyn && phase_ != Phase::kSynSent);
   follows_reset_ = packet.is_reset() && phase_ == Phase::kReset;
 }
 
@@ -191,7 +193,7 @@ void ConnectionModel::apply_data(const Packet& packet, bool is_resent) {
     phase_ = Phase::kEstablished;
   } else if (phase_ == Phase::kLastAck) {
     has_challenge_ack_ =
-        packet.is_from_server && (follows_ignored_syn_ || (is_resent && has_challenge_ack_));
+        packet.is_from_server && follows_ignored_syn_ && (is_resent || !has_challenge_ack_);
     phase_ = has_challenge_ack_ ? phase_ : Phase::kTimeWait;
   }
 }

@@ -308,6 +308,23 @@ TEST_F(TcpStateTest, ignored_handshake_packets_do_not_refresh_a_closed_record) {
   EXPECT_EQ(send_from_server(), "drop unknown");
 }
 
+TEST_F(TcpStateTest, syn_ack_after_a_challenge_ack_restarts_the_connection) {
+  for (const int ack_count : {1, 2}) {
+    tracker_.records.clear();
+    complete_handshake();
+    send_from_server(kTcpFin);
+    send_from_client(kTcpFin);
+    send_from_client(kTcpSyn);
+    for (int count = 0; count < ack_count; ++count) {
+      send_from_server();
+      tracker_.fail_over();
+    }
+    send_from_server(kTcpSynAck);
+    send_from_client();
+    EXPECT_EQ(stays_open(), ack_count == 1);
+  }
+}
+
 TEST_F(TcpStateTest, retransmitted_fin_keeps_the_half_closed_timeout) {
   complete_handshake();
   send_from_client(kTcpFin);
