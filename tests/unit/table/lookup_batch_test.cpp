@@ -59,12 +59,13 @@ struct Scenario {
   RecordValue draw_value() {
     const auto flags = static_cast<std::uint8_t>(
         draw_number(4) == 0 ? random() : RecordValue::kSteadyFlag | draw_number(16));
-    return {{draw_sequence(), draw_sequence()},
-            kNowMs - draw_number(110),
-            draw_number(8) == 0 ? RecordState::kTombstone : RecordState::kEstablished,
-            static_cast<std::uint8_t>(random()),
-            flags,
-            static_cast<std::uint8_t>(draw_number(2) == 0 ? draw_number(4) : 1)};
+    return RecordValue{{draw_sequence(), draw_sequence()},
+                       kNowMs - draw_number(110),
+                       draw_number(8) == 0 ? RecordState::kTombstone : RecordState::kEstablished,
+                       0,
+                       static_cast<std::uint8_t>(random()),
+                       flags,
+                       static_cast<std::uint8_t>(draw_number(2) == 0 ? draw_number(4) : 1)};
   }
   static std::uint32_t find_table_index(const ShortRequest& request) {
     return get_table_index(get_partition(request.id.get_hash(), kTestPartitionCount),
