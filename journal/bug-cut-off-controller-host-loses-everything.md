@@ -17,7 +17,7 @@
 **Cost.**
 
 - After such a reboot the partitions wait for the other host, or for its forced removal, even if it has long been off.
-- A returning card holds its backups until each partition is back, so its limit on copies paces that return.
+- A returning card holds its backups until each partition is back, so its limit on copies paces that return. With 900,000 connections on a busy machine it took 9 s, against 3 s, in one run each; the first run's repair had not ended when the link returned.
 - A cut-off host that has a copy of every partition now fails over the other of two hosts even if that is larger. Before, neither host served during such a cut.
 - Two new steps and a snapshot field, which earlier releases cannot read.
 

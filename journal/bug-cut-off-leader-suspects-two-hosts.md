@@ -10,4 +10,6 @@
 
 **Cost.** If all other hosts, two or more, crash at once, they are not failed over until one returns or is removed by force, even if the leader's host has most of the cards.
 
-**Test.** `UnequalHostIsolationTest`. The tester's five layouts on real processes lose no connection and fail no packet.
+**Test.** `UnequalHostIsolationTest`. On real processes, the tester's three layouts lose no connection at the reboot, and in both layouts with a UDP cut another host leads and fails over only the faulty one.
+
+An independent test of the operator's tools found the same loss with other card counts, and with a leader that only stops receiving beside a host that has only a controller. Those scripts now lose nothing either, the last in 12 of 12 runs.
