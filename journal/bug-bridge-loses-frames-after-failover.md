@@ -30,3 +30,12 @@ The first case lost none of 40,865 datagrams. Beside a class of 20 Mbit/s that w
 **Cost.** Up to `--buffer-size` more memory for each thread. A flow that starts to exceed its class is delayed by about 300 ms once. A TCP connection
 through that class kept its 19.1 Mbit/s, with 75 retransmissions in place of 16, and the bridge used a fifth to a half more CPU time. While a backlog
 exists, each frame is parsed again and has its own system call.
+
+## DPDK took its own limit for congestion
+
+**Found by** repeating the first case with fragments on a busy machine, which lost up to 7,786 of 130,000 frames in two of four runs.
+
+**Cause,** by the code. The verdicts of a failover can arrive faster than 80 frames a cycle. The backlog then grows, and its frames expired, although the device took all that it was offered.
+
+**Fix.** Only the time in which the device refuses frames counts. **Test.** `backlog_that_waits_for_the_thread_does_not_expire`. **Cost.** None.
+Eleven later runs had no `transmit_error`, but the loss is too rare for that to prove the cause.

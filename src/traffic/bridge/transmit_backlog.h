@@ -20,6 +20,10 @@ class TransmitBacklog {
   /// Call when the oldest frames are transmitted or discarded.
   void remove_frames(std::size_t count) { old_frame_count_ -= std::min(old_frame_count_, count); }
 
+  /// Call in place of take_expired_count() if the device has taken all frames that it was offered.
+  /// The others then wait for the thread, and that time is no congestion.
+  void skip_interval(TimePoint now) { last_call_time_ = now; }
+
   /// Returns how many of the oldest of `waiting_count` frames are to be discarded, and removes
   /// them: those that have waited for a whole interval, unless the backlog shrank during it.
   std::size_t take_expired_count(std::size_t waiting_count, TimePoint now) {

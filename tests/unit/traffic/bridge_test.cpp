@@ -92,6 +92,19 @@ TEST(TransmitBacklog, only_a_backlog_that_does_not_shrink_expires) {
   }
 }
 
+TEST(TransmitBacklog, backlog_that_waits_for_the_thread_does_not_expire) {
+  TransmitBacklog backlog;
+  // Verdicts arrive faster than the thread transmits, and the device refuses one call in 20.
+  for (std::size_t time_ms = 1; time_ms < 1000; ++time_ms) {
+    const TimePoint now = TimePoint{} + std::chrono::milliseconds(time_ms);
+    if (time_ms % 20 != 0) {
+      backlog.skip_interval(now);
+    } else {
+      ASSERT_EQ(backlog.take_expired_count(100 * time_ms, now), 0);
+    }
+  }
+}
+
 TEST(SocketFrame, restored_vlan_tag_moves_the_offload_offsets) {
   const OffloadHeader offload{OffloadHeader::kNeedsChecksumFlag, 1, 66, 1448, 34, 16};
   const SocketFrame frame =

@@ -52,16 +52,18 @@ class alignas(64) DpdkQueue final : public FrameQueue {
 
   void transmit_frames(Fifo<FrameBuffer*>& buffers, FrameCounts& counts) override {
     auto** first_buffer = reinterpret_cast<rte_mbuf**>(buffers.get_values().data());
+    const std::size_t offered_count = std::min(buffers.get_size(), kMaxTransmitCount);
     const std::size_t sent_count =
-        rte_eth_tx_burst(output_port_, queue_id_, first_buffer,
-                         std::min<std::size_t>(buffers.get_size(), kMaxTransmitCount));
+        rte_eth_tx_burst(output_port_, queue_id_, first_buffer, offered_count);
     counts.add_count(Outcome::kForwarded, sent_count);
     backlog_.remove_frames(sent_count);
     std::size_t expired_count = 0;
-    if (sent_count < buffers.get_size()) [[unlikely]] {
+    if (sent_count < offered_count) [[unlikely]] {
       expired_count = take_expired_count(buffers.get_size() - sent_count);
       rte_pktmbuf_free_bulk(first_buffer + sent_count, expired_count);
       counts.add_count(Outcome::kTransmitError, expired_count);
+    } else if (sent_count < buffers.get_size()) [[unlikely]] {
+      backlog_.skip_interval(Clock::now());
     }
     buffers.pop_front(sent_count + expired_count);
   }
