@@ -7,7 +7,7 @@
 **Cause.** A listing has no devices, and the record had the id of a client that names none.
 
 **Fix.** Such a record has `kUnknownDevicePathId` until an original-direction packet passes, or a repeated load names devices. Meanwhile each packet must pass the policy as the connection's first, on its own devices, which a reply has in reverse.
-A policy load ends the record only if no outcome of its device tests accepts it. A denied packet leaves the record, because an outside host could otherwise end it with a forged address. A reply's devices are not stored, because routing may be asymmetric.
+A policy load ends the record only if no outcome of its device tests accepts it. A denied packet ends it if the policy also denies it without devices. A reply's devices are not stored, because routing may be asymmetric.
 
 **Rejected.** Trying the registered paths fails if the bridge starts after the policy load. `kListedFlag` cannot mark these records, because the server's FIN clears it.
 
@@ -15,4 +15,10 @@ A policy load ends the record only if no outcome of its device tests accepts it.
 `loaded_record_takes_the_devices_of_its_first_permitted_original_packet`, `test_policy_load_judges_loaded_connections_by_their_packets`.
 
 **Cost.** One write for each loaded connection, and a policy evaluation for each packet before it. The table's attributes take nine bits per slot instead of eight, and a load allocates them.
-A connection that is denied only on some devices passes no packet there, but stays listed until it expires, and continues if a later policy permits it.
+
+**Regression, found by an independent test of this fix.** At first no denied packet ended the record, and ICMP errors were not checked. All 200 denied connections stayed related, and the next policy revived them (`packet_on_denied_devices_ends_a_loaded_connection`).
+
+**What remains.** A denied connection without devices stays listed, and continues under a later policy, in two cases (`next_policy_revives_no_loaded_connection_of_a_denied_device`, expected to fail):
+
+- It has no packet meanwhile. Nothing then tells it from a permitted one.
+- The policy admits it without devices. Ending it would let an outside host end a subscriber's loaded connections under the default policy, with one forged packet each.

@@ -157,9 +157,10 @@ class PacketDecider {
     }
     switch (event_.kind) {
       case PacketKind::kRelatedLookup:
-        decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
-                                ? kFoundVerdict
-                                : kNotFoundVerdict;
+        decision_.verdict =
+            load_record(existing) && !is_aborted(decision_.value) && admits_icmp_error()
+                ? kFoundVerdict
+                : kNotFoundVerdict;
         break;
       case PacketKind::kSctpTagLookup:
         if (load_record(existing)) {
@@ -336,20 +337,31 @@ class PacketDecider {
 
   bool lacks_devices() const { return decision_.device_path_id == kUnknownDevicePathId; }
 
-  /// Returns false if the policy denies the connection on the packet's devices, which a reply has
-  /// in reverse. The record stays, because the packet may be forged or take another route.
-  bool admit_without_devices() {
+  /// Decides the record's connection as new on the packet's devices, which a reply has in reverse.
+  PolicyMatch find_match_on_packet_devices(bool is_reversed) const {
     DevicePath path = rules_.get_device_path(path_id_);
-    if (event_.is_reversed != decision_.value.is_opener_reversed()) {
+    if (is_reversed != decision_.value.is_opener_reversed()) {
       std::swap(path.input, path.output);
     }
-    const PolicyMatch match =
-        rules_.policy->evaluate(make_opening_query(key_, decision_.value, path));
-    if (!match.is_accepted) {
-      decision_.rule_index = match.rule_index;
-      decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
+    return rules_.policy->evaluate(make_opening_query(key_, decision_.value, path));
+  }
+
+  /// An ICMP error travels against the packet that it quotes.
+  bool admits_icmp_error() const {
+    return !lacks_devices() || find_match_on_packet_devices(!event_.is_reversed).is_accepted;
+  }
+
+  /// Handles a packet on whose devices `match` denies a record that lacks them. Returns false if
+  /// that ends the connection. One that the policy admits without devices stays, or an outside host
+  /// could end it with a forged address.
+  bool deny_packet_devices(PolicyMatch match) {
+    if (!find_opening_match(*rules_.policy, key_, decision_.value, 0, rules_).is_accepted) {
+      decision_.change = RecordChange::kDelete;
+      return false;
     }
-    return match.is_accepted;
+    decision_.rule_index = match.rule_index;
+    decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
+    return true;
   }
 
   /// Requires that the policy admits the packet as `ct state new`.
@@ -366,10 +378,13 @@ class PacketDecider {
   /// Decides a packet from its record. Returns false if the record's connection is over.
   bool continue_connection() {
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
-    if (starts_successor() && !admit_successor()) [[unlikely]] {
-      return true;
+    if (lacks_devices() && !reopens_connection()) [[unlikely]] {
+      if (const PolicyMatch match = find_match_on_packet_devices(event_.is_reversed);
+          !match.is_accepted) {
+        return deny_packet_devices(match);
+      }
     }
-    if (lacks_devices() && !reopens_connection() && !admit_without_devices()) [[unlikely]] {
+    if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
     }
     const bool may_have_successor = is_listed_as_ending(decision_.value);

@@ -1,6 +1,7 @@
 // Loaded, picked-up and reset records last as long as their connections, and no longer.
 
 #include "conntrack/loaded_record.h"
+#include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -190,25 +191,46 @@ TEST_F(RecordLifetimeTest, device_rule_keeps_a_loaded_connection_whose_client_is
 }
 
 TEST_F(RecordLifetimeTest, device_rule_decides_each_packet_until_a_loaded_record_has_devices) {
-  for (const std::string rules : {"iifname inside accept", "iifname guest drop\naccept"}) {
-    ++flow_.zone;
+  load_record(kEstablished, 300);
+  select_input_device("outside", "inside");
+  send_from_server(kTcpFin);
+  tracker_.fail_over();
+  load_stateful_policy("iifname guest drop\naccept");
+  EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_EQ(send_from_client(kRelatedLookup), "accept established");
+  select_input_device("outside", "guest");
+  EXPECT_EQ(send_from_server(), "drop policy");
+  EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
+  select_input_device("guest", "outside");
+  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop policy");
+  select_input_device("inside", "outside");
+  EXPECT_EQ(send_from_client(), "accept established");
+  select_input_device("outside", "guest");
+  EXPECT_EQ(send_from_server(), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, packet_on_denied_devices_ends_a_loaded_connection) {
+  for (const bool is_from_client : {true, false}) {
     tracker_.device_path_id = 0;
     load_stateful_policy("accept");
     load_record(kEstablished, 300);
+    load_stateful_policy("iifname inside accept");
     select_input_device("outside", "inside");
-    send_from_server(kTcpFin);
-    tracker_.fail_over();
-    load_stateful_policy(rules);
     EXPECT_EQ(send_from_server(), "accept established");
-    select_input_device("outside", "guest");
-    EXPECT_EQ(send_from_server(), "drop policy");
-    select_input_device("guest", "outside");
-    EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop policy");
-    select_input_device("inside", "outside");
-    EXPECT_EQ(send_from_client(), "accept established");
-    select_input_device("outside", "guest");
-    EXPECT_EQ(send_from_server(), "accept established");
+    select_input_device("guest", "guest");
+    EXPECT_EQ(send_packet(make_packet(is_from_client, kData)), "drop unknown");
+    load_stateful_policy("accept");
+    EXPECT_FALSE(has_record());
   }
+}
+
+TEST_F(RecordLifetimeTest, next_policy_revives_no_loaded_connection_of_a_denied_device) {
+  load_record(kEstablished, 300);
+  load_stateful_policy("iifname guest drop\naccept");
+  select_input_device("guest");
+  ASSERT_NE(send_from_client(), "accept established");
+  load_stateful_policy("accept");
+  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
 }
 
 TEST_F(RecordLifetimeTest, policy_ends_a_loaded_connection_that_it_denies_on_all_devices) {
