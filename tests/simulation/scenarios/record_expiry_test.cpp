@@ -126,6 +126,21 @@ TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {
   EXPECT_EQ(count_records(a_), 0);
 }
 
+TEST_F(RecordExpiryTest, time_before_its_submission_is_no_wait_of_a_packet) {
+  open_connection();
+  Process& client = simulation_.clients.get_process(0);
+  environment_.run_for(a_.to_simulated_duration(kIdleTimeout - 25ms));
+  const auto cut = cut_data(interface_, client);
+  submit_packet(kLookup, kFirstIngress + 2);  // The client's ticks count only while one is pending.
+  client.pause_process();
+  network_.remove_cut(cut);
+  environment_.run_for(28ms);
+  const auto data = submit_packet(kData);
+  client.resume_process();
+  const Verdict verdict = wait_for_verdict(data);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kDropUnknown));
+}
+
 TEST_F(RecordExpiryTest, late_packet_does_not_share_the_wait_of_an_earlier_one) {
   open_almost_expired_connection();
   a_.pause_process();
