@@ -199,9 +199,11 @@ bool AdminClient::find_leader() {
     const std::size_t index = (first_index + offset) % controllers_.size();
     try {
       const json reply = call_controller(controllers_[index], "/v1/leader", {}, kProbeTimeout);
-      preferred_index_ = index;
+      const bool is_leader = reply.at("leader").get<bool>();
+      // Without a leader, the first that answers, so that repeated attempts reach each in turn.
+      if (is_leader || offset == failure_count) preferred_index_ = index;
       store_problem_ = reply.value("store_problem", "");
-      if (reply.at("leader").get<bool>()) return true;
+      if (is_leader) return true;
     } catch (const HttpError&) {
       if (++failure_count == controllers_.size()) throw;
     }

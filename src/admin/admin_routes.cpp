@@ -112,8 +112,7 @@ json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
   return {{"members", members}, {"removed_ids", removed_ids}};
 }
 
-json get_settings(AdminBackend& backend, const HttpRequest& request) {
-  run_read_barrier(backend, request);
+json read_settings(AdminBackend& backend) {
   const Settings settings =
       read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
   json values = json::object();
@@ -121,6 +120,11 @@ json get_settings(AdminBackend& backend, const HttpRequest& request) {
     values[setting.name] = setting.value;
   }
   return values;
+}
+
+json get_settings(AdminBackend& backend, const HttpRequest& request) {
+  run_read_barrier(backend, request);
+  return read_settings(backend);
 }
 
 template <bool kOnlyRaises>
@@ -132,7 +136,7 @@ json set_settings(AdminBackend& backend, const HttpRequest& request) {
     command.values[name] = value.is_string() ? value.template get<std::string>() : value.dump();
   }
   run_admin_command(backend, request, std::move(command));
-  return get_settings(backend, request);
+  return read_settings(backend);
 }
 
 /// Returns a command that has the `ids` and the `host` of the request.

@@ -169,6 +169,11 @@ class Controller::Implementation {
       result.error_message = "this controller does not know yet whether the cluster is running";
       return result;
     }
+    if (!start_guard_.decides_start()) {
+      result.outcome = AdminResult::Outcome::kNotLeader;
+      result.error_message = "only the first host's controller starts the cluster";
+      return result;
+    }
     try {
       start_guard_.confirm_exits(make_admin_operation(removal, context_)->list_stopped_nodes(now));
     } catch (const std::invalid_argument& error) {

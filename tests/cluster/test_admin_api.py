@@ -160,3 +160,11 @@ def test_tls_limits_headers_but_not_an_authenticated_body(
     policy_path = tmp_path / "large.nft"
     policy_path.write_text("# comment\n" * 30_000 + cluster.run("policy", "show").stdout)
     cluster.run("policy", "load", policy_path)
+
+
+def test_applied_settings_are_not_reported_as_refused(cluster):
+    token = cluster.run("key", "token").stdout.strip()
+    status, _ = call_controller(cluster, "POST", "/v1/settings?linearizable=x",
+                                '{"unconfirmed_quota_percent": 21}', token=token)
+    is_applied = cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+    assert (status == 200) == is_applied

@@ -68,6 +68,22 @@ def test_repeated_up_allocates_no_id_of_a_waiting_host(deployment):
 
 
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_waiting_peer_does_not_start_with_the_options_of_an_earlier_up(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    finish_commands([first_host.start_unit("--no-wait", "--set=unconfirmed_quota_percent=21")])
+    finish_commands([second_host.start_unit("--no-wait")])
+    first_host.run("down", "--no-wait")
+    # Only the earlier options let the cluster start before the fourth host has joined.
+    first_host.start_arguments.remove("--total-service-cards=6")
+    finish_commands([first_host.start_unit(
+        "--no-wait", "--total-service-cards=8", "--set=unconfirmed_quota_percent=22")])
+    finish_commands([third_host.start_unit("--no-wait")])
+    time.sleep(3)
+    start_units([deployment.create_host("host4")])
+    assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 22
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
 def test_cluster_starts_with_relays_on_the_ports_of_old_cards(deployment):
     first_host = deployment.hosts[0]
     finish_commands([first_host.start_unit("--relay-count=2"),

@@ -82,14 +82,14 @@ class UnitDeployment:
         except PermissionError:
             pytest.skip("this user cannot create a network namespace")
         cleanup.callback(print_logs, directory)
-        self.hosts = [self._create_host(f"host{number}") for number in (1, 2, 3)]
+        self.hosts = [self.create_host(f"host{number}") for number in (1, 2, 3)]
         self.hosts[0].run("key", "generate", directory / "cluster.key")
         self.hosts[0].start_arguments = [
             "up", "--capacity=200k", "--total-service-cards=6", "--virtual-nodes=16"]
         if store == "etcd":
             self.hosts[0].start_arguments.append("--controller-peers=192.0.2.2,192.0.2.3")
 
-    def _create_host(self, name):
+    def create_host(self, name):
         host = UnitHost(self._directory / name, self.network)
         host.start_arguments = ["join", "192.0.2.1"]
         self._cleanup.callback(host.close)
@@ -109,7 +109,7 @@ class UnitDeployment:
     @contextlib.contextmanager
     def check_traffic(self):
         """Sends traffic from a further host, and checks that no connection is lost."""
-        client_host = self._create_host("client")
+        client_host = self.create_host("client")
         client_host.service_card_count = 0
         start_units([client_host])
         generator = client_host.start_traffic(1000, "3k", "4k", ["--local-cards", "--workers=1"])

@@ -104,7 +104,13 @@ bool StartGuard::allows_start(TimePoint now) {
         "certainly off, run `flowring card remove --force --host NAME`",
         fmt::join(hosts, ", ")));
   }
-  return hosts.empty() && !is_needed_by_foreign_cards(now);
+  return decides_start() && hosts.empty() && !is_needed_by_foreign_cards(now);
+}
+
+bool StartGuard::decides_start() const {
+  const std::vector<NodeAddress>& controllers = config_.member.controller_addresses;
+  return !config_.rejoins_running_cluster || controllers.empty() ||
+         controllers.front().ip_address == config_.member.address.ip_address;
 }
 
 void StartGuard::record_foreign_card(const std::string& host, TimePoint now) {

@@ -38,6 +38,8 @@ class StartGuard {
   std::size_t count_required_cards() const;
   /// Call when neither the store nor a peer has the start. Reports a lasting refusal once.
   bool allows_start(TimePoint now);
+  /// False on any host but the first, since it may still have the options of an earlier `up`.
+  bool decides_start() const;
 
   /// Records that a service card of another cluster, on `host`, seeks its controller at this
   /// address. Ignores an empty `host`.
