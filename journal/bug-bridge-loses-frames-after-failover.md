@@ -31,6 +31,9 @@ The first case lost none of 40,865 datagrams. Beside a class of 20 Mbit/s that w
 through that class kept its 19.1 Mbit/s, with 75 retransmissions in place of 16, and the bridge used a fifth to a half more CPU time. While a backlog
 exists, each frame is parsed again and has its own system call.
 
+**A test of this fix** still lost up to 42 of 6,350 fragmented datagrams of 900 flows: the flows took turns in the middle of datagrams, beyond the
+receiver's `ipfrag_max_dist`. A flow whose next frame is a later fragment now comes first, until that datagram ends. See `fragments_of_a_datagram_leave_together`.
+
 ## DPDK took its own limit for congestion
 
 **Found by** repeating the first case with fragments on a busy machine, which lost up to 7,786 of 130,000 frames in two of four runs.

@@ -6,56 +6,69 @@
 
 namespace flowring::bridge {
 
-bool FlowBacklog::add_frame(FlowHash hash, FrameBuffer* buffer, std::size_t memory_size,
-                            TimePoint now) {
+bool FlowBacklog::add_frame(FlowHash hash, const WaitingFrame& frame) {
+  const TimePoint now = frame.time;
   const bool is_first = !has_flow(hash);
   if (CongestedFlow& congested = congested_flows_[(hash >> 32U) % congested_flows_.size()];
       is_first && congested.hash == hash && now < congested.end_time) {
     congested.end_time = now + kCongestionTimeout;
     return false;
   }
-  if (memory_size > free_bytes_) {
+  if (frame.memory_size > free_bytes_) {
     return false;
   }
   if (is_empty()) {
     next_check_time_ = now + kCheckInterval;
     previous_count_ = 0;
   }
+  Flow& flow = flows_[hash];
+  flow.frames.push_back(frame);
+  free_bytes_ -= frame.memory_size;
   if (is_first) {
-    retry_order_.push_back(hash);
+    schedule_flow(hash, flow);
   }
-  flows_[hash].frames.push_back({buffer, memory_size, now});
-  free_bytes_ -= memory_size;
   return true;
 }
 
+void FlowBacklog::schedule_flow(FlowHash hash, const Flow& flow) {
+  (flow.frames.front().is_later_fragment ? fragment_order_ : retry_order_).push_back(hash);
+}
+
 bool FlowBacklog::retry_frames(TimePoint now, const SendFunction& send_frame) {
-  // A refusal costs as much as a transmission, and must not take the time of other flows.
-  constexpr std::size_t kMaxRefusalCount = 4;
   if (now >= next_check_time_) {
     check_flows(now);
   }
-  const std::size_t max_refusal_count = std::min(kMaxRefusalCount, flows_.size());
+  const std::size_t fragment_count = retry_flows(fragment_order_, send_frame);
+  return fragment_count + retry_flows(retry_order_, send_frame) != 0;
+}
+
+std::size_t FlowBacklog::retry_flows(Fifo<FlowHash>& order, const SendFunction& send_frame) {
+  // A refusal costs as much as a transmission, and must not take the time of other flows.
+  constexpr std::size_t kMaxRefusalCount = 4;
+  const std::size_t max_refusal_count = std::min(kMaxRefusalCount, order.get_size());
   std::size_t finished_count = 0;
-  for (std::size_t refusal_count = 0;
-       !is_empty() && refusal_count < max_refusal_count && finished_count < kMaxTransmitCount;) {
-    const FlowHash hash = retry_order_.get_values().front();
-    retry_order_.pop_front(1);
+  for (std::size_t refusal_count = 0; !order.is_empty() && refusal_count < max_refusal_count &&
+                                      finished_count < kMaxTransmitCount;) {
+    const FlowHash hash = order.get_values().front();
+    order.pop_front(1);
     Flow& flow = flows_.at(hash);
-    while (!flow.frames.empty() && finished_count < kMaxTransmitCount &&
-           send_frame(flow.frames.front().buffer, !flow.is_congested)) {
+    const auto has_turn = [&] {
+      return !flow.frames.empty() && finished_count < kMaxTransmitCount &&
+             (&order == &retry_order_ || flow.frames.front().is_later_fragment);
+    };
+    while (has_turn() && send_frame(flow.frames.front().buffer, !flow.is_congested)) {
       free_bytes_ += flow.frames.front().memory_size;
       flow.frames.pop_front();
       ++finished_count;
     }
+    refusal_count += has_turn() ? 1 : 0;
     if (flow.frames.empty()) {
       flows_.erase(hash);
     } else {
-      retry_order_.push_back(hash);
-      ++refusal_count;
+      schedule_flow(hash, flow);
     }
   }
-  return finished_count != 0;
+  return finished_count;
 }
 
 void FlowBacklog::check_flows(TimePoint now) {

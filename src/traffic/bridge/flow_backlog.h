@@ -21,6 +21,13 @@ class FlowBacklog {
   /// Transmits or discards the frame and returns true, or returns false if it may and must wait.
   using SendFunction = std::function<bool(FrameBuffer* buffer, bool may_wait)>;
 
+  struct WaitingFrame {
+    FrameBuffer* buffer;
+    std::size_t memory_size;
+    TimePoint time;
+    bool is_later_fragment;
+  };
+
   static constexpr std::chrono::milliseconds kCheckInterval{100};
   /// A flow is congested if neither its backlog nor the total shrinks in this many checks in a row,
   /// or if a frame has waited for kMaxDelay.
@@ -36,17 +43,11 @@ class FlowBacklog {
 
   /// Takes a frame that was refused, or whose flow has a backlog. Returns false if there is no
   /// room, or if it would be the first of a congested flow.
-  bool add_frame(FlowHash hash, FrameBuffer* buffer, std::size_t memory_size, TimePoint now);
+  bool add_frame(FlowHash hash, const WaitingFrame& frame);
   /// Makes a bounded number of attempts, for one flow after another. Returns true if a frame left.
   bool retry_frames(TimePoint now, const SendFunction& send_frame);
 
  private:
-  struct WaitingFrame {
-    FrameBuffer* buffer;
-    std::size_t memory_size;
-    TimePoint time;
-  };
-
   struct Flow {
     std::list<WaitingFrame> frames;
     /// At the last check.
@@ -60,10 +61,15 @@ class FlowBacklog {
     TimePoint end_time = TimePoint::min();
   };
 
+  void schedule_flow(FlowHash hash, const Flow& flow);
+  /// Returns the number of frames that have left.
+  std::size_t retry_flows(Fifo<FlowHash>& order, const SendFunction& send_frame);
   void check_flows(TimePoint now);
 
   boost::unordered_flat_map<FlowHash, Flow> flows_;
-  /// The keys of `flows_`, in the order of their next attempts.
+  /// The keys of `flows_`, in the order of their next attempts. Flows within a datagram come first:
+  /// Linux discards one if 64 fragments of its source pass between two of its own.
+  Fifo<FlowHash> fragment_order_;
   Fifo<FlowHash> retry_order_;
   /// Direct-mapped.
   std::array<CongestedFlow, 4096> congested_flows_{};

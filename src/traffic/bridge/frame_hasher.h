@@ -11,14 +11,19 @@ namespace flowring::bridge {
 /// first fragment, if that was hashed recently. Not thread-safe.
 class FrameHasher {
  public:
-  PendingFrames::DirectionHash compute_hash(ByteSpan frame) {
+  struct Result {
+    PendingFrames::DirectionHash hash = PendingFrames::kNoFlow;
+    bool is_later_fragment = false;
+  };
+
+  Result compute_hash(ByteSpan frame) {
     const ParsedPacket packet = parse_packet(
         {.bytes = frame, .zone = find_payload(frame, {{}, false, /*uses_vlan_zones=*/true}).zone});
     if (const auto* steps = std::get_if<Ipv4PacketSteps>(&packet)) {
       return hash_steps(*steps);
     }
     const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
-    return steps != nullptr ? hash_steps(*steps) : PendingFrames::kNoFlow;
+    return steps != nullptr ? hash_steps(*steps) : Result{};
   }
 
  private:
@@ -28,11 +33,11 @@ class FrameHasher {
   };
 
   template <typename Address>
-  PendingFrames::DirectionHash hash_steps(const PacketSteps<Address>& steps) {
+  Result hash_steps(const PacketSteps<Address>& steps) {
     Descriptor<Address> descriptor = steps.get_all_descriptors().back();
     const PendingFrames::DirectionHash flow_hash = hasher_.compute_hash(descriptor);
     if (!steps.is_fragment()) {
-      return flow_hash;
+      return {flow_hash};
     }
     descriptor.source_port = static_cast<std::uint16_t>(steps.fragment.datagram_id >> 16U);
     descriptor.destination_port = static_cast<std::uint16_t>(steps.fragment.datagram_id);
@@ -43,7 +48,7 @@ class FrameHasher {
     if (steps.fragment.extent.begin == 0) {
       datagram = {hash, flow_hash};
     }
-    return datagram.hash == hash ? datagram.flow_hash : hash;
+    return {datagram.hash == hash ? datagram.flow_hash : hash, steps.fragment.extent.begin != 0};
   }
 
   DirectionHasher hasher_;

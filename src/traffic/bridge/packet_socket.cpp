@@ -190,14 +190,19 @@ class SocketQueue final : public FrameQueue {
       const auto sent_count =
           static_cast<std::size_t>(std::max(send_frames(buffers.get_values().first(count)), 0));
       counts.add_count(Outcome::kForwarded, sent_count);
+      // The refused frame may be a later fragment of one of these.
+      for (FrameBuffer* buffer : buffers.get_values().first(sent_count < count ? sent_count : 0)) {
+        hasher_.compute_hash(static_cast<SocketFrame*>(buffer)->bytes);
+      }
       free_frames(buffers, sent_count);
       count -= sent_count;
     }
     for (FrameBuffer* buffer : buffers.get_values().first(count)) {
       const auto& frame = *static_cast<SocketFrame*>(buffer);
-      const FlowBacklog::FlowHash hash = hasher_.compute_hash(frame.bytes);
+      const auto [hash, is_later_fragment] = hasher_.compute_hash(frame.bytes);
       if ((backlog_.has_flow(hash) || !send_frame(buffer, true, counts)) &&
-          !backlog_.add_frame(hash, buffer, get_memory_size(frame), Clock::now())) {
+          !backlog_.add_frame(hash,
+                              {buffer, get_memory_size(frame), Clock::now(), is_later_fragment})) {
         counts.add_count(Outcome::kTransmitError);
         free_frame(buffer);
       }

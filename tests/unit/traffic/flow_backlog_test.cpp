@@ -18,11 +18,11 @@ class FlowBacklogTest : public testing::Test {
     std::size_t index;
   };
 
-  void offer_frames(std::uint64_t flow, std::size_t count) {
-    for (; count != 0; --count) {
+  void offer_frames(std::uint64_t flow, std::size_t count, bool is_datagram = false) {
+    for (std::size_t index = 0; index < count; ++index) {
       TestFrame& frame = frames_.emplace_back(TestFrame{{}, flow, frames_.size()});
       if ((backlog_.has_flow(flow << 32U) || !send_frame(&frame, true)) &&
-          !backlog_.add_frame(flow << 32U, &frame, 1000, now_)) {
+          !backlog_.add_frame(flow << 32U, {&frame, 1000, now_, is_datagram && index != 0})) {
         ++lost_counts_.at(flow % 2);
       }
     }
@@ -44,12 +44,14 @@ class FlowBacklogTest : public testing::Test {
       return !may_wait;
     }
     --free_counts_.at(frame.flow % 2);
+    sent_indexes_.push_back(frame.index);
     EXPECT_LE(std::exchange(last_indexes_[frame.flow], frame.index), frame.index);
     return true;
   }
 
   FlowBacklog backlog_{64'000'000};
   std::deque<TestFrame> frames_;
+  std::vector<std::size_t> sent_indexes_;
   std::map<std::uint64_t, std::size_t> last_indexes_;
   std::array<std::size_t, 2> free_counts_{};
   std::array<std::size_t, 2> lost_counts_{};
@@ -78,6 +80,22 @@ TEST_F(FlowBacklogTest, congested_flow_waits_only_once) {
   now_ += FlowBacklog::kCongestionTimeout;
   offer_frames(1, 1);
   EXPECT_FALSE(backlog_.is_empty());
+}
+
+TEST_F(FlowBacklogTest, fragments_of_a_datagram_leave_together) {
+  for (std::uint64_t index = 0; index < 400; ++index) {
+    offer_frames(2 + index % 200 * 2, 3, true);
+  }
+  offer_frames(1, 3, true);
+  advance_time({0, 1});  // This datagram stays incomplete in its own class.
+  sent_indexes_.clear();
+  for (int time_ms = 0; time_ms < 1200; ++time_ms) {
+    advance_time({1, 0});
+  }
+  ASSERT_EQ(sent_indexes_.size(), 1200);
+  for (std::size_t index = 0; index < sent_indexes_.size(); ++index) {
+    ASSERT_EQ(sent_indexes_[index], sent_indexes_[index / 3 * 3] + index % 3);
+  }
 }
 
 TEST_F(FlowBacklogTest, memory_and_delay_are_limited) {
