@@ -14,3 +14,6 @@ that remains until the table is nearly full.
 
 **Cost.** Beyond its share, a spaced fragment of a new or unanswered connection gets `timeout`. During a flood that includes those to the
 flood's destination, and with no heavy address, those of all such connections. In a nearly full table the share is a sixteenth of the capacity.
+
+**Failed attempt.** A source and a destination first had the same limit. An independent test showed that one source then used up its
+destination's share, and failed two thirds of the other sources' fragments to it.

@@ -210,8 +210,9 @@ bool AdmissionControl::count_dropped_fragment_record(const Occupancy& occupancy,
   return true;
 }
 
-// An address gets half of the room, and all together two thirds. A nearly full table still has a
-// little for them, since a connection that is never answered is saved too.
+// A source gets half of the room, a destination three fifths, and all together two thirds, so each
+// leaves some to the others. A nearly full table still has a little for them, since a connection
+// that is never answered is saved too.
 bool AdmissionControl::count_new_fragment_record(const SketchKey& source,
                                                  const SketchKey& destination,
                                                  const Occupancy& occupancy, TimePoint now) {
@@ -225,7 +226,8 @@ bool AdmissionControl::count_new_fragment_record(const SketchKey& source,
   };
   std::int32_t& source_count = get_count(source);
   std::int32_t& destination_count = get_count(destination);
-  if (new_fragment_record_count_ >= 2 * room || std::max(source_count, destination_count) >= room) {
+  if (new_fragment_record_count_ >= 2 * room || source_count >= room ||
+      destination_count >= room + room / 2) {
     return false;
   }
   ++new_fragment_record_count_;

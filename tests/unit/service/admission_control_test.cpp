@@ -297,19 +297,26 @@ TEST_F(AdmissionControlTest, fragments_of_a_spoofed_flood_leave_room_for_all_oth
   constexpr std::uint64_t kVictimPrefix = 2;
   hold_connections(kCapacity / 4, [&] { return random_(); });
   std::int64_t record_count = 0;
+  std::optional<std::uint64_t> source_prefix = 1;
   const auto admit_fragment = [&](std::uint64_t destination_prefix, Reason reason) {
     Occupancy occupancy = get_occupancy();
     occupancy.owned_record_count += record_count;
     occupancy.free_record_count -= 2 * record_count;
     const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kAccept, reason));
-    return admission_.admit_fragment(make_request(random_(), destination_prefix),
-                                     RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0},
-                                     occupancy, now_);
+    return admission_.admit_fragment(
+        make_request(source_prefix.value_or(random_()), destination_prefix),
+        RecordValue{{}, 0, RecordState::kFragment, 0, verdict, 0, 0}, occupancy, now_);
   };
   for (int count = 0; count < kCapacity; ++count) {
     record_count += admit_fragment(kVictimPrefix, Reason::kNew) ? 0 : 1;
   }
   EXPECT_NEAR(record_count, kCapacity * 3 / 8.0, kCapacity / 100.0);
+  source_prefix.reset();
+  EXPECT_EQ(admit_fragment(kVictimPrefix, Reason::kNew), std::nullopt);
+  for (int count = 0; count < kCapacity; ++count) {
+    record_count += admit_fragment(kVictimPrefix, Reason::kNew) ? 0 : 1;
+  }
+  EXPECT_NEAR(record_count, kCapacity * 9 / 20.0, kCapacity / 100.0);
   EXPECT_EQ(admit_fragment(3, Reason::kNew), std::nullopt);
   for (int count = 0; count < kCapacity; ++count) {
     record_count += admit_fragment(random_(), Reason::kNew) ? 0 : 1;
