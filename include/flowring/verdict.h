@@ -9,7 +9,7 @@ enum class Action : std::uint8_t {
   kAccept,
   kDrop,
   kRefused,  ///< The packet had no effect on any record.
-  kTimeout,  ///< No verdict arrived within `max_hold_ms`; the packet's effect is indeterminate.
+  kTimeout,  ///< No verdict within `max_hold_ms`, or a refused second attempt. It may have acted.
   kSkip,     ///< The frame is not IP.
 };
 
