@@ -11,3 +11,6 @@
 **Tests.** `sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended`.
 
 **Cost.** A queue of up to 32,768 ids, and up to 40% of a core for some seconds after a timeout is lowered.
+
+**What remains.** A later independent test left 46 to 6,650 of 10 M records for a second pass in 3 of 8 runs, until 17 to 19 s. No verdict is wrong. Three runs with counters did not repeat that, but showed two ways to miss a record:
+the sweep dropped 80 queued ids in one run, and 2 to 4 steps in each were blocked within a table, after which the next step does not return to the start of its run of entries. No fix has been built, and no short test shows it.
