@@ -1,5 +1,5 @@
 // One client's rate on 50,000 TCP connections whose acknowledgement numbers advance.
-// g++ -std=c++20 -O2 -Iinclude advancing_acks.cpp -Lbuild/release -lflowring -o advancing_acks
+// g++ -std=c++20 -O2 -Iinclude advancing_acks.cpp -Lbuild/release/src/client -lflowring -o advancing_acks
 // Usage: advancing_acks CLUSTER_DIRECTORY PERIOD
 // Every PERIOD-th packet advances its number, or none if PERIOD is 0.
 
