@@ -13,7 +13,9 @@ verdict of an incomplete older datagram with its identifier.
   `invalid`. Any other packet of its connection ends the wait, so the order holds and nothing stalls.
 - A later last fragment that would give this client's datagram a bad sum starts another datagram. Its read ignores the older one's write,
   by its nonce, so it gets the verdict of its own first fragment at any client, or is an orphan. Dropping it at once would lose the
-  next datagram of a sender whose fragments change paths.
+  next datagram of a sender whose fragments change paths. The rule applies only if the datagram has read no record. Without that
+  condition, an independent test lost valid last fragments behind a remembered first fragment of an earlier datagram:
+  `remembered_first_fragment_does_not_orphan_the_next_datagram`.
 
 **Test.** `test_corrupt_fragmented_packet_creates_no_record`, `test_packet_does_not_overtake_a_first_fragment_that_awaits_its_checksum`
 and `FragmentChecksumTest`.

@@ -14,4 +14,7 @@ The deletions name the writes' nonces, so they remove no later verdict.
 
 **Cost.** Up to two more requests for a datagram that follows an incomplete one with its identifier.
 
+**Failed attempt.** At first, a datagram also deleted the write of a predecessor that still had pending fragments. An independent test then lost a fifth
+of those in a card's stall of 12 ms. See `next_datagram_deletes_no_verdict_that_a_fragment_awaits`.
+
 **Remaining.** A duplicate that arrives after the last fragment, or at another client, is an [incomplete datagram](bug-fragments-are-not-reassembled.md).

@@ -206,9 +206,10 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
   // fragments may belong to the next one.
   const bool is_repeated = datagram.is_idle() && datagram.fragments.has_fragment(extent);
   // The fragment is corrupt, or precedes the first fragment of the next datagram.
-  const bool is_mismatch =
-      !extent.has_more_fragments && extent.begin == datagram.last_write.offset &&
-      extent.begin == datagram.record_offset && datagram.fragments.would_have_bad_checksum(header);
+  const bool is_mismatch = !datagram.has_read_record && !extent.has_more_fragments &&
+                           extent.begin == datagram.last_write.offset &&
+                           extent.begin == datagram.record_offset &&
+                           datagram.fragments.would_have_bad_checksum(header);
   if (!datagram.is_closed && !is_repeated && !is_mismatch &&
       !(datagram.fragments.has_conflict(extent) ? datagram.is_shared : has_other_first)) {
     return latest;
@@ -219,8 +220,10 @@ FragmentTracker::DatagramIterator FragmentTracker::select_datagram(const Datagra
     successor->second.record_offset = datagram.record_offset;
     successor->second.verdict_expiry_time = datagram.verdict_expiry_time;
   }
-  successor->second.superseded_write =
-      datagram.last_write.offset != 0 ? datagram.last_write : datagram.superseded_write;
+  if (datagram.is_idle()) {  // Otherwise a fragment may still await that write.
+    successor->second.superseded_write =
+        datagram.last_write.offset != 0 ? datagram.last_write : datagram.superseded_write;
+  }
   if (is_mismatch) {
     successor->second.ignored_write = datagram.last_write;
   }
@@ -488,6 +491,7 @@ void FragmentTracker::submit_step(DatagramIterator iterator, Runs::iterator run_
   Datagram& datagram = iterator->second;
   Run& run = run_iterator->second;
   run.step = step;
+  datagram.has_read_record |= !run.has_verdict;
   last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
   const bool is_by_writer =
       step != kWrite && offset == datagram.record_offset && now_ < datagram.verdict_expiry_time;

@@ -214,6 +214,8 @@ class FragmentTracker {
     bool is_first_undecided = false;
     bool is_shared = false;
     bool has_finished_run = false;
+    /// A run has had no verdict from this client, so the fragments may be of several datagrams.
+    bool has_read_record = false;
     /// The last fragment has got the verdict since the latest fragment arrived.
     bool has_passed_last = false;
     bool is_invalid = false;

@@ -177,6 +177,18 @@ TYPED_TEST(FragmentChecksumTest, last_fragment_does_not_complete_an_older_datagr
   }
 }
 
+TYPED_TEST(FragmentChecksumTest, remembered_first_fragment_does_not_orphan_the_next_datagram) {
+  for (const std::array<std::size_t, 3>& client_indexes :
+       {std::array<std::size_t, 3>{0, 1, 1}, {1, 0, 0}}) {
+    const Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 150);
+    for (std::size_t index = 0; index < client_indexes.size(); ++index) {
+      this->submit_fragment(payload, index, client_indexes.at(index));
+      this->advance_time(10ms);
+    }
+  }
+  EXPECT_THAT(this->take_verdicts(), Each(kAccepted));
+}
+
 TYPED_TEST(FragmentChecksumTest, next_packet_of_the_connection_ends_the_deferral) {
   FragmentClient& client = this->clients_[0];
   this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);

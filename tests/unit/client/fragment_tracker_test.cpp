@@ -691,6 +691,19 @@ TYPED_TEST(FragmentTrackerTest, failed_first_fragment_inherits_no_verdict_that_w
   EXPECT_EQ(this->take_verdicts().back(), make_verdict(Action::kRefused, Reason::kTableFull));
 }
 
+TYPED_TEST(FragmentTrackerTest, next_datagram_deletes_no_verdict_that_a_fragment_awaits) {
+  this->submit_fragment(kRemainder);
+  this->advance_time(30ms);
+  this->clients_[0].stalled_kind = PacketKind::kLaterFragment;
+  this->submit_fragment(kFirst);
+  this->advance_time(6ms);
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder);
+  this->advance_time(6ms);
+  this->clients_[0].stalled_kind.reset();
+  this->expect_datagram_verdicts();
+}
+
 TYPED_TEST(FragmentTrackerTest, run_ignores_an_older_datagrams_record_within_it) {
   this->submit_fragment(kFirst);
   this->submit_fragment(kMiddle);
