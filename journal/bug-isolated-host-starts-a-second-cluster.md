@@ -18,9 +18,13 @@ they never had a controller again, and `status` said `healthy`. With an intact d
 **Tests.** `test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins`, `test_isolated_host_with_an_empty_disk_rejoins`, `test_second_cluster_with_connections_is_reported_and_rejoins_on_request`, `test_first_host_rejoins_late_with_another_card_count` and `test_hosts_that_joined_meanwhile_rejoin_late`.
 
 **Cost.** Up to 7 bytes per control message. A process that is left from an earlier start of a single host is told to exit 2 s later. A host name in the heartbeats of a service card without a leader. Off loopback, the supervisor of a host with all controllers calls `/v1/leader` once a second.
-A connection that the second cluster admits between that call and the restart is lost with it.
+An independent test showed that connections which the second cluster saved just before that call were lost. The host now stops its interface cards first, and then asks every service card
+(`test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster`). That cannot stop an embedded client, so one of those leaves the decision to the operator.
 
 **What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns.
+
+**Failed attempt.** At first, an embedded client of the second cluster restored the emptied store with the abandoned log, and the host abandoned it again and again. The controller now ignores that generation
+(`test_embedded_client_does_not_restore_the_second_cluster`). To undo an abandonment, delete `abandoned-generation` when you restore the store.
 
 **Rejected.** Abandoning the second cluster whatever it holds: one forgotten host of a cluster that was replaced on purpose would then end every connection of its successor. The operator decides that case.
 

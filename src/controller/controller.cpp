@@ -191,6 +191,13 @@ class Controller::Implementation {
   }
 
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
+    if (message.ring_version() != 0 && config_.abandoned_generation != 0 &&
+        message.start_generation() == config_.abandoned_generation) {
+      if (message.has_heartbeat()) {
+        send_heartbeat_reply(sender, "its cluster was abandoned for an earlier one", now);
+      }
+      return;
+    }
     if (start_guard_.intercept_earlier_start(sender, message, now)) {
       return;
     }

@@ -33,6 +33,9 @@ struct ControllerConfig {
   /// An earlier incarnation called Listener::record_cluster_start() for `start_generation`. A store
   /// without that start has lost it, so the controller waits for a process that has the log.
   bool has_cluster_started = false;
+  /// The generation of a second cluster that this host has given up, or 0. A process that still has
+  /// its log, such as an embedded card, is told to exit, and restores no store.
+  std::uint64_t abandoned_generation = 0;
   /// How long to listen for a process that has a log before starting the cluster. It protects a
   /// controller that has lost `has_cluster_started` together with its store.
   Duration start_delay{};

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <fstream>
 #include <future>
 #include <map>
 
@@ -130,6 +131,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.member = runtime_.make_member_config();
     config.start_generation = options.start_generation;
     config.has_cluster_started = has_start_record(options.data_directory, options.start_generation);
+    std::ifstream(std::filesystem::path(options.data_directory) / kAbandonedRecordFileName) >>
+        config.abandoned_generation;
     config.rejoins_running_cluster = options.rejoin_running_cluster;
     config.poll_exit = [this](const Member& member) {
       return member.address.host == config_.controller.stopped_host ||

@@ -1,13 +1,16 @@
 """The original `up` or `join`, run again as flowring.service does at every boot."""
 
 import contextlib
+import fcntl
 import json
+import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
-from cluster import finish_traffic, wait_until
+from cluster import finish_traffic, wait_for_steering, wait_until
 from fault_scenario import STORES
 from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
 
@@ -308,18 +311,65 @@ def test_hosts_that_joined_meanwhile_rejoin_late(deployment):
     assert len(first_host.get_status()["service_cards"]) == 9
 
 
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, tmp_path):
-    host = deployment.hosts[0]
+def back_up_single_host(host, backup_directory):
     host.service_card_count = 3
     original_arguments, host.start_arguments = host.start_arguments, ["up", "--capacity=200k"]
     start_units([host])
     host.run("down")
-    shutil.copytree(host.directory, tmp_path / "backup")
+    shutil.copytree(host.directory, backup_directory)
     host.start_arguments = original_arguments
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, tmp_path):
+    host = deployment.hosts[0]
+    back_up_single_host(host, tmp_path / "backup")
     start_without_total_card_count(deployment)
     create_connections(host, range(1000, 1020))
     with start_second_cluster(deployment, tmp_path / "backup"):
         pass
     wait_until_rejoined(deployment)
     assert count_connections(host) == 20
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+@pytest.mark.parametrize("has_old_disk", [False, True])
+def test_embedded_client_does_not_restore_the_second_cluster(deployment, tmp_path, has_old_disk):
+    host = deployment.hosts[0]
+    backup_directory = tmp_path / "backup" if has_old_disk else None
+    if has_old_disk:
+        back_up_single_host(host, backup_directory)
+    start_without_total_card_count(deployment)
+    create_connections(host, range(1000, 1020))
+    ring_version = host.get_status()["ring_version"]
+    with start_second_cluster(deployment, backup_directory):
+        host.start_traffic(1000, "1k", "1k", ["--embedded", "--workers=1"])
+        wait_for_steering(host)
+        # Within one log, the longer history would win.
+        for index in range(ring_version if has_old_disk else 0):
+            host.run("settings", "set", f"unconfirmed_quota_percent={20 + index % 2}")
+    host.run("down")
+    start_units([host])
+    wait_until_rejoined(deployment)
+    listing = host.run("conntrack", "-L", "-s", "100.64.0.1", "-d", "198.51.100.1").stdout
+    assert len(listing.splitlines()) == 20
+    assert len(list(host.directory.glob("abandoned-store-*"))) == 1
+    wait_for_steering(host)
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    with contextlib.ExitStack() as cleanup:
+        with start_second_cluster(deployment):
+            lock = os.open(host.directory, os.O_RDONLY)
+            cleanup.callback(os.close, lock)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        pids = host.get_pids()
+        waiter = f"-> FLOCK  ADVISORY  WRITE {pids['supervisor']} "
+        wait_until(lambda: waiter in Path("/proc/locks").read_text())
+        create_connections(host, [2000])
+    wait_until(lambda: host.get_pids()["interface-card-4"] != pids["interface-card-4"])
+    wait_until(lambda: "sport=2000" in host.run("conntrack", "-L", check=False).stdout)
+    assert not list(host.directory.glob("abandoned-store-*"))

@@ -30,6 +30,10 @@ struct StartReport {
   StartOutcome outcome = StartOutcome::kUnknown;
   /// /v1/members, after kStarted.
   json members = nullptr;
+  /// Of the controller's log, after kSuperseded.
+  std::uint64_t start_generation = 0;
+  /// After kSuperseded: whether the second cluster runs.
+  bool has_table = false;
 };
 
 bool has_controller(const ClusterDirectory& directory) {
@@ -49,7 +53,10 @@ StartReport query_start_outcome(const ClusterDirectory& directory, const HostSta
       AdminClient client({controller}, key);
       const json reply = client.call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
       if (reply.value("superseded", false)) {
-        return {has_controller(directory) ? StartOutcome::kSuperseded : StartOutcome::kUnknown};
+        return {.outcome =
+                    has_controller(directory) ? StartOutcome::kSuperseded : StartOutcome::kUnknown,
+                .start_generation = reply.at("start_generation"),
+                .has_table = reply.at("start_phase") == "started"};
       }
       if (is_provisional && reply.at("start_phase") == "waiting") {
         confirm_local_exits(directory, state, client);
@@ -65,8 +72,36 @@ StartReport query_start_outcome(const ClusterDirectory& directory, const HostSta
   return report;
 }
 
+/// The controller's counts are a heartbeat old. So this stops the interface cards, without which no
+/// connection is admitted, and asks every service card. Restarts them unless the table is empty.
+bool stop_admission_if_empty(const ClusterDirectory& directory, Launch& launch) {
+  std::vector<std::string> names;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.role != MemberRole::kInterfaceCard) continue;
+    names.push_back(get_process_name(daemon));
+    stop_processes({read_pid_file(directory.get_pid_path(names.back()))});
+  }
+  const auto is_empty = [](const json& card) {
+    return card.at("dead").get<bool>() ||
+           (card.at("fresh").get<bool>() && card.at("owned_record_count") == 0 &&
+            card.at("replica_record_count") == 0);
+  };
+  try {
+    const json status = directory.connect().get("/v1/status");
+    if (status.at("embedded_cards").empty() &&
+        std::ranges::all_of(status.at("service_cards"), is_empty)) {
+      return true;
+    }
+  } catch (const HttpError&) {
+    // The caller polls again.
+  }
+  for (const std::string& name : names) launch.restart_process(name);
+  return false;
+}
+
 /// Restarts the daemons with an empty store, which the earlier cluster's cards then restore.
-void abandon_store(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
+void abandon_store(const ClusterDirectory& directory, const HostState& state,
+                   std::uint64_t abandoned_generation, Launch& launch) {
   const fs::path& path = directory.get_path();
   const fs::path backup_path =
       path / fmt::format("abandoned-store-{}", std::chrono::system_clock::now().time_since_epoch() /
@@ -77,6 +112,7 @@ void abandon_store(const ClusterDirectory& directory, const HostState& state, La
              backup_path.string());
   fs::create_directory(backup_path);
   write_text_file(directory.get_provisional_marker_path(), "");
+  write_text_file(path / kAbandonedRecordFileName, fmt::format("{}\n", abandoned_generation));
   // With this record, an empty store starts no new table, also if the link fails again.
   write_start_record(path, state.start_generation);
 
@@ -135,7 +171,9 @@ void apply_start_outcome(const ClusterDirectory& directory, const HostState& sta
     throw std::runtime_error("`down` has stopped the processes of this start");
   }
   if (report.outcome == StartOutcome::kSuperseded) {
-    abandon_store(directory, state, launch);
+    if (!report.has_table || stop_admission_if_empty(directory, launch)) {
+      abandon_store(directory, state, report.start_generation, launch);
+    }
     return;
   }
   // The supervisor and a command can both get here.

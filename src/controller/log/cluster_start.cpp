@@ -171,15 +171,18 @@ bool StartGuard::is_superseded(TimePoint now) const {
   if (!is_started()) {
     return get_phase(now) == StartPhase::kWaiting && list_unconfirmed_hosts(now).empty();
   }
-  return std::ranges::all_of(state_.get_members(), [&](const Member& member) {
-    const PeerRecord& record = peers_.get_record(member.node_id);
-    const bool is_empty = record.heartbeat_version != 0 && peers_.is_heard(member.node_id, now) &&
-                          record.statistics.owned_record_count == 0 &&
-                          record.statistics.replica_record_count == 0;
-    return member.address.host == config_.member.address.host &&
-           (member.role != MemberRole::kServiceCard || member.state == MemberState::kDead ||
-            is_empty);
-  });
+  // The launcher could not keep an embedded card from opening a connection meanwhile.
+  return state_.get_embedded_members().empty() &&
+         std::ranges::all_of(state_.get_members(), [&](const Member& member) {
+           const PeerRecord& record = peers_.get_record(member.node_id);
+           const bool is_empty = record.heartbeat_version != 0 &&
+                                 peers_.is_heard(member.node_id, now) &&
+                                 record.statistics.owned_record_count == 0 &&
+                                 record.statistics.replica_record_count == 0;
+           return member.address.host == config_.member.address.host &&
+                  (member.role != MemberRole::kServiceCard || member.state == MemberState::kDead ||
+                   is_empty);
+         });
 }
 
 std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
