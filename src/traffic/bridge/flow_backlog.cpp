@@ -6,12 +6,22 @@
 
 namespace flowring::bridge {
 
+bool FlowBacklog::is_congested(FlowHash hash, TimePoint now) const {
+  const CongestedFlow& congested = congested_flows_[get_congestion_index(hash)];
+  return congested.hash == hash && now < congested.end_time;
+}
+
+bool FlowBacklog::must_wait(FlowHash hash, const WaitingFrame& frame) const {
+  return flows_.contains(hash) ||
+         (awaits_other_datagram(frame) && frame.memory_size <= free_bytes_ &&
+          !is_congested(hash, frame.time));
+}
+
 bool FlowBacklog::add_frame(FlowHash hash, const WaitingFrame& frame) {
   const TimePoint now = frame.time;
-  const bool is_first = !has_flow(hash);
-  if (CongestedFlow& congested = congested_flows_[(hash >> 32U) % congested_flows_.size()];
-      is_first && congested.hash == hash && now < congested.end_time) {
-    congested.end_time = now + kCongestionTimeout;
+  const bool is_first = !flows_.contains(hash);
+  if (is_first && is_congested(hash, now)) {
+    congested_flows_[get_congestion_index(hash)].end_time = now + kCongestionTimeout;
     return false;
   }
   if (frame.memory_size > free_bytes_) {
@@ -31,7 +41,12 @@ bool FlowBacklog::add_frame(FlowHash hash, const WaitingFrame& frame) {
 }
 
 void FlowBacklog::schedule_flow(FlowHash hash, const Flow& flow) {
-  (flow.frames.front().is_later_fragment ? fragment_order_ : retry_order_).push_back(hash);
+  if (const WaitingFrame& frame = flow.frames.front(); frame.is_later_fragment) {
+    fragment_order_.push_back(hash);
+    ++partial_datagram_counts_[frame.source_hash];
+  } else {
+    retry_order_.push_back(hash);
+  }
 }
 
 bool FlowBacklog::retry_frames(TimePoint now, const SendFunction& send_frame) {
@@ -52,11 +67,16 @@ std::size_t FlowBacklog::retry_flows(Fifo<FlowHash>& order, const SendFunction& 
     const FlowHash hash = order.get_values().front();
     order.pop_front(1);
     Flow& flow = flows_.at(hash);
+    if (const WaitingFrame& frame = flow.frames.front();
+        frame.is_later_fragment && --partial_datagram_counts_.at(frame.source_hash) == 0) {
+      partial_datagram_counts_.erase(frame.source_hash);
+    }
     const auto has_turn = [&] {
       return !flow.frames.empty() && finished_count < kMaxTransmitCount &&
              (&order == &retry_order_ || flow.frames.front().is_later_fragment);
     };
-    while (has_turn() && send_frame(flow.frames.front().buffer, !flow.is_congested)) {
+    while (has_turn() && (flow.is_congested || !awaits_other_datagram(flow.frames.front())) &&
+           send_frame(flow.frames.front().buffer, !flow.is_congested)) {
       free_bytes_ += flow.frames.front().memory_size;
       flow.frames.pop_front();
       ++finished_count;
@@ -85,7 +105,7 @@ void FlowBacklog::check_flows(TimePoint now) {
     if (flow.stalled_check_count >= kMaxStalledCheckCount ||
         now - flow.frames.front().time >= kMaxDelay) {
       flow.is_congested = true;
-      congested_flows_[(hash >> 32U) % congested_flows_.size()] = {hash, now + kCongestionTimeout};
+      congested_flows_[get_congestion_index(hash)] = {hash, now + kCongestionTimeout};
     }
     previous_count_ += flow.is_congested ? 0 : count;
   }

@@ -26,6 +26,8 @@ class FlowBacklog {
     std::size_t memory_size;
     TimePoint time;
     bool is_later_fragment;
+    /// Of a fragment's source address, and 0 for any other frame.
+    std::uint64_t source_hash;
   };
 
   static constexpr std::chrono::milliseconds kCheckInterval{100};
@@ -39,15 +41,19 @@ class FlowBacklog {
   explicit FlowBacklog(std::size_t max_bytes) : free_bytes_(max_bytes) {}
 
   bool is_empty() const { return flows_.empty(); }
-  bool has_flow(FlowHash hash) const { return flows_.contains(hash); }
+  /// Returns true if the frame must be added without an attempt: its flow has a backlog, or it
+  /// starts a datagram while the backlog holds the rest of another from its source.
+  bool must_wait(FlowHash hash, const WaitingFrame& frame) const;
 
-  /// Takes a frame that was refused, or whose flow has a backlog. Returns false if there is no
+  /// Takes a frame that was refused, or that must wait. Returns false if there is no
   /// room, or if it would be the first of a congested flow.
   bool add_frame(FlowHash hash, const WaitingFrame& frame);
   /// Makes a bounded number of attempts, for one flow after another. Returns true if a frame left.
   bool retry_frames(TimePoint now, const SendFunction& send_frame);
 
  private:
+  static constexpr std::size_t kCongestedFlowCount = 4096;
+
   struct Flow {
     std::list<WaitingFrame> frames;
     /// At the last check.
@@ -61,6 +67,14 @@ class FlowBacklog {
     TimePoint end_time = TimePoint::min();
   };
 
+  bool awaits_other_datagram(const WaitingFrame& frame) const {
+    return frame.source_hash != 0 && !frame.is_later_fragment &&
+           partial_datagram_counts_.contains(frame.source_hash);
+  }
+  static std::size_t get_congestion_index(FlowHash hash) {
+    return (hash >> 32U) % kCongestedFlowCount;
+  }
+  bool is_congested(FlowHash hash, TimePoint now) const;
   void schedule_flow(FlowHash hash, const Flow& flow);
   /// Returns the number of frames that have left.
   std::size_t retry_flows(Fifo<FlowHash>& order, const SendFunction& send_frame);
@@ -71,8 +85,10 @@ class FlowBacklog {
   /// Linux discards one if 64 fragments of its source pass between two of its own.
   Fifo<FlowHash> fragment_order_;
   Fifo<FlowHash> retry_order_;
+  /// The flows in `fragment_order_`, by the `source_hash` of their next frame.
+  boost::unordered_flat_map<std::uint64_t, std::size_t> partial_datagram_counts_;
   /// Direct-mapped.
-  std::array<CongestedFlow, 4096> congested_flows_{};
+  std::array<CongestedFlow, kCongestedFlowCount> congested_flows_{};
   std::size_t free_bytes_;
   /// The frames of the flows that were not congested, at the last check.
   std::size_t previous_count_ = 0;

@@ -199,10 +199,11 @@ class SocketQueue final : public FrameQueue {
     }
     for (FrameBuffer* buffer : buffers.get_values().first(count)) {
       const auto& frame = *static_cast<SocketFrame*>(buffer);
-      const auto [hash, is_later_fragment] = hasher_.compute_hash(frame.bytes);
-      if ((backlog_.has_flow(hash) || !send_frame(buffer, true, counts)) &&
-          !backlog_.add_frame(hash,
-                              {buffer, get_memory_size(frame), Clock::now(), is_later_fragment})) {
+      const auto [hash, is_later_fragment, source_hash] = hasher_.compute_hash(frame.bytes);
+      const FlowBacklog::WaitingFrame waiting_frame{buffer, get_memory_size(frame), Clock::now(),
+                                                    is_later_fragment, source_hash};
+      if ((backlog_.must_wait(hash, waiting_frame) || !send_frame(buffer, true, counts)) &&
+          !backlog_.add_frame(hash, waiting_frame)) {
         counts.add_count(Outcome::kTransmitError);
         free_frame(buffer);
       }

@@ -21,8 +21,10 @@ class FlowBacklogTest : public testing::Test {
   void offer_frames(std::uint64_t flow, std::size_t count, bool is_datagram = false) {
     for (std::size_t index = 0; index < count; ++index) {
       TestFrame& frame = frames_.emplace_back(TestFrame{{}, flow, frames_.size()});
-      if ((backlog_.has_flow(flow << 32U) || !send_frame(&frame, true)) &&
-          !backlog_.add_frame(flow << 32U, {&frame, 1000, now_, is_datagram && index != 0})) {
+      const FlowBacklog::WaitingFrame waiting_frame{&frame, 1000, now_, is_datagram && index != 0,
+                                                    is_datagram ? source_hash_ : 0};
+      if ((backlog_.must_wait(flow << 32U, waiting_frame) || !send_frame(&frame, true)) &&
+          !backlog_.add_frame(flow << 32U, waiting_frame)) {
         ++lost_counts_.at(flow % 2);
       }
     }
@@ -55,6 +57,7 @@ class FlowBacklogTest : public testing::Test {
   std::map<std::uint64_t, std::size_t> last_indexes_;
   std::array<std::size_t, 2> free_counts_{};
   std::array<std::size_t, 2> lost_counts_{};
+  std::uint64_t source_hash_ = 1;
   TimePoint now_;
 };
 
@@ -86,6 +89,7 @@ TEST_F(FlowBacklogTest, fragments_of_a_datagram_leave_together) {
   for (std::uint64_t index = 0; index < 400; ++index) {
     offer_frames(2 + index % 200 * 2, 3, true);
   }
+  source_hash_ = 2;
   offer_frames(1, 3, true);
   advance_time({0, 1});  // This datagram stays incomplete in its own class.
   sent_indexes_.clear();
@@ -96,6 +100,31 @@ TEST_F(FlowBacklogTest, fragments_of_a_datagram_leave_together) {
   for (std::size_t index = 0; index < sent_indexes_.size(); ++index) {
     ASSERT_EQ(sent_indexes_[index], sent_indexes_[index / 3 * 3] + index % 3);
   }
+}
+
+TEST_F(FlowBacklogTest, new_datagram_does_not_interrupt_one_of_its_source) {
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    free_counts_[0] = 1;
+    offer_frames(2 + 2 * index, 14, true);
+  }
+  for (int time_ms = 0; time_ms < 300; ++time_ms) {
+    advance_time({5, 0});
+  }
+  ASSERT_EQ(sent_indexes_.size(), 1400);
+  for (std::size_t index = 0; index < sent_indexes_.size(); ++index) {
+    ASSERT_EQ(sent_indexes_[index], sent_indexes_[index / 14 * 14] + index % 14);
+  }
+}
+
+TEST_F(FlowBacklogTest, datagram_in_a_slow_class_loses_no_other_of_its_source) {
+  for (const int slow_period_ms : {1, 50, 100'000}) {
+    for (int time_ms = 1; time_ms < 7000; ++time_ms) {
+      advance_time({1000, time_ms % slow_period_ms == 0 ? 1U : 0U});
+      offer_frames(1, time_ms % 7 == 0 ? 14 : 0, true);
+      offer_frames(2 + 2 * (time_ms % 50), 3, true);
+    }
+  }
+  EXPECT_EQ(lost_counts_[0], 0);
 }
 
 TEST_F(FlowBacklogTest, memory_and_delay_are_limited) {
