@@ -17,6 +17,10 @@ A policy load ends the record only if no outcome of its device tests accepts it.
 **Cost.** One write for each loaded connection, and a policy evaluation for each packet before it. The table's attributes take nine bits per slot instead of eight, and a load allocates them.
 
 **Regression, found by an independent test of this fix.** At first no denied packet ended the record, and ICMP errors were not checked. All 200 denied connections stayed related, and the next policy revived them (`packet_on_denied_devices_ends_a_loaded_connection`).
+A denied UDP record also blocked the opposite flow that the policy permits, which now replaces it (`denied_loaded_flow_does_not_block_the_opposite_flow`).
+
+**Second regression, from the same test.** The search on any path ran once for each device rule: 300 to 550 us per record with 4,000 of them, so a load over 100,000 records got healthy cards failed over.
+A bit vector now hides the rules that drop on some devices only, and after 16 jumps that test devices the record is left to its packets (`search_on_any_path_skips_device_drops_and_limits_device_jumps`).
 
 **What remains.** A denied connection without devices stays listed, and continues under a later policy, in two cases (`next_policy_revives_no_loaded_connection_of_a_denied_device`, expected to fail):
 

@@ -169,6 +169,16 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
     results_.push_back(encode_result(order[bit_index], *rule.is_accepted));
   }
   states_and_protocols_ = FieldIndex<std::uint32_t>(constraints);
+
+  const IntervalSet included(Intervals{{0, 0}});
+  const IntervalSet excluded(Intervals{{1, 1}});
+  for (std::size_t bit_index = 0; bit_index < order.size(); ++bit_index) {
+    const Rule& rule = ruleset.rules[order[bit_index]];
+    const bool is_excluded =
+        rule.tests_devices() && rule.next_index == 0 && rule.is_accepted == false;
+    constraints[bit_index].values = is_excluded ? &excluded : &included;
+  }
+  any_path_rules_ = FieldIndex<std::uint32_t>(constraints);
 }
 
 template <typename Address>
@@ -222,7 +232,9 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
                          self.destination_ports_.find_word(destination_port) &
                          self.zones_.find_word_if_tested(query.zone) &
                          self.states_and_protocols_.find_word(state_and_protocol);
-    if (path != nullptr) {
+    if constexpr (kSearchesAnyPath) {
+      word &= self.any_path_rules_.find_word(0);
+    } else if (path != nullptr) {
       word &= path == &kUnnamedDevicePath ? self.unnamed_path_word_ : self.find_word(*path);
     }
     return find_decision([&](std::uint32_t lower_bound) -> std::uint32_t {
@@ -246,6 +258,9 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
                          self.zones_.find_row(query.zone),
                          self.states_and_protocols_.find_row(state_and_protocol), device_rows...);
     };
+    if constexpr (kSearchesAnyPath) {
+      return search_fields(self.any_path_rules_.find_row(0));
+    }
     if (path == nullptr) {
       return search_fields();
     }
@@ -260,7 +275,7 @@ template <typename Address>
 void Classifier<Address>::list_memory(MemoryRanges& ranges) const {
   const auto list_parts = [&](const auto&... parts) { (parts.list_memory(ranges), ...); };
   list_parts(boxes_, source_addresses_, destination_addresses_, source_ports_, destination_ports_,
-             zones_, states_and_protocols_, input_devices_, output_devices_);
+             zones_, states_and_protocols_, input_devices_, output_devices_, any_path_rules_);
   append_memory(ranges, results_);
 }
 

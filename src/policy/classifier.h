@@ -63,6 +63,8 @@ class Classifier {
   FieldIndex<std::uint32_t> states_and_protocols_;
   DeviceIndex input_devices_;
   DeviceIndex output_devices_;
+  /// Key 0 has all rules but those that drop on some device paths only.
+  FieldIndex<std::uint32_t> any_path_rules_;
   /// find_word() of the path that most packets have.
   std::uint64_t unnamed_path_word_ = 0;
   /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.

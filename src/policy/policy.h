@@ -67,7 +67,7 @@ class Policy {
   PolicyMatch evaluate(const PolicyQuery<Address>& query) const;
 
   /// Returns an accepting match unless `query` is dropped whichever of the rules' device tests
-  /// hold. Ignores its `device_path`.
+  /// hold. It can also accept after many jumps that test devices. Ignores its `device_path`.
   template <typename Address>
   PolicyMatch evaluate_on_any_path(PolicyQuery<Address> query) const;
 

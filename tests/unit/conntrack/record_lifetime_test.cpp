@@ -224,6 +224,14 @@ TEST_F(RecordLifetimeTest, packet_on_denied_devices_ends_a_loaded_connection) {
   }
 }
 
+TEST_F(RecordLifetimeTest, denied_loaded_flow_does_not_block_the_opposite_flow) {
+  flow_.protocol = ip_protocol::kUdp;
+  load_record(kReplied, 100);
+  load_stateful_policy("iifname outside drop\naccept");
+  select_input_device("inside", "outside");
+  EXPECT_EQ(send_from_server(), "accept new");
+}
+
 TEST_F(RecordLifetimeTest, next_policy_revives_no_loaded_connection_of_a_denied_device) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname guest drop\naccept");

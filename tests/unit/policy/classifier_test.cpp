@@ -94,6 +94,21 @@ TYPED_TEST(ClassifierTest, query_is_dropped_on_any_path_only_if_every_path_drops
   EXPECT_GT(std::ranges::min(verdict_counts), 1000);
 }
 
+TYPED_TEST(ClassifierTest, search_on_any_path_skips_device_drops_and_limits_device_jumps) {
+  const auto evaluate_rules = [](std::string_view verdict) {
+    std::string text =
+        "table inet firewall {\nchain other {\ntcp dport 1 drop\n}\nchain forward {\ntype filter "
+        "hook forward priority 0;\n";
+    for (int index = 0; index < 1000; ++index) {
+      text += fmt::format("iifname vlan{} {}\n", index, verdict);
+    }
+    return compile_policy(text + "tcp dport 2 drop\n}\n}\n")
+        ->evaluate_on_any_path(PolicyQuery<TypeParam>{.destination_port = 2, .protocol = 6});
+  };
+  EXPECT_FALSE(evaluate_rules("drop").is_accepted);
+  EXPECT_TRUE(evaluate_rules("goto other").is_accepted);
+}
+
 TYPED_TEST(ClassifierTest, invalid_match_decides_every_invalid_packet) {
   int policy_count = 0;
   for (std::uint64_t seed = 0; seed < 500; ++seed) {
