@@ -20,4 +20,4 @@ An independent check of client histories then found that the wait in the client'
 - Wrong guess: that a batch's deadline includes the wait in the client. It starts at the interface card.
 - Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
 
-**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. A wait inside the client is measured in ticks of its polling clock, which omits long gaps between polls. A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.
+**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. A wait inside the client is measured in ticks of its polling clock, which omits long gaps between polls. A packet that waits for its connection is sent only by a later poll, so a gap beyond the record's timeout ends the connection (`record_does_not_expire_while_its_packet_awaits_a_poll`, expected to fail). Carrying that wait would not help beyond `max_hold_ms`, when the sweep deletes the record. A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.

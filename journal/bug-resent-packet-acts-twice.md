@@ -67,6 +67,13 @@ Speed was not measured.
 **Tests.** `InterleavedResendTest`, of which the RST and the HEARTBEAT were expected failures. The simulator's checker no longer excuses a FIN or an RST
 for other clients' packets, deletions, policy loads or long waits, except in the first two cases below. Seed 917 showed the second.
 
+An independent test of this fix found two regressions:
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A re-sent INIT that a policy load had denied got `accept new`, and no record ever existed | It kept the verdict of a preparation that had found no record. Such a chunk is now decided anew | `lost_init_is_not_accepted_after_a_policy_load_denies_it` |
+| An interface card did not refuse an INIT flood before saved packets | It did not take the INIT's preparation for an opening packet. It now also counts a preparation that fails | `growing_queue_refuses_and_counts_the_preparations_of_an_init_flood` |
+
 ## What is left
 
 `ResendKnownIssueTest` has an expected failure for each. None needs less than a failure, and none has been seen to end a connection.

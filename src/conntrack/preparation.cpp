@@ -5,6 +5,7 @@
 //   2. The write that changes the state clears the bit. A new record lacks it too.
 //   3. Without the bit, a re-sent packet changes no state, and keeps the verdict of step 1.
 
+#include "conntrack/protocol_state.h"
 #include "conntrack/tracker.h"
 
 namespace flowring {
@@ -49,12 +50,14 @@ template <typename Address>
     return lookup;
   }
 
-  // A preparation that finds no record cannot set the bit, so an SCTP chunk may still create one.
-  // It may also add its tag to the record that the other side has created since.
+  // A preparation that finds no record cannot set the bit, nor does its verdict show that a record
+  // was saved. So without one, a chunk that can create it is decided anew. It may also add its tag
+  // to the record that the other side has created since.
+  const bool can_create_record =
+      request.key.protocol == ip_protocol::kSctp && get_initial_sctp_state(kind).has_value();
   const bool is_awaited = has_record ? (lookup.value.prepared_mask & direction_bit) != 0 ||
                                            adds_sctp_tag(lookup.value, attempt.value)
-                                     : attempt.change == RecordChange::kCreate ||
-                                           attempt.change == RecordChange::kWrite;
+                                     : can_create_record;
   if (request.is_resent() && !is_awaited) {
     Decision& decision = changes_state ? lookup : attempt;
     decision.verdict = kAsPreparedVerdict;

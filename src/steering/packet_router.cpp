@@ -144,7 +144,8 @@ bool PacketRouter::has_room_for_batch() const {
 }
 
 bool PacketRouter::admit_packet(PartitionId partition, PacketKind kind) {
-  const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
+  const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit ||
+                          kind == to_preparation_kind(PacketKind::kSctpInit);
   const std::size_t limit =
       context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
   if (steering_table_.get_link(partition) == kNoLink) {

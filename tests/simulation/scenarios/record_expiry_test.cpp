@@ -108,6 +108,19 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_reset_waits) {
   EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
 }
 
+// Only a poll sends the SYN-ACK, and no card can know that it waits.
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) {
+  Process& client = simulation_.clients.get_process(0);
+  const auto cut = cut_data(interface_, client);
+  submit_packet(kSyn);
+  const auto syn_ack = submit_packet(kSynAck);
+  client.pause_process();
+  network_.remove_cut(cut);
+  environment_.run_for(7s);
+  client.resume_process();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished));
+}
+
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_a_lookup) {
   open_almost_expired_connection();
   a_.pause_process();

@@ -423,6 +423,18 @@ TEST_F(InterleavedResendTest, resent_init_does_not_replace_the_tag_of_the_next_a
   expect_single_effects();
 }
 
+TEST_F(InterleavedResendTest, lost_init_is_not_accepted_after_a_policy_load_denies_it) {
+  protocol_ = ip_protocol::kSctp;
+  const std::uint64_t init_id = submit_frame(kSctpInit);
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  cluster_.load_policy(make_chain_text(""));
+  decide_packets(false);
+  EXPECT_EQ(results.at(init_id), kDrop);
+  EXPECT_THAT(cluster_.records, IsEmpty());
+}
+
 TEST_F(InterleavedResendTest, lost_init_adds_its_tag_to_the_record_of_a_colliding_init) {
   protocol_ = ip_protocol::kSctp;
   client_port_ = 443;
