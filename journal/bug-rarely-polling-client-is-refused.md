@@ -19,4 +19,5 @@ deadlines, until it reads a message promptly. The fence of that session lasts lo
 **Tests.** `rarely_polling_client_meets_its_deadline_after_an_idle_period` was an expected failure.
 `fence_outlasts_the_deadline_of_a_rarely_polling_client` covers the fence.
 
-**Cost.** If the reading was in fact recent, an attempt that timed out can act one polling interval later than before.
+**Cost.** If the reading was in fact recent, an attempt that timed out can act up to one polling interval after the promised twice `max_hold_ms`.
+That takes two batches that are each delayed that long. It is an open bug, and the last expectation of the second test is expected to fail.

@@ -86,7 +86,8 @@ An independent test of this fix found two regressions:
 - A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`, with the same timeout. The two
   packets are equal, so only a preparation of each data segment could tell them apart.
 
-SYNs, SYN-ACKs and data have no preparation. Their second attempt equals a duplicate on the wire, and closes nothing.
+SYNs, SYN-ACKs and data have no preparation. Their second attempt equals a duplicate on the wire, so after another change of
+the record it can get another verdict (`resent_syn_keeps_its_reason_after_another_clients_reply`).
 
 ## Tests
 

@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/client/client_core_fixture.h"
 
 namespace flowring {
@@ -316,6 +317,8 @@ TEST_F(ClientCoreTest, fence_outlasts_the_deadline_of_a_rarely_polling_client) {
   const MessageBytes message = sink.take_messages(kCardB).at(0);
   const std::chrono::milliseconds lifetime(read_fences(message).back().lifetime_ms);
   EXPECT_GE(to_clock_ns(now + lifetime - 3 * view.max_hold), deadline_ns);
+  // The card admits the batch until then, so it can act over twice `max_hold` after it has left.
+  EXPECT_KNOWN_ISSUE(EXPECT_LE(deadline_ns, to_clock_ns(now + view.max_hold)));
 }
 
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {

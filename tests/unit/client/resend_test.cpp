@@ -501,6 +501,14 @@ TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_it
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
 }
 
+TEST_F(ResendKnownIssueTest, resent_syn_keeps_its_reason_after_another_clients_reply) {
+  submit_frame(kTcpSyn, false, 0);
+  lose_verdicts();
+  decide_for_other_client(kTcpSynAck, true);
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+}
+
 TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
   submit_frame(kTcpSyn);
   submit_frame(kTcpSynAck, true);
