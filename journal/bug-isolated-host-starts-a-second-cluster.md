@@ -21,7 +21,7 @@ they never had a controller again, and `status` said `healthy`. With an intact d
 An independent test showed that connections which the second cluster saved just before that call were lost. The host now stops its interface cards first, and then asks every service card
 (`test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster`). That cannot stop an embedded client, so one of those leaves the decision to the operator.
 
-**What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns.
+**What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns (`test_isolated_host_with_an_empty_disk_serves_no_empty_table` is expected to fail).
 
 **Failed attempt.** At first, an embedded client of the second cluster restored the emptied store with the abandoned log, and the host abandoned it again and again. The controller now ignores that generation
 (`test_embedded_client_does_not_restore_the_second_cluster`). To undo an abandonment, delete `abandoned-generation` when you restore the store.

@@ -115,6 +115,23 @@ def test_crashed_cards_get_new_ids_in_a_new_start(deployment, needs_all_hosts):
     assert count_cards_by_host(deployment) == [4, 3, 3]
 
 
+def test_supervisor_gives_new_ids_after_an_interrupted_restart(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    up_command = first_host.start_unit()
+    finish_commands([second_host.start_unit("--no-wait")])
+    finish_commands([third_host.start_unit(), up_command])
+    cut_all_power(deployment)
+    old_pid = second_host.get_pids()["supervisor"]
+    command = second_host.start("restart", "--crashed")
+    assert any("relay-1" in line for line in command.stderr)  # The last process before the cards.
+    command.terminate()
+    command.wait()
+    assert second_host.get_pids()["supervisor"] != old_pid
+    start_units([first_host, third_host])
+    # No command waits for the second host's interface card.
+    wait_until(lambda: count_cards_by_host(deployment) == [3, 3, 3])
+
+
 def test_restart_of_crashed_cards_runs_beside_up_and_join(deployment):
     first_host, second_host, third_host = deployment.hosts
     start_without_total_card_count(deployment)

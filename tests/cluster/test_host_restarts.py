@@ -12,6 +12,7 @@ import pytest
 
 from cluster import finish_traffic, wait_for_steering, wait_until
 from fault_scenario import STORES
+from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
 
 
@@ -373,3 +374,18 @@ def test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster(de
     wait_until(lambda: host.get_pids()["interface-card-4"] != pids["interface-card-4"])
     wait_until(lambda: "sport=2000" in host.run("conntrack", "-L", check=False).stdout)
     assert not list(host.directory.glob("abandoned-store-*"))
+
+
+@mark_known_issue("without a disk or a network, up cannot tell a restart from a first start")
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_isolated_host_with_an_empty_disk_serves_no_empty_table(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    create_connections(host, [1000])
+    host.cut_power()
+    host.replace_disk()
+    with deployment.isolate_host(host):
+        command = host.start_unit()
+        command.communicate()
+        check_promise(command.returncode != 0 or count_connections(host) == 1,
+                      "the host serves a table without the saved connection")

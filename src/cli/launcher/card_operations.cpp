@@ -230,49 +230,6 @@ std::vector<DaemonConfig> load_member_configs(const ClusterDirectory& directory,
   return daemons;
 }
 
-/// A start of the cluster forgets all earlier ids, and allocates them again. So those of the
-/// `crashed_cards` that belong to an earlier start get new ones. Returns how many it has started.
-std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
-                                            const HostState& state,
-                                            std::vector<DaemonConfig> crashed_cards,
-                                            AdminClient& client, Launch& launch) {
-  const bool is_running = is_cluster_running(client, launch);
-  json leadership;
-  json membership;
-  launch.wait_until("a controller lists the members", [&] {
-    leadership = client.call_any_controller("/v1/leader");
-    membership = client.call_any_controller("/v1/membership");
-    return true;
-  });
-  if (is_running && leadership.at("start_generation") <= state.start_generation) return 0;
-  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
-    const json member = find_member(membership.at("members"), card.id);
-    if (member.empty()) return is_card_removed(membership, card);
-    return member.at("host") == card.address.host &&
-           member.at("role").get<std::string>() == to_string(card.role) &&
-           (is_running || member.at("leaving").get<bool>());
-  });
-  if (crashed_cards.empty()) return 0;
-  CardId id = allocate_card_ids(client, crashed_cards.size(), launch);
-  const FileDescriptor lock = directory.acquire_lock();
-  if (!is_running) write_text_file(directory.get_provisional_marker_path(), "");
-  // Another command may have started or removed one meanwhile.
-  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
-    const std::string name = get_process_name(card);
-    return directory.is_process_running(name) ||
-           !std::filesystem::exists(directory.get_config_path(name));
-  });
-  for (const DaemonConfig& card : crashed_cards) launch.remove_process(get_process_name(card));
-  for (DaemonConfig& card : crashed_cards) {
-    fmt::print(stderr, "restarting crashed {} with id={}: the cluster has started again\n",
-               get_process_name(card), id);
-    card.id = id++;
-    launch.start_daemon(card);
-  }
-  directory.sync_directories();
-  return crashed_cards.size();
-}
-
 /// A card that exits during its removal gets no new incarnation that would confirm its death, and
 /// the recovery of its partitions waits for that.
 void confirm_exits_of_leaving_cards(const ClusterDirectory& directory, AdminClient& client,
@@ -417,6 +374,47 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
 
 json restart_card(const ClusterDirectory& directory, CardId id) {
   return replace_card(directory, id, /*stays_drained=*/false);
+}
+
+std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
+                                            const HostState& state,
+                                            std::vector<DaemonConfig> crashed_cards,
+                                            AdminClient& client, Launch& launch) {
+  const bool is_running = is_cluster_running(client, launch);
+  json leadership;
+  json membership;
+  launch.wait_until("a controller lists the members", [&] {
+    leadership = client.call_any_controller("/v1/leader");
+    membership = client.call_any_controller("/v1/membership");
+    return true;
+  });
+  if (is_running && leadership.at("start_generation") <= state.start_generation) return 0;
+  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
+    const json member = find_member(membership.at("members"), card.id);
+    if (member.empty()) return is_card_removed(membership, card);
+    return member.at("host") == card.address.host &&
+           member.at("role").get<std::string>() == to_string(card.role) &&
+           (is_running || member.at("leaving").get<bool>());
+  });
+  if (crashed_cards.empty()) return 0;
+  CardId id = allocate_card_ids(client, crashed_cards.size(), launch);
+  const FileDescriptor lock = directory.acquire_lock();
+  if (!is_running) write_text_file(directory.get_provisional_marker_path(), "");
+  // Another command may have started or removed one meanwhile.
+  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
+    const std::string name = get_process_name(card);
+    return directory.is_process_running(name) ||
+           !std::filesystem::exists(directory.get_config_path(name));
+  });
+  for (const DaemonConfig& card : crashed_cards) launch.remove_process(get_process_name(card));
+  for (DaemonConfig& card : crashed_cards) {
+    fmt::print(stderr, "restarting crashed {} with id={}: the cluster has started again\n",
+               get_process_name(card), id);
+    card.id = id++;
+    launch.start_daemon(card);
+  }
+  directory.sync_directories();
+  return crashed_cards.size();
 }
 
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {

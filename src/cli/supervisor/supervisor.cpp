@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "admin/http_error.h"
+#include "cli/launcher/card_operations.h"
 #include "cli/launcher/launch.h"
 #include "cli/launcher/start_conflict.h"
 #include "cli/supervisor/hang_watchdog.h"
@@ -25,6 +26,8 @@ constexpr Duration kScanInterval = 1s;
 /// No packet waits for a card's restart, so it leaves the CPUs to the failover at first.
 constexpr Duration kMinCardRestartDelay = 1s;
 constexpr auto kMemberQueryTimeout = 1s;
+/// No other process is restarted meanwhile.
+constexpr std::uint32_t kRenumberingTimeoutSeconds = 2;
 
 bool has_role(const std::string& process_name, MemberRole role) {
   return process_name.starts_with(get_daemon_command(role));
@@ -107,13 +110,36 @@ class Supervisor {
     }
     if (card_names.empty()) return;
     const nlohmann::json membership = query_membership();
+    const bool allows_restart = !membership.is_null() &&
+                                !directory_.are_card_restarts_suspended() &&
+                                ensure_current_ids(card_names);
     for (const std::string& name : card_names) {
-      if (membership.is_null() || directory_.are_card_restarts_suspended()) {
+      if (!allows_restart) {
         processes_.at(name).restart_time = Clock::now() + kMinCardRestartDelay;
       } else {
         restart_process(name, membership);
       }
     }
+  }
+
+  /// Returns whether the cards may restart with their ids. A controller that waits to start the
+  /// cluster allocates those again, so the cards then start with new ones instead.
+  bool ensure_current_ids(const std::vector<std::string>& card_names) {
+    try {
+      const std::string phase =
+          client_.call_any_controller("/v1/leader", {}, kMemberQueryTimeout).at("start_phase");
+      if (phase != "waiting") return phase == "started";
+      std::vector<DaemonConfig> cards = directory_.load_daemon_configs();
+      std::erase_if(cards, [&](const DaemonConfig& card) {
+        return std::ranges::count(card_names, get_process_name(card)) == 0;
+      });
+      Launch launch(directory_, state_, kRenumberingTimeoutSeconds);
+      launch.commit();
+      renumber_cards_of_earlier_start(directory_, state_, cards, client_, launch);
+    } catch (const std::exception& error) {
+      spdlog::error("cannot check the ids of the exited cards: {}", error.what());
+    }
+    return false;
   }
 
   /// Returns null while no controller knows the members. No card could join then.
