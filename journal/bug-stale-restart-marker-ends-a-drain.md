@@ -6,7 +6,7 @@
 
 **Cause.** The file `NAME.restarting` outlived the drain that it described.
 
-**Fix.** The log records that `card drain` has named a member (`is_drained_by_operator`), and the marker counts only without that.
+**Fix.** The log records that `card drain` has named a member (`is_drained_by_operator`), and the marker counts only without that. A rolling restart gives the field to the new incarnation; an independent test found that it was lost at first.
 
 **Test.** `tests/cluster/test_restart_marker.py`.
 

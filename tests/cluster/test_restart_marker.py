@@ -15,7 +15,8 @@ def is_drain_kept(cluster, operator_host):
     operator_host.run("card", "resume", 5)
     operator_host.run("card", "drain", 5)
     cluster.run("restart", "--rolling")
-    return cluster.get_member(5)["draining"]
+    card = cluster.get_member(5)
+    return card["draining"] and card["drained_by_operator"]
 
 
 def test_rolling_restart_keeps_a_later_local_drain(cluster):

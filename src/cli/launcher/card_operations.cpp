@@ -286,11 +286,25 @@ std::uint64_t drain_for_restart(const ClusterDirectory& directory, AdminClient& 
   }
 }
 
+json restore_drain(AdminClient& client, CardId id, bool is_by_operator) {
+  const json request = {{"ids", {id}}};
+  try {
+    if (is_by_operator) return client.post("/v1/cards/drain", request);
+  } catch (const HttpError& error) {
+    // The cluster may no longer meet the stricter conditions of an operator's drain.
+    if (error.get_status() != kHttpConflict) throw;
+  }
+  return client.post("/v1/cards/prepare-restart", request);
+}
+
 json replace_card(const ClusterDirectory& directory, CardId id, bool stays_drained) {
   const TimePoint start_time = Clock::now();
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
   const DaemonConfig daemon = find_local_daemon(directory, id);
+  const bool is_drained_by_operator =
+      stays_drained &&
+      find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
   std::uint64_t drained_record_count = 0;
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
     drained_record_count += drain_for_restart(directory, client, daemon);
@@ -300,7 +314,7 @@ json replace_card(const ClusterDirectory& directory, CardId id, bool stays_drain
   launch.restart_process(get_process_name(daemon));
   lock = {};
   if (stays_drained) launch.wait_until_joined(client);
-  json result = stays_drained ? client.post("/v1/cards/prepare-restart", {{"ids", {id}}})
+  json result = stays_drained ? restore_drain(client, id, is_drained_by_operator)
                               : launch.wait_until_serving(client);
   result["ids"] = {id};
   result["copied_record_count"] =
