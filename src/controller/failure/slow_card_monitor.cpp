@@ -524,6 +524,13 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
     return fmt::format("its round trip is {} ms longer than that of other cards",
                        compute_excess_response_time(node, {}) / 1ms);
   }
+  // On a link that has nearly stopped, no reply comes in time. Its heartbeats rule out a stall.
+  const Duration max_probe_wait = kResponseIntervalFactor * slow_delay;
+  if (is_severe && record.is_reply_awaited && now - record.probe_time >= max_probe_wait &&
+      record.heartbeat.time > record.probe_time + slow_delay) {
+    return fmt::format("it runs, but has left a probe unanswered for {} ms",
+                       (now - record.probe_time) / 1ms);
+  }
   // The card was saturated between these replies, so it decided as many packets as it could.
   const bool may_be_overloaded = is_rest_saturated(card, now) || follows_failover(record);
   const bool is_costly =

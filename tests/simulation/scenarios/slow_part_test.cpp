@@ -112,6 +112,17 @@ TEST_P(DistantHostTest, distant_host_returns_only_when_its_delay_has_ended) {
   wait_for_suspicion(GetParam(), false);
 }
 
+TEST_F(SlowPartTest, host_whose_inbound_link_nearly_stops_loses_its_load) {
+  Process& card = start_load(LoadedCluster::make_config(6), 0.3).get_member(2);
+  card.host.inbound.bytes_per_second = 1e4;
+  // At such a rate, control messages queue too.
+  card.host.inbound.added_latency = 750ms;
+  EXPECT_LE(wait_for_suspicion(2, true, 3s), 500ms);
+  environment_.run_for(1500ms);
+  check_saved_packets(1s, card.address.host);
+  check_suspected_host(card.address.host);
+}
+
 TEST_F(SlowPartTest, card_that_falls_behind_gradually_is_failed_over_before_packets_fail) {
   // No card has shown a higher rate, and this one keeps about 80% of it.
   const ClusterConfig config = LoadedCluster::make_config(6);
