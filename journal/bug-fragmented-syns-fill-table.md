@@ -17,3 +17,18 @@ flood's destination, and with no heavy address, those of all such connections. I
 
 **Failed attempt.** A source and a destination first had the same limit. An independent test showed that one source then used up its
 destination's share, and failed two thirds of the other sources' fragments to it.
+
+## Rewritten and established records
+
+**Found by.** An independent test of this fix. Earlier versions have both.
+
+**Symptom.** One source that repeated its identifiers, or sent first fragments on established connections, still got 97% of a NAT gateway's SYNs refused.
+
+**Cause.** A write to an existing record restarted its timer and was not counted, so the counts decayed while the records stayed. The records of
+established connections rightly take the room of new ones, but they also made the gateway a source with too many connections.
+
+**Fix.** A rewrite is counted, and never refused: the record would keep the older verdict. The limit on a source's connections ignores fragment records.
+
+**Test.** `rewritten_fragment_records_keep_counting_for_their_source`, `fragment_records_make_no_source_of_connections_heavy`.
+
+**Cost.** One more count for each partition. A source that reuses identifiers quickly reaches its limit with fewer records.

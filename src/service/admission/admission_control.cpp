@@ -210,6 +210,34 @@ bool AdmissionControl::count_dropped_fragment_record(const Occupancy& occupancy,
   return true;
 }
 
+std::int64_t AdmissionControl::get_new_fragment_room(const Occupancy& occupancy) const {
+  return std::max(get_ordinary_room(occupancy),
+                  std::min(get_table_room(occupancy) / 4, capacity_ / kNearlyFullDivisor) + 1);
+}
+
+std::int32_t& AdmissionControl::get_new_fragment_count(const SketchKey& address) {
+  auto& counts = new_fragment_address_counts_;
+  return counts[sketch_.hash_key(address)[0] % counts.size()];
+}
+
+void AdmissionControl::count_fragment_rewrite(Verdict verdict, const SketchKey& source,
+                                              const SketchKey& destination,
+                                              const Occupancy& occupancy, TimePoint now) {
+  update_quota_if_due(occupancy, now);
+  decay_fragment_counts(now);
+  if (get_action(verdict) != Action::kAccept) {
+    ++dropped_fragment_record_count_;
+  } else if (get_reason(verdict) == Reason::kEstablished) {
+    if (is_nearly_full(occupancy)) {
+      ++fragment_record_counts_[source];
+    }
+  } else if (get_new_fragment_count(source)++ < get_new_fragment_room(occupancy)) {
+    // Beyond its own limit, a source takes nothing from the others.
+    ++get_new_fragment_count(destination);
+    ++new_fragment_record_count_;
+  }
+}
+
 // A source gets half of the room, a destination three fifths, and all together two thirds, so each
 // leaves some to the others. A nearly full table still has a little for them, since a connection
 // that is never answered is saved too.
@@ -217,15 +245,9 @@ bool AdmissionControl::count_new_fragment_record(const SketchKey& source,
                                                  const SketchKey& destination,
                                                  const Occupancy& occupancy, TimePoint now) {
   decay_fragment_counts(now);
-  const std::int64_t room =
-      std::max(get_ordinary_room(occupancy),
-               std::min(get_table_room(occupancy) / 4, capacity_ / kNearlyFullDivisor) + 1);
-  const auto get_count = [&](const SketchKey& address) -> std::int32_t& {
-    auto& counts = new_fragment_address_counts_;
-    return counts[sketch_.hash_key(address)[0] % counts.size()];
-  };
-  std::int32_t& source_count = get_count(source);
-  std::int32_t& destination_count = get_count(destination);
+  const std::int64_t room = get_new_fragment_room(occupancy);
+  std::int32_t& source_count = get_new_fragment_count(source);
+  std::int32_t& destination_count = get_new_fragment_count(destination);
   if (new_fragment_record_count_ >= 2 * room || source_count >= room ||
       destination_count >= room + room / 2) {
     return false;

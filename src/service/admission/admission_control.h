@@ -25,6 +25,8 @@ struct Occupancy {
   /// The creations that the connection's replica, if it is answering, has yet to acknowledge.
   std::uint32_t replica_backlog = 0;
   std::int64_t owned_record_count = 0;
+  /// Of `owned_record_count`.
+  std::int64_t fragment_record_count = 0;
 };
 
 /// Decides which new connections an owner refuses when it is short of room or time: first those
@@ -109,6 +111,17 @@ class AdmissionControl {
     return is_admitted ? std::nullopt : std::optional(Reason::kTableFull);
   }
 
+  /// Call it when `request` stores `value` in an existing fragment record, which then lives as long
+  /// as a new one. That is never refused, since the record would keep another datagram's verdict.
+  template <typename Address>
+  void record_fragment_rewrite(const Request<Address>& request, const RecordValue& value,
+                               const Occupancy& occupancy, TimePoint now) {
+    count_fragment_rewrite(static_cast<Verdict>(value.shared_flags),
+                           make_sketch_key(request.key, request.is_reversed(), true),
+                           make_sketch_key(request.key, request.is_reversed(), false), occupancy,
+                           now);
+  }
+
   /// Returns true if a connection needs no admit_connection(), because an earlier one of this duty
   /// cycle has found room for it too. See Occupancy for `replica_backlog`.
   bool admit_unchecked(FlowHash hash, std::uint32_t replica_backlog, TimePoint now) {
@@ -183,8 +196,9 @@ class AdmissionControl {
   }
   /// A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
   template <typename Address>
-  bool is_source_over_limit(const Request<Address>& request, const Occupancy& occupancy,
-                            TimePoint now) {
+  bool is_source_over_limit(const Request<Address>& request, Occupancy occupancy, TimePoint now) {
+    // Fragment records have their own limits, and their sources are not in the sample.
+    occupancy.owned_record_count -= occupancy.fragment_record_count;
     return is_nearly_full(occupancy) && !request.is_resent() &&
            check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
                               now);
@@ -207,6 +221,11 @@ class AdmissionControl {
   /// The same for the accepted datagrams that are not established, by both addresses and in total.
   bool count_new_fragment_record(const SketchKey& source, const SketchKey& destination,
                                  const Occupancy& occupancy, TimePoint now);
+  std::int64_t get_new_fragment_room(const Occupancy& occupancy) const;
+  std::int32_t& get_new_fragment_count(const SketchKey& address);
+  void count_fragment_rewrite(Verdict verdict, const SketchKey& source,
+                              const SketchKey& destination, const Occupancy& occupancy,
+                              TimePoint now);
   void decay_fragment_counts(TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {

@@ -290,6 +290,9 @@ template <typename Address>
         return refuse_record(staged, refusal, now);
       }
     }
+    if (request.get_kind() == PacketKind::kFragmentVerdict) [[unlikely]] {
+      admission_.record_fragment_rewrite(request, decision.value, get_occupancy(0), now);
+    }
     admission_.record_transition(request, slot.value, decision.value, now);
   }
   policy_.count_rule_hits(decision.rule_index);
@@ -483,15 +486,21 @@ Verdict RequestExecutor::check_admission(const StagedRequest<Address>& staged, T
   return is_admitted ? kAdmitted : admit_record(staged, replica_backlog, now);
 }
 
+Occupancy RequestExecutor::get_occupancy(std::uint32_t replica_backlog) const {
+  const RecordCounts& counts = store_.get_owned_counts();
+  return {.owned_partition_count = store_.get_owned_partition_count(),
+          .unconfirmed_count = counts.unconfirmed_count,
+          .free_record_count = store_.get_free_record_count(),
+          .replica_backlog = replica_backlog,
+          .owned_record_count = counts.live_count,
+          .fragment_record_count = counts.fragment_count};
+}
+
 template <typename Address>
 [[gnu::noinline]] Verdict RequestExecutor::admit_record(const StagedRequest<Address>& staged,
                                                         std::uint32_t replica_backlog,
                                                         TimePoint now) {
-  const Occupancy occupancy{.owned_partition_count = store_.get_owned_partition_count(),
-                            .unconfirmed_count = store_.get_owned_counts().unconfirmed_count,
-                            .free_record_count = store_.get_free_record_count(),
-                            .replica_backlog = replica_backlog,
-                            .owned_record_count = store_.get_owned_counts().live_count};
+  const Occupancy occupancy = get_occupancy(replica_backlog);
   const RecordValue& value = staged.decision.value;
   // A SYN-ACK can reopen a record, and the connection's source is then the packet's destination.
   Request<Address> first_request = staged.request;

@@ -97,6 +97,7 @@ class RequestExecutor {
   template <typename Address>
   bool is_decision_current(const StagedRequest<Address>& staged, DecisionBasis basis) const;
   void schedule_fragments(FlowHash hash);
+  Occupancy get_occupancy(std::uint32_t replica_backlog) const;
   template <typename Address>
   Verdict commit_request(StagedRequest<Address>& staged, DecisionBasis basis, TimePoint now);
   template <typename Address>

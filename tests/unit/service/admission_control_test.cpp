@@ -325,6 +325,37 @@ TEST_F(AdmissionControlTest, fragments_of_a_spoofed_flood_leave_room_for_all_oth
   EXPECT_EQ(admit_fragment(kVictimPrefix, Reason::kEstablished), std::nullopt);
 }
 
+TEST_F(AdmissionControlTest, rewritten_fragment_records_keep_counting_for_their_source) {
+  const auto verdict = static_cast<std::uint8_t>(make_verdict(Action::kAccept, Reason::kNew));
+  const RecordValue value{{}, 0, RecordState::kFragment, 0, verdict, 0, 0};
+  Occupancy occupancy = get_occupancy();
+  for (int period = 0; period < 20; ++period, now_ += 2s) {
+    const std::int64_t old_count = occupancy.owned_record_count;
+    while (!admission_.admit_fragment(make_request(1, 2), value, occupancy, now_)) {
+      ++occupancy.owned_record_count;
+      occupancy.free_record_count -= 2;
+    }
+    for (std::int64_t count = 0; count < old_count; ++count) {
+      admission_.record_fragment_rewrite(make_request(1, 2), value, occupancy, now_);
+    }
+    ASSERT_LT(occupancy.owned_record_count, kCapacity * 0.7);
+    ASSERT_EQ(admission_.admit_fragment(make_request(100 + period, 2), value, occupancy, now_),
+              std::nullopt);
+  }
+}
+
+TEST_F(AdmissionControlTest, fragment_records_make_no_source_of_connections_heavy) {
+  hold_connections(kCapacity / 4, [] { return 1; });
+  Occupancy occupancy = get_occupancy();
+  occupancy.fragment_record_count = kCapacity * 4 / 5;
+  occupancy.owned_record_count += occupancy.fragment_record_count;
+  occupancy.free_record_count -= 2 * occupancy.fragment_record_count;
+  for (int count = 0; count < 100; ++count, now_ += 10ms) {
+    ASSERT_EQ(admission_.admit_connection(make_request(1, random_()), occupancy, now_),
+              std::nullopt);
+  }
+}
+
 TEST_F(AdmissionControlTest, fragment_records_of_one_saved_connection_do_not_fill_the_table) {
   const auto admit_fragment = [&](std::uint64_t source_prefix) {
     const auto verdict =
