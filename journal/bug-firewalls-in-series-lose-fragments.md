@@ -19,3 +19,4 @@ as it did after a late duplicate.
 **Rejected.** A count of writes would leave a verdict for any client after each lost fragment.
 
 **Remaining.** If one firewall of the series also spreads a datagram over clients, its reader looks like the other firewall's. Such a series needs different zones or groups.
+`datagram_can_cross_parallel_firewalls_and_then_another` is expected to fail.

@@ -18,3 +18,5 @@ The deletions name the writes' nonces, so they remove no later verdict.
 of those in a card's stall of 12 ms. See `next_datagram_deletes_no_verdict_that_a_fragment_awaits`.
 
 **Remaining.** A duplicate that arrives after the last fragment, or at another client, is an [incomplete datagram](bug-fragments-are-not-reassembled.md).
+With duplicates, reordering and a reused identifier at one client, the random test found another datagram's verdict in 4 to 10 of 5,000 histories, where it had
+found 284. Those were not analyzed.

@@ -504,6 +504,26 @@ TYPED_TEST(FragmentTrackerTest, firewalls_in_series_keep_the_verdicts_of_a_reuse
   this->expect_datagram_verdicts();
 }
 
+TYPED_TEST(FragmentTrackerTest, datagram_can_cross_parallel_firewalls_and_then_another) {
+  FragmentClient next_firewall(this->cluster_, 1U << 19U);
+  std::size_t client_index = 0;
+  for (const FragmentExtent& extent : {kFirst, kRemainder}) {
+    this->submit_fragment(extent, kAccepted, client_index++);
+    this->advance_time(10ms);
+    Bytes payload = make_udp_header(7, 443, 3000);
+    payload.resize(extent.end - extent.begin);
+    const ParsedPacket packet = parse_bytes(make_ip_packet<TypeParam>(this->fields_, payload));
+    next_firewall.tracker.add_fragment({}, std::get<PacketSteps<TypeParam>>(packet), extent.begin);
+    for (int time_ms = 0; time_ms < 600; ++time_ms) {
+      this->advance_time(1ms);
+      next_firewall.poll_cluster(this->now_);
+    }
+  }
+  this->expect_datagram_verdicts();
+  EXPECT_EQ(next_firewall.results.at(0), kAccepted);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(next_firewall.results.at(kRemainder.begin), kAccepted));
+}
+
 TYPED_TEST(FragmentTrackerTest, writer_does_not_keep_a_verdict_that_another_client_has_taken) {
   for (const std::size_t first_client_index : {0, 1}) {
     this->submit_fragment(kFirst, kAccepted, first_client_index);
