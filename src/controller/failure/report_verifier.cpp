@@ -86,6 +86,7 @@ void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, T
 }
 
 void ReportVerifier::handle_own_stall(Duration stall_duration) {
+  has_long_own_stall_ |= stall_duration > state_.get_settings().max_stall;
   if (stall_duration > timeouts_.get_response_limit() / 2) {
     for (auto& [node, probe] : probes_) {
       probe.has_seen_stall = true;
@@ -160,10 +161,15 @@ void ReportVerifier::update_stall_limit(TimePoint now) {
     starved_counts[index] += silence_time > now - settings.heartbeat_timeout ? 1 : 0;
   }
   const std::size_t index = card_counts[1] == 0 ? 0 : 1;
-  const bool is_cluster_starved =
+  const bool has_starved_cards =
       kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
-  stall_limit_ = is_cluster_starved ? std::max(settings.max_stall, settings.heartbeat_timeout)
-                                    : settings.max_stall;
+  // The controller sees no missed heartbeat while it lacks CPU time itself.
+  own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
+  is_only_host_starved_ = card_counts[1] == 0 &&
+                          (has_starved_cards || own_stall_time_ > now - settings.heartbeat_timeout);
+  stall_limit_ = has_starved_cards || is_only_host_starved_
+                     ? std::max(settings.max_stall, settings.heartbeat_timeout)
+                     : settings.max_stall;
 }
 
 void ReportVerifier::update_deadline(NodeId node, Probe& probe, TimePoint now) {

@@ -38,6 +38,8 @@ class ReportVerifier {
   /// Call before the methods below.
   void update_evidence(TimePoint now);
   bool has_reports() const { return !links_.empty(); }
+  /// Returns whether all cards share the host of this controller, and that lacks CPU time.
+  bool is_only_host_starved() const { return is_only_host_starved_; }
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
@@ -100,6 +102,10 @@ class ReportVerifier {
   std::map<NodeId, Probe> probes_;
   /// How long a lack of CPU time can delay a suspicion.
   Duration stall_limit_{};
+  bool is_only_host_starved_ = false;
+  /// One has ended since the last update_evidence(), which then sets `own_stall_time_`.
+  bool has_long_own_stall_ = false;
+  TimePoint own_stall_time_ = TimePoint::min();
   std::uint64_t last_probe_id_ = 0;
   /// By (reporter, peer).
   std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;

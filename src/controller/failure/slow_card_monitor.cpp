@@ -336,6 +336,14 @@ void SlowCardMonitor::send_probes(TimePoint now) {
   if (std::exchange(suspected_count_, suspected_count) < suspected_count) {
     failover_time_ = now;
   }
+  const std::ptrdiff_t silent_count =
+      std::ranges::count_if(state_.get_members(), [](const Member& card) {
+        return card.role == MemberRole::kServiceCard && card.is_suspected &&
+               !is_suspected_for_slowness(card);
+      });
+  if (std::exchange(silent_count_, silent_count) < silent_count) {
+    lease_end_time_ = now + state_.get_settings().lease_duration;
+  }
   for (auto& [node, record] : records_) {
     const Member& card = *state_.find_member(node);
     const bool was_out = std::exchange(record.is_out_for_slowness, is_suspected_for_slowness(card));
@@ -477,9 +485,9 @@ bool SlowCardMonitor::is_rest_saturated(const Member& card, TimePoint now) const
 }
 
 /// A failover gives the other cards a backlog of re-sent packets, which cost more than others.
-bool SlowCardMonitor::follows_failover(const CardRecord& record) const {
-  return record.backlog_start_time > failover_time_ &&
-         record.backlog_start_time < failover_time_ + kRecurrenceInterval;
+bool SlowCardMonitor::follows_failover(TimePoint backlog_start_time) const {
+  return backlog_start_time > failover_time_ &&
+         backlog_start_time < failover_time_ + kRecurrenceInterval;
 }
 
 bool SlowCardMonitor::is_card_starting_beside(const Member& card, TimePoint now) const {
@@ -531,15 +539,17 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
     return fmt::format("it runs, but has left a probe unanswered for {} ms",
                        (now - record.probe_time) / 1ms);
   }
+  // Until a silent card's lease has ended, the packets of its peers wait for that card.
+  const TimePoint start_time = std::max(record.backlog_start_time, lease_end_time_);
   // The card was saturated between these replies, so it decided as many packets as it could.
-  const bool may_be_overloaded = is_rest_saturated(card, now) || follows_failover(record);
+  const bool may_be_overloaded = is_rest_saturated(card, now) || follows_failover(start_time);
   const bool is_costly =
       is_sole_interface_card_of_host(state_, card) || is_card_starting_beside(card, now);
   const Duration time_unit =
       slow_delay * (is_costly || may_be_overloaded ? kCostlyFailoverFactor : 1);
   const auto first = std::ranges::lower_bound(
-      record.replies, std::max(record.backlog_start_time, now - kMaxMeasurementFactor * time_unit),
-      {}, &LoadSample::time);
+      record.replies, std::max(start_time, now - kMaxMeasurementFactor * time_unit), {},
+      &LoadSample::time);
   if (record.replies.end() - first < 2) {
     return {};
   }
@@ -556,7 +566,7 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   const double min_seconds = to_seconds(kMinLostTimeFactor * time_unit);
   // A slow card answers probes rarely, so its replies span only a part of the time that it lost.
   // Their rate stands for the whole backlog if they span half of it.
-  const double backlog_seconds = to_seconds(now - record.backlog_start_time);
+  const double backlog_seconds = to_seconds(now - start_time);
   const double slow_seconds =
       is_severe && backlog_seconds <= 2 * seconds ? std::max(seconds, backlog_seconds) : seconds;
   const bool is_far_behind =

@@ -133,7 +133,7 @@ class SlowCardMonitor {
   double compute_healthy_rate(const Member& card) const;
   double measure_rate(const Member& card, const ReplyIterator& first, TimePoint now) const;
   bool has_nearly_stopped(NodeId node, TimePoint now) const;
-  bool follows_failover(const CardRecord& record) const;
+  bool follows_failover(TimePoint backlog_start_time) const;
   bool is_card_starting_beside(const Member& card, TimePoint now) const;
   bool is_rest_saturated(const Member& card, TimePoint now) const;
   double find_healthy_median(double CardRecord::*field, MemberRole role, TimePoint now) const;
@@ -146,6 +146,10 @@ class SlowCardMonitor {
   std::ptrdiff_t suspected_count_ = 0;
   /// When `suspected_count_` last grew.
   TimePoint failover_time_ = TimePoint::min();
+  /// The service cards that are suspected for another reason than slowness.
+  std::ptrdiff_t silent_count_ = 0;
+  /// When the lease of the latest such card ends.
+  TimePoint lease_end_time_ = TimePoint::min();
   /// Of any card's backlog.
   TimePoint last_report_time_ = TimePoint::min();
   // send_probes() computes these once for all cards.
