@@ -88,6 +88,17 @@ TEST_F(SuspectedOwnerTest, resent_packet_overrides_the_effect_of_its_first_attem
   EXPECT_TRUE(has_record_after(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 50ms));
 }
 
+// The SYN-ACK leaves B's record steady, so only its re-sent flag delays the verdict.
+TEST_F(SuspectedOwnerTest, resent_packet_that_changes_nothing_waits_for_the_new_replica) {
+  decide_packet(kData);
+  cut_data(a_, interface_);
+  const auto syn_ack = submit_packet(kSynAck);
+  commit_repair(a_, c_);
+  EXPECT_TRUE(stays_pending(syn_ack));
+  network_.remove_cut(successor_cut_);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
+}
+
 TEST_F(SuspectedOwnerTest, releasing_owner_revokes_an_unacknowledged_age) {
   cut_data(a_, b_);
   environment_.run_for(timeout_ - 100ms);

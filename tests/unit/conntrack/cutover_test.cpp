@@ -132,5 +132,14 @@ TEST_F(CutoverTest, one_side_alone_cannot_confirm_a_picked_up_connection) {
   complete_handshake();
 }
 
+TEST_F(CutoverTest, one_sides_fin_and_reset_do_not_confirm_a_picked_up_connection) {
+  tracker_.is_pickup_enabled = true;
+  for (const PacketKind kind : {kData, kData, kTcpFin, kTcpRst}) {
+    EXPECT_EQ(send_from_client(kind), "accept new");
+    EXPECT_TRUE(is_unconfirmed(get_record().state));
+  }
+  EXPECT_FALSE(has_record_after(10));
+}
+
 }  // namespace
 }  // namespace flowring
