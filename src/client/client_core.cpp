@@ -198,8 +198,9 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
 
 void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& packet) {
   BatchAttributes attributes = packet.attributes;
-  attributes.earlier_wait =
-      std::chrono::floor<std::chrono::milliseconds>(polling_time_ - packet.submission_time);
+  attributes.earlier_wait = std::chrono::floor<std::chrono::milliseconds>(
+      std::max(polling_time_ - packet.submission_time,
+               poll_time_ - std::min(poll_time_, packet.first_poll_time)));
   const auto append_descriptor = [&]<typename Address>(const PacketSteps<Address>& steps) {
     append_descriptors(attributes, std::span(&steps.get_descriptor(), 1), &step_key,
                        packet.packet_id, true);
@@ -254,6 +255,7 @@ void ClientCore::enqueue_batch(std::uint32_t batch_index) {
 }
 
 TimePoint ClientCore::process_timeouts(TimePoint now) {
+  record_poll_time(now);
   previous_poll_time_ = now;
   if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
     process_tick(now);
@@ -305,6 +307,7 @@ IngressSession* ClientCore::get_route(std::size_t ingress_index) const {
 }
 
 void ClientCore::send_queued_packets(TimePoint now) {
+  record_poll_time(now);
   send_queued_batches(now);
   if (is_steering_) {
     embedded_card_->advance_clock(now);
@@ -342,6 +345,7 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
 }
 
 void ClientCore::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
+  record_poll_time(now);
   if (embedded_card_ != nullptr) {
     embedded_card_->advance_clock(now);
   }
@@ -444,6 +448,7 @@ void ClientCore::add_results(std::uint32_t batch_index, std::uint64_t packet_mas
 }
 
 void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
+  record_poll_time(now);
   if (embedded_card_ != nullptr) {
     embedded_card_->handle_peer_event(event, now);
     if (event.kind == PeerEvent::Kind::kDiscovered &&

@@ -124,8 +124,10 @@ class ClientCore final : public StateMachine,
     /// `packet_id` is a request id of `fragments_`.
     bool is_fragment_request = false;
     ConnectionSequencer::ConnectionKey connection_key = ConnectionSequencer::kNoConnection;
-    /// On the polling clock.
+    /// On the polling clock, which lags within a tick and omits long gaps.
     Duration submission_time{};
+    /// Of the first poll after its submission, because submit() reads no clock.
+    TimePoint first_poll_time = TimePoint::max();
   };
 
   /// By offset: for a step, its key of `multi_step_packets_`, and otherwise the ConnectionKey.
@@ -175,6 +177,8 @@ class ClientCore final : public StateMachine,
   void start_steps(const MultiStepPacket& packet, ConnectionSequencer::Access access);
   void append_first_step(std::uint64_t step_key, MultiStepPacket& packet);
   void finish_steps(std::uint64_t step_key, Verdict verdict);
+  /// Sets `poll_time_`, and the `first_poll_time` of the new multi-step packets.
+  void record_poll_time(TimePoint now);
   void expire_waiting_packets();
   /// Must follow add_results() before the next submit().
   void advance_steps();
@@ -220,6 +224,9 @@ class ClientCore final : public StateMachine,
 
   boost::unordered_flat_map<std::uint64_t, MultiStepPacket> multi_step_packets_;
   std::uint64_t next_step_key_ = 0;
+  /// The first key whose packet has no `first_poll_time`.
+  std::uint64_t undated_step_key_ = 0;
+  TimePoint poll_time_;
   /// Verdicts of steps, by key of `multi_step_packets_`, until advance_steps().
   std::vector<PacketResult> step_results_;
   FragmentTracker fragments_;

@@ -49,6 +49,16 @@ void ClientCore::finish_steps(std::uint64_t step_key, Verdict verdict) {
   }
 }
 
+void ClientCore::record_poll_time(TimePoint now) {
+  poll_time_ = now;
+  for (; undated_step_key_ != next_step_key_; ++undated_step_key_) {
+    if (const auto found = multi_step_packets_.find(undated_step_key_);
+        found != multi_step_packets_.end()) {
+      found->second.first_poll_time = now;
+    }
+  }
+}
+
 void ClientCore::expire_waiting_packets() {
   const ClusterView& view = directory_.get_view();
   for (const std::uint64_t step_key :
@@ -75,7 +85,10 @@ void ClientCore::advance_steps() {
     MultiStepPacket& packet = multi_step_packets_.at(step_key);
     packet.attributes.is_single_attempt = is_single_attempt;
     // Packets with different waits share no batch, and this wait cannot expire the record.
-    packet.submission_time = follows_payload ? polling_time_ : packet.submission_time;
+    if (follows_payload) {
+      packet.submission_time = polling_time_;
+      packet.first_poll_time = poll_time_;
+    }
     append_first_step(step_key, packet);
   }
 }

@@ -108,6 +108,19 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_reset_waits) {
   EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
 }
 
+TEST_F(RecordExpiryTest, record_does_not_expire_between_the_polls_for_two_steps) {
+  open_almost_expired_connection();
+  decide_packet(kLookup);  // Renews the client's reading of the card's clock.
+  Process& client = simulation_.clients.get_process(0);
+  const auto cut = cut_data(interface_, client);
+  const auto fin = submit_packet(kFin);
+  client.pause_process();
+  network_.remove_cut(cut);
+  environment_.run_for(500ms);
+  client.resume_process();
+  EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
+}
+
 // Only a poll sends the SYN-ACK, and no card can know that it waits.
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) {
   Process& client = simulation_.clients.get_process(0);
