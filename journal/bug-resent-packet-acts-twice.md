@@ -81,6 +81,8 @@ An independent test of this fix found two regressions:
 - Two clients share a direction's bit. If both have a FIN or an RST pending, the re-sent one can find the other's bit, or none. An exact
   answer needs the packet's identity in the record, which has no room for it.
 - If the first reply arrives between an RST's preparation and its first attempt, the second attempt reports `new` for `established`.
+- If a reply makes a prepared RST stale, and its record is then deleted, the second attempt keeps the preparation's `accept`, and changes nothing.
+  The checker does not excuse this, so seed 9001319 fails. Deciding it anew would change the verdict of every RST that did act before a deletion.
 - A flow's first datagrams, if both directions were pending on different ingresses, or for that quarter before the failure. Preparing
   each datagram would double the requests of all UDP traffic.
 - A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`, with the same timeout. The two

@@ -489,6 +489,19 @@ TEST_F(ResendKnownIssueTest, resent_reset_has_the_reason_of_its_first_attempt) {
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(results.at(reset_id), kEstablished));
 }
 
+// The SYN-ACK found no aborted record, so the RST follows it, and is stale or unknown.
+TEST_F(ResendKnownIssueTest, lost_reset_is_dropped_after_a_reply_and_a_deletion) {
+  decide_for_other_client(kTcpSyn, false, 0);
+  const std::uint64_t reset_id = submit_frame(kTcpRst, false, 500);
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  ASSERT_EQ(cluster_.apply_descriptor(make_packet(kTcpSynAck, true, 1000)).verdict, kEstablished);
+  cluster_.apply_descriptor(make_packet(kDeleteRecord, false, 0));
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_action(results.at(reset_id)), Action::kDrop));
+}
+
 TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
   open_connection_for_other_client();
   submit_frame(kTcpFin);
