@@ -13,4 +13,6 @@
 **Cost.** A queue of up to 32,768 ids, and up to 40% of a core for some seconds after a timeout is lowered.
 
 **What remains.** A later independent test left 46 to 6,650 of 10 M records for a second pass in 3 of 8 runs, until 17 to 19 s. No verdict is wrong. Three runs with counters did not repeat that, but showed two ways to miss a record:
-the sweep dropped 80 queued ids in one run, and 2 to 4 steps in each were blocked within a table, after which the next step does not return to the start of its run of entries. No fix has been built, and no short test shows it.
+the sweep dropped 80 queued ids in one run, and 2 to 4 steps in each were blocked within a table, after which the next step does not return to the start of its run of entries.
+A table whose replica is silent for `suspicion_timeout_ms` is skipped too. All of these wait for the next pass; a fix would list such tables and sweep them again, and has not been built.
+`sweep_that_was_blocked_leaves_no_record_for_the_next_pass` shows the last case, and is expected to fail.

@@ -21,3 +21,6 @@ An independent check of client histories then found that the wait in the client'
 - Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
 
 **What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. A wait inside the client is measured in ticks of its polling clock, which omits long gaps between polls. A packet that waits for its connection is sent only by a later poll, so a gap beyond the record's timeout ends the connection (`record_does_not_expire_while_its_packet_awaits_a_poll`, expected to fail). Carrying that wait would not help beyond `max_hold_ms`, when the sweep deletes the record. A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.
+
+**Why deletion within a second is impossible.** Take two runs that are equal at the owner until one second after a record's expiry. In one, a packet was submitted just before the expiry, and is held by a paused interface card for the default `max_hold_ms` of 1 s.
+The owner must still have the record in that run, so it has it in the other too, and cannot have deleted it in under a second. A shorter pass only approaches `max_hold_ms`. Without a fault, every client and interface card would have to report its oldest pending packet to every owner.

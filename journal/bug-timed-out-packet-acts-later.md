@@ -8,5 +8,9 @@
 
 **Test.** `deletion_that_timed_out_does_not_act_after_a_later_packet` is expected to fail.
 
-**Attempt.** With `may_lack_writes` true whenever the old owner is alive, the successor gives no verdict before the new replica has the record. In the simulation at 70% load, that raised the delay of a pause
-from 26 to 37 ms, and no saved packet gets a verdict while the new replica is unreachable. It was not kept: this test and six others require an answer without a write, and their replacements were not written.
+**Why any fix delays a failover.** The successor cannot know which records have such a write, and the old owner, which may be cut off, cannot know that the successor has answered for them. So the successor
+must store each record on the new replica before its first verdict, or the old owner must keep the previous value of every unacknowledged write. That undo log was not built: it adds work to each write,
+and must not undo a write whose acknowledgement alone was lost, although the old owner cannot tell.
+
+**Failed attempt.** With `may_lack_writes` true whenever the old owner is alive, the successor gave no verdict before the new replica had the record. That broke a promise for a single failure:
+in `slow_service_card_loses_its_load`, saved packets waited 200 ms against a limit of 25. The delay of a pause at 70% load rose from 26 to 37 ms. It was undone, because the bug needs two failures and a packet whose effect is reported as unknown.

@@ -1,5 +1,6 @@
 // Neither the time that a packet waits nor a change of the timeouts moves a record's expiry.
 
+#include "service/partition/partition_store.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
 
@@ -235,6 +236,43 @@ TEST_F(RecordExpiryTest, sweep_deletes_in_one_pass_what_a_lowered_timeout_has_en
     set_idle_timeout(kIdleTimeout);
     ASSERT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, kPassDuration));
   }
+}
+
+TEST_F(RecordExpiryTest, sweep_that_was_blocked_leaves_no_record_for_the_next_pass) {
+  const auto measure_deletion = [&](Duration cut_duration) {
+    const Settings settings = cluster_.get_state().get_settings();
+    for (int count = 0; count < 20'000; ++count) {
+      simulation_.clients.submit_packet(simulation_.clients.add_flow({FlowType::kUdp}), {},
+                                        kFirstIngress);
+      if (count % 500 == 0) {
+        simulation_.wait_for_results();
+      }
+    }
+    environment_.run_for(8s);
+    Settings lowered_settings = settings;
+    lowered_settings.timeouts.udp_unreplied_ms = 3000;
+    const TimePoint start_time = environment_.get_time();
+    commit_entry([&](EntryBuilder& builder) { builder.set_settings(lowered_settings); });
+    environment_.run_for(500ms);
+    std::vector<Network::CutId> cuts;
+    for (const Process* card : {&b_, &c_, &d_, &e_}) {
+      cuts.push_back(cut_link(*card, a_));
+    }
+    environment_.run_for(cut_duration);
+    for (const Network::CutId cut_id : cuts) {
+      network_.remove_cut(cut_id);
+    }
+    environment_.run_until(
+        [&] { return a_.get_card().get_store().get_owned_counts().live_count == 0; }, 5s);
+    const Duration duration = environment_.get_time() - start_time - cut_duration;
+    commit_entry([&](EntryBuilder& builder) { builder.set_settings(settings); });
+    environment_.run_for(30s);
+    return duration;
+  };
+  constexpr Duration kPassDuration = 1100ms;  // With the wake-up slack.
+  EXPECT_LE(measure_deletion(0ms), kPassDuration);
+  const Duration duration = measure_deletion(100ms);
+  EXPECT_KNOWN_ISSUE(EXPECT_LE(duration, kPassDuration));
 }
 
 TEST_F(RecordExpiryTest, new_owner_keeps_the_acknowledgements_of_its_first_millisecond) {
