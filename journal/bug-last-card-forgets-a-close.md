@@ -16,3 +16,7 @@ The simulator's checker and the fault tests no longer permit a forgotten close o
 **Cost.** No connection closes until a second card is back; its endpoints repeat the FIN, or draw another RST. A policy load waits until the last card's copy is complete.
 
 **What remains.** If the last card dies too, the rollback, which counts as a loss, forgets its marks. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).
+
+**Open: a refusal after a single failure.** An independent review noted that one host's crash can leave a single card. The FINs and RSTs of saved connections are then refused, against promise 1
+(`last_card_accepts_the_fin_of_a_saved_connection`, expected to fail). [This patch](experiments/last-card-stores-closes.patch) accepts the close and stores it on the one copy, which only a rollback undoes.
+It passed the simulation's scenarios and the last card's cluster tests. It was not applied, because it breaks the promise that this card changes no state, and had no independent test.

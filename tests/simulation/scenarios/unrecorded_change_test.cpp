@@ -24,6 +24,13 @@ TEST_F(UnrecordedChangeTest, last_card_accepts_no_close_until_it_has_a_replica) 
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
 }
 
+// One failure of a host can leave a single card.
+TEST_F(UnrecordedChangeTest, last_card_accepts_the_fin_of_a_saved_connection) {
+  commit_repair(b_, nullptr);
+  const Verdict verdict = decide_packet(kFin);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
+}
+
 TEST_F(UnrecordedChangeTest, deletion_that_timed_out_does_not_act_after_a_later_packet) {
   decide_packet(kData);
   cut_data(a_, b_);
