@@ -31,3 +31,47 @@ The scenarios under load run one seed in CI. These are seeds from 1001 on, at db
 | The other 53, on seven or eight seeds | 1 of 394 | A capped host goes after 1,145 ms, 3 s after an overload | `host_that_is_capped_just_after_an_overload_loses_its_load` has the same symptom |
 
 Any change to the product gives each scenario another schedule, so one of these kinds can appear in CI's seed.
+
+## Independent check
+
+A model that wrote none of the changes read every removed or altered line of `tests` from 09ed483, and from e6a34d2, to b3816b5. `bench/faults` did not change. A row rests on reading alone unless it gives a result.
+
+### Weaker, and still so
+
+| File | Change | Judgment |
+|---|---|---|
+| `linearizability.cpp` | A re-sent FIN or RST may have no effect beside an unordered one of its direction, and may swap `new` and `established` beside any unordered packet | Two new excuses, each with an expected failure in `resend_test.cpp`. Such a packet must otherwise act once, which is stricter |
+| `linearizability.cpp` | `may_mix_directions` also holds after `drop policy` | Weaker than at e6a34d2, but not than at 09ed483. No expected failure has this trigger |
+| `linearizability.cpp`, `log_monitor.cpp` | A restored backup may undo changes | It needs two dead holders, or one after a declared loss. The monitor classifies the step with the product's `has_rollback_source` |
+| `two_host_test.cpp` | `cut_off_smaller_host_suspects_no_card` passed, and is now the expected failure `cut_off_host_of_two_suspects_no_card`. The drain test got another layout | One promise was traded for another: the larger host's crash is now failed over |
+| `planner_test.cpp` | Beside a dominant host, the held bound is 13.1%, not 5% | The earlier bound fails with 13.0%. Host separation needs it, the promised 15% holds, and the separation checks are stricter |
+| `placement_test.cpp` | A surviving replica may move, to a host without a copy | The earlier form fails at seed 4. Host separation needs it, but this check does not bound the number of moves |
+| `test_multiple_faults.py` | With a single card, `check_no_loss` tolerates refusals of a close during the outage | It no longer tolerates a lost close, so availability was traded for a right answer |
+| `test_hosts.py` | A forced removal of a running host exits with 0, not 1. The replacement has another address | It still must remove nothing, and now must leave every process running |
+| `test_stale_reads.py` | Without a store, `show` prints the unconfirmed value | It still exits with 1, and must say so |
+| `test_bridge_environment.py` | The corrupt fragments arrive within 2 ms | A narrower workload. The other case is an expected failure |
+| `test_host_restarts.py` | The isolated host with an empty disk must rejoin | The earlier demand stays as the expected failure `test_isolated_host_with_an_empty_disk_serves_no_empty_table` |
+| `unit_hosts.py` | `slow_delay_ms` is 10 s | It was set after failures, and hides failovers of healthy cards. Without it, the 28 tests with traffic passed twice, two and three at a time on a busy machine. The failures had eight clusters on four cores, which was not repeated |
+
+### Restored
+
+| File | What was lost | Now |
+|---|---|---|
+| `suspected_owner_test.cpp` | With the mutation `resent_packet_in_repair`, all 73 scenarios that were run still passed. Random seeds were not tried | `resent_packet_that_changes_nothing_waits_for_the_new_replica` fails with it |
+| `cutover_test.cpp` | An RST after the FIN of an unconfirmed pickup | `one_sides_fin_and_reset_do_not_confirm_a_picked_up_connection`. The earlier 240 s lifetime is rightly gone, since that RST now closes |
+
+### Not weaker
+
+| Files | Judgment |
+|---|---|
+| `tests/audit`, `card_state.cpp`, `test_conformance.py`, `test_failover_sequences.py`, `test_conntrack_load.py`, `test_restart_marker.py`, `relay_test.cpp`, `relayed_stream_test.cpp`, `cluster_key_test.cpp`, `resend_test.cpp`, `embedded_card_test.cpp`, `slow_part_test.cpp`, `wrong_suspicion_test.cpp` | Stricter |
+| `connection_model.cpp` | Stricter: a failover changes no state. Its rules for a challenge ACK and for FINs after a wrong RST follow fixes toward Linux, and were not compared with the kernel here. Its excuse for a re-sent duplicate of a challenge ACK has an expected failure, and is narrower than the repetition that 09ed483 allowed |
+| `reset_validation_test.cpp`, `tcp_state_test.cpp`, `ready_replica_test.cpp`, `run_mutations.py` | Rightly changed, since each advance is now replicated. The nine removed mutations edited removed code. Seven scenarios detect the new `acknowledgement_write` |
+| `unreplicated_expiry_test.cpp` | As strict, together with `protocol_rule_test.cpp`, which keeps the wait. The former detects the mutation `expiry_before_exact_age`, and the latter `dirty_after_repair` |
+| `protocol_rule_test.cpp`, `handoff_test.cpp`, `short_request_test.cpp` | Rightly changed: a removed copy causes no re-send, and a client orders the two directions |
+| `edge_case_test.cpp`, `unrecorded_change_test.cpp` | Rightly changed: the last card refuses a close that it cannot store |
+| `uneven_host_test.cpp` | An expected failure got stalls 300 ms apart, not 500, which its commit does not mention. A run shows that the earlier timing fails too, so nothing is hidden |
+| `admission_control_test.cpp` | Rightly changed twice. Inherited records are exempt until their deletion, not for 40 s. A saved connection's fragments may take two thirds of the room, not a quarter, since saved packets precede new connections |
+| `record_lifetime_test.cpp`, `packet_parser_test.cpp`, `sizing_test.cpp`, `bridge_test.cpp`, `test_redundancy_health.py` | Rightly changed with their fixes. `bridge_test.cpp` lost the test of a removed class |
+| `test_command_order.py`, `test_card_commands.py` | As strict: only the mocks changed, mainly their certificates |
+| The other files that lost lines | As strict: removed markers of expected failures, moved fixtures, changed signatures and added cases |
