@@ -502,6 +502,25 @@ TEST_F(ResendKnownIssueTest, lost_reset_is_dropped_after_a_reply_and_a_deletion)
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_action(results.at(reset_id)), Action::kDrop));
 }
 
+TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_after_its_flow_was_denied) {
+  protocol_ = ip_protocol::kUdp;
+  cluster_.load_policy(make_chain_text(""));
+  reference_.load_policy(make_chain_text(""));
+  submit_frame(kData, false, 0);
+  submit_frame(kData, true, 0);
+  serve_card(kCardA, false);
+  const auto denied_packets = receive_packets(kCardA);
+  cluster_.load_policy(policy_);
+  reference_.load_policy(policy_);
+  const std::uint64_t first_id = submit_frame(kData, false, 0);
+  submit_frame(kData, true, 0);
+  answer_packets(kCardA, denied_packets, kDrop);
+  lose_verdicts();
+  decide_packets(false);
+  ASSERT_EQ(get_action(results.at(first_id)), Action::kAccept);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_reason(results.at(first_id)), Reason::kNew));
+}
+
 TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
   open_connection_for_other_client();
   submit_frame(kTcpFin);
