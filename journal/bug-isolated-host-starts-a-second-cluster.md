@@ -13,7 +13,7 @@ they never had a controller again, and `status` said `healthy`. With an intact d
 - A controller notes the service cards of another cluster that seek it, reports `second_cluster`, and starts no table beside them. If its own cluster is stopped, or is empty and has no other host,
   the host moves its store aside and restarts. The old cards then restore the store, as after any loss of it.
 - A disk from before the other hosts joined, or a firewall that imitates exits, starts the second cluster in the same log. Control messages therefore carry the start generation. A controller without service cards on other hosts
-  treats an earlier generation as another cluster if its service cards hold records or a longer log. Before, it told them to exit, or stalled behind their log.
+  treats an earlier generation as another cluster if a card of it has entries that the start lacked, or held a copy and was presumed to have exited. Before, it told them to exit, or stalled behind their log.
 
 **Tests.** `test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins`, `test_isolated_host_with_an_empty_disk_rejoins`, `test_second_cluster_with_connections_is_reported_and_rejoins_on_request`, `test_first_host_rejoins_late_with_another_card_count` and `test_hosts_that_joined_meanwhile_rejoin_late`.
 
@@ -22,6 +22,9 @@ An independent test showed that connections which the second cluster saved just 
 (`test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster`). That cannot stop an embedded client, so one of those leaves the decision to the operator.
 
 **What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns (`test_isolated_host_with_an_empty_disk_serves_no_empty_table` is expected to fail).
+
+**Regression.** At first, any card of an earlier generation with records counted. An independent test showed that a host which had been failed over long before then replaced a correct start with its stale log and policy
+(`test_host_that_was_failed_over_does_not_replace_a_new_start`). The evidence is now that of the process that made the start. If the controller restarts before it hears the cards, only a log longer than its own counts, and other cards are told to exit.
 
 **Failed attempt.** At first, an embedded client of the second cluster restored the emptied store with the abandoned log, and the host abandoned it again and again. The controller now ignores that generation
 (`test_embedded_client_does_not_restore_the_second_cluster`). To undo an abandonment, delete `abandoned-generation` when you restore the store.

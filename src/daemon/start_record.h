@@ -14,6 +14,9 @@ inline constexpr const char* kStartRecordFileName = "started-generation";
 /// Has ControllerConfig::abandoned_generation.
 inline constexpr const char* kAbandonedRecordFileName = "abandoned-generation";
 
+/// Has ControllerConfig::overlooked_generation.
+inline constexpr const char* kOverlookedRecordFileName = "overlooked-generation";
+
 inline bool has_start_record(const std::filesystem::path& data_directory,
                              std::uint64_t generation) {
   const std::filesystem::path path = data_directory / kStartRecordFileName;

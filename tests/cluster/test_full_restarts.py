@@ -199,3 +199,19 @@ def test_up_replaces_a_damaged_local_etcd_member(start_cluster, number):
     (cluster.directory / f"etcd-{number}/member/snap/db").write_bytes(b"damaged" * 10_000)
     assert "replacing that member" in cluster.run_up("--capacity=100k").stderr
     assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+def test_host_that_was_failed_over_does_not_replace_a_new_start(deployment):
+    start_without_total_card_count(deployment)
+    first_host, second_host, third_host = deployment.hosts
+    create_connections(first_host, range(1000, 1020))
+    with deployment.isolate_host(third_host):
+        wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 0])
+        first_host.run("settings", "set", "unconfirmed_quota_percent=21")
+        second_host.run("down", "--no-wait")
+        first_host.run("down", "--no-wait")
+        start_units([first_host])
+    wait_until(lambda: "no longer a member" in third_host.read_logs("service-card")
+               or list(first_host.directory.glob("abandoned-store-*")))
+    assert not list(first_host.directory.glob("abandoned-store-*"))
+    assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21

@@ -40,6 +40,21 @@ Settings raise_settings_for_joiners(Settings settings, const PeerRecordTable& pe
   return settings;
 }
 
+std::set<NodeId> list_holders(const ClusterState& state) {
+  std::set<NodeId> holders;
+  for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
+    holders.insert(assignment.owner.holder);
+    for (const Copy& replica : assignment.replicas) {
+      holders.insert(replica.holder);
+    }
+    for (const RetiredCopy& retired : assignment.retired_copies) {
+      holders.insert(retired.copy.holder);
+    }
+    holders.insert(assignment.backup.holder);
+  }
+  return holders;
+}
+
 }  // namespace
 
 void StartGuard::handle_cluster_start() {
@@ -104,6 +119,8 @@ bool StartGuard::allows_start(TimePoint now) {
         "certainly off, run `flowring card remove --force --host NAME`",
         fmt::join(hosts, ", ")));
   }
+  previous_holders_ = list_holders(state_);
+  previous_version_ = state_.get_version();
   return decides_start() && hosts.empty() && !is_needed_by_foreign_cards(now);
 }
 
@@ -134,9 +151,15 @@ bool StartGuard::intercept_earlier_start(NodeId sender, const proto::ControlMess
       std::ranges::any_of(state_.get_members(), is_remote_service_card)) {
     return false;
   }
-  const proto::CardStatistics& statistics = message.heartbeat().statistics();
-  if (statistics.owned_record_count() + statistics.replica_record_count() != 0 ||
-      message.ring_version() > state_.get_version()) {
+  // A card that was failed over before the start also has records, but they and its log are stale.
+  const bool disproves_start =
+      previous_holders_.contains(sender) ||
+      message.ring_version() > previous_version_.value_or(state_.get_version());
+  if (disproves_start && overlooked_generation_ < message.start_generation()) {
+    overlooked_generation_ = message.start_generation();
+    config_.record_overlooked_generation(overlooked_generation_);
+  }
+  if (disproves_start || message.start_generation() == overlooked_generation_) {
     record_foreign_card(message.heartbeat().service_card_host(), now);
   }
   if (std::exchange(last_earlier_message_time_, now) < now - kForeignCardTimeout) {
@@ -186,17 +209,7 @@ bool StartGuard::is_superseded(TimePoint now) const {
 }
 
 std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
-  std::set<NodeId> holders;
-  for (const auto& [range, assignment] : state_.get_assignments().get_runs()) {
-    holders.insert(assignment.owner.holder);
-    for (const Copy& replica : assignment.replicas) {
-      holders.insert(replica.holder);
-    }
-    for (const RetiredCopy& retired : assignment.retired_copies) {
-      holders.insert(retired.copy.holder);
-    }
-    holders.insert(assignment.backup.holder);
-  }
+  const std::set<NodeId> holders = list_holders(state_);
   // Only one process can listen on a port.
   std::set<std::pair<std::string, std::uint16_t>> reused_endpoints{
       {config_.member.address.ip_address, config_.member.address.port}};

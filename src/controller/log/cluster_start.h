@@ -71,6 +71,10 @@ class StartGuard {
   /// The first and the last message of an earlier start, since the last pause between them.
   TimePoint first_earlier_message_time_;
   TimePoint last_earlier_message_time_ = TimePoint::min();
+  /// Of the log before the start, if this process has made it.
+  std::set<NodeId> previous_holders_;
+  std::optional<RingVersion> previous_version_;
+  std::uint64_t overlooked_generation_ = config_.overlooked_generation;
   bool has_reported_refusal_ = false;
   TimePoint listening_end_time_ = TimePoint::max();
 };
