@@ -16,5 +16,7 @@ A controller that has recorded its start, but cannot read the log yet, allocates
 **Failed attempt.** At first, the supervisor started the cards with their old ids while `restart --crashed` waited for the controller. The command then stopped two serving cards, and partitions were lost.
 It now suspends the supervisor's card restarts, and stops no running card (`test_restart_of_crashed_cards_runs_beside_up_and_join`).
 An independent test then interrupted the command, and the supervisor used the old ids. It now renumbers too while the controller waits (`test_supervisor_gives_new_ids_after_an_interrupted_restart`).
+That caused a regression, which an independent test found: while a controller could not hear the running cluster, one crashed card got a running card's id and replaced that process, which lost connections.
+A host with a running member now keeps its ids, a new id is never that of another local daemon, and no start replaces a running process (`test_crashed_card_keeps_its_id_while_its_cluster_runs`).
 
 **Limit.** A repeated `up` that names more cards than before takes the ids of a waiting host. If too few cards then remain for the start, that host needs `down` and `join`.

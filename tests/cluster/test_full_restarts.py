@@ -1,6 +1,8 @@
 """A new table starts after a stop of all hosts, and only then."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -215,3 +217,19 @@ def test_host_that_was_failed_over_does_not_replace_a_new_start(deployment):
                or list(first_host.directory.glob("abandoned-store-*")))
     assert not list(first_host.directory.glob("abandoned-store-*"))
     assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+def test_crashed_card_keeps_its_id_while_its_cluster_runs(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    host = max(other_hosts, key=lambda other: "service-card-6" in other.get_pids())
+    pids = host.get_pids()
+    first_host.cut_power()
+    with deployment.network.drop_packets(["iifname eth0 ip daddr 192.0.2.1 ip protocol udp"]):
+        command = first_host.start_unit()
+        wait_until(lambda: "may still hold connections" in first_host.read_logs("controller"))
+        os.kill(pids.pop("service-card-8"), signal.SIGKILL)
+        time.sleep(4)  # The supervisor tries to restart a card every second.
+    finish_commands([command])
+    assert host.get_pids().items() >= pids.items()
+    wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 4])

@@ -403,6 +403,16 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
     return true;
   });
   if (is_running && leadership.at("start_generation") <= state.start_generation) return 0;
+  std::set<CardId> used_ids;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    const ProcessHandle process = read_pid_file(directory.get_pid_path(get_process_name(daemon)));
+    // The controller will continue the cluster when it hears this card.
+    if (!is_running && daemon.role != MemberRole::kController && flowring::is_running(process) &&
+        find_member(membership.at("members"), daemon.id).value("pid", 0) == process.pid) {
+      return 0;
+    }
+    used_ids.insert(daemon.id);
+  }
   std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
     const json member = find_member(membership.at("members"), card.id);
     if (member.empty()) return is_card_removed(membership, card);
@@ -411,7 +421,11 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
            (is_running || member.at("leaving").get<bool>());
   });
   if (crashed_cards.empty()) return 0;
-  CardId id = allocate_card_ids(client, crashed_cards.size(), launch);
+  for (const DaemonConfig& card : crashed_cards) used_ids.erase(card.id);
+  CardId id = 0;
+  do {  // The controller does not know the ids of this host's other daemons.
+    id = allocate_card_ids(client, crashed_cards.size(), launch);
+  } while (used_ids.lower_bound(id) != used_ids.lower_bound(id + crashed_cards.size()));
   const FileDescriptor lock = directory.acquire_lock();
   if (!is_running) write_text_file(directory.get_provisional_marker_path(), "");
   // Another command may have started or removed one meanwhile.

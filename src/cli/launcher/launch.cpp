@@ -195,6 +195,10 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
 }
 
 void Launch::start_daemon(const DaemonConfig& config) {
+  if (directory_.is_process_running(get_process_name(config))) {
+    throw std::runtime_error(fmt::format("cannot start {}: a process of that name is running",
+                                         get_process_name(config)));
+  }
   write_text_file(directory_.get_config_path(get_process_name(config)),
                   format_daemon_config(config));
   restart_daemon(config);
