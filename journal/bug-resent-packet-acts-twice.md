@@ -73,6 +73,7 @@ An independent test of this fix found two regressions:
 |---|---|---|
 | A re-sent INIT that a policy load had denied got `accept new`, and no record ever existed | It kept the verdict of a preparation that had found no record. Such a chunk is now decided anew | `lost_init_is_not_accepted_after_a_policy_load_denies_it` |
 | An interface card did not refuse an INIT flood before saved packets | It did not take the INIT's preparation for an opening packet. It now also counts a preparation that fails | `growing_queue_refuses_and_counts_the_preparations_of_an_init_flood` |
+| After a refused INIT, the last reachable card dropped the rest of the handshake as invalid | It did not take a preparation for its chunk. An earlier reproducer found this third one | `preparation_of_a_cookie_echo_on_a_closed_record_is_a_handshake_step` |
 
 ## What is left
 

@@ -657,7 +657,9 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
 
 bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordValue& after) {
   if (!has_state_change(before, after)) {
-    return is_handshake_packet(kind) && get_phase(before) == ConnectionPhase::kClosed;
+    // A chunk whose preparation finds it invalid has no other step with the record.
+    return is_handshake_packet(is_preparation(kind) ? to_prepared_kind(kind) : kind) &&
+           get_phase(before) == ConnectionPhase::kClosed;
   }
   // Heartbeats with new tags open a path of an association that has restarted on another.
   const bool replaces_tags =
