@@ -1,22 +1,24 @@
-# RST validation was weaker than Linux's
+# RST validation is weaker than Linux's
 
 **Found by** an independent audit, and comparisons with the kernel. [reset-validation.md](reset-validation.md) has the earlier designs.
 
-## After a failover: fixed
+## After a failover: open
 
-**Symptom.** A right RST closed nothing until its receiver's next ACK. After a late duplicate of an ACK, a stale RST with that number closed the connection.
+**Symptom.** A right RST closes nothing until its receiver's next ACK. After a late duplicate of an ACK, a stale RST with that number closes the connection.
 
-**Cause.** Most advances of an acknowledgement number were not replicated, so the new owner had only a lower bound.
+**Cause.** Most advances of an acknowledgement number are not replicated, so the new owner has only a lower bound.
 
-**Fix.** Each advance is a write, and its verdict waits for the replica. That replaces the 512 MiB ranges, the saved numbers and the sweep's writes of them.
-Nothing cheaper is exact: if an accepted ACK is on one card only, the new owner gets the same packets whether the next RST is right or stale.
+**Failed attempt** (a37d9a4). Each advance was a write, and its verdict waited for the replica. Nothing cheaper is exact: if an accepted ACK is on one card only, the new owner gets the same packets whether the next RST is right or stale.
+It removed both symptoms, and a failover changed no verdict in the comparison with the kernel. It was undone, because an independent test with [advancing ACKs](experiments/advancing_acks.cpp) in every third packet found two outages:
 
-**Tests.** `right_reset_closes_after_a_failover`, `right_reset_closes_directly_after_a_crash`, `stale_reset_after_a_failover_and_a_late_duplicate_ends_nothing`.
-The simulator's model and `test_tcp_has_the_kernel_verdicts_across_an_owner_change` no longer permit a failover to change a verdict.
+| Trigger | Saved packets that failed | Before |
+|---|---|---|
+| A SYN flood congests the links | Over 99%, also after the flood | 8% |
+| The path between two service hosts is policed | A third, with no failover | None |
 
-**Cost.** An advancing ACK leaves the steady path, sends 48 bytes to the replica and waits for a round trip. One client sent data on 50,000 connections through four service cards, with an advance in every third packet.
-In four alternating pairs of runs it reached 7.7, 6.5, 7.6 and 8.5 M packets/s before, and 1.9, 1.7, 1.3 and 11.5 after. The machine was overloaded, and runs without advances varied from 2.2 to 16.6 M, so these show only that the cost can be large.
-With an advance in every packet, neither a pause nor a crash of a card failed one. **The generator never advances a number, so no benchmark shows this cost.**
+The replication stream has no back-pressure, and deferred verdicts show no backlog to an interface card. Another attempt needs both, and a failover for a slow path between two cards.
+
+**Test.** `right_reset_closes_after_a_failover` is expected to fail.
 
 ## A forged ACK: open
 

@@ -1,7 +1,5 @@
 # RST validation across a change of owner
 
-The lower bounds and saved numbers below were later [replaced by a write for each advance](bug-reset-validation-is-inexact.md).
-
 ## Problem
 
 An RST is compared with its receiver's highest acknowledgement number, `max_ack`. Only the owner had it, so a new

@@ -117,7 +117,8 @@ class DpdkTable {
       for (std::size_t index = 0; start != 0 && index < kBurstSize; ++index) {
         const DpdkRequest<Address>& request = trace[start - kBurstSize + index];
         prefetch_trace(request);
-        update_steady_record(*static_cast<RecordValue*>(found[1 - parity][index]), now_ms);
+        update_steady_record(*static_cast<RecordValue*>(found[1 - parity][index]),
+                             request.is_reversed(), request.sequence, now_ms);
       }
     }
     return hit_count;

@@ -47,7 +47,7 @@ class FlowringTable {
       RecordTable& table = tables_[get_partition(stored.id.get_hash(), kTableCount)];
       table.insert_entry(
           table.get_view().find_slot(stored.id), stored.id, remainder,
-          RecordValue{{1, 1}, 0, RecordState::kReplied, 0, 0, RecordValue::kSteadyFlag, 0});
+          RecordValue{{}, 0, RecordState::kReplied, 0, 0, RecordValue::kSteadyFlag, 0});
     }
     for (const RecordTable& table : tables_) {
       views_.insert(views_.end(), 2, table.get_view());

@@ -49,18 +49,20 @@ constexpr RecordState make_record_state(SctpState state, bool is_assured = false
 /// The mutable part of a record.
 struct RecordValue {
   /// Bits of `local_flags`. Bits 0, 1, 3 and 4 belong to the protocol's state machine.
-  /// kAckFlags: those that say whether `max_ack` is current.
-  static constexpr std::uint8_t kAckFlags = 0x03;
+  /// kVolatileFlags: those that a packet may change without a write.
+  static constexpr std::uint8_t kVolatileFlags = 0x03;
   /// kListedFlag: a load created the record, and no packet has opened or closed its connection
   /// since. Each change is a write.
   static constexpr std::uint8_t kListedFlag = 0x04;
+  /// kFixedAckFlag: each change of `max_ack` is a write.
+  static constexpr std::uint8_t kFixedAckFlag = 0x10;
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet. Together with
   /// kExactAgeFlag it has another meaning: see has_deadline().
   static constexpr std::uint8_t kRestartedTimerFlag = 0x20;
   /// kCarriedFlags: those that travel with the record to other cards.
   static constexpr std::uint8_t kCarriedFlags = 0x7F;
-  /// kSteadyFlag: under `policy_generation`, a kData packet that repeats its direction's `max_ack`
-  /// is accepted as established and changes only `last_seen_ms`. Revalidation keeps that true.
+  /// kSteadyFlag: under `policy_generation`, a kData packet in either direction is accepted as
+  /// established and changes only `max_ack` and `last_seen_ms`. Revalidation keeps that true.
   static constexpr std::uint8_t kSteadyFlag = 0x40;
   /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
   static constexpr std::uint8_t kDirtyFlag = 0x80;
@@ -79,7 +81,8 @@ struct RecordValue {
   /// The idle time at which a record with a deadline expires. It exceeds every idle timeout.
   static constexpr std::uint32_t kDeadlineIdleMs = 1U << 31U;
 
-  /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Replicated.
+  /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
+  /// carries it, but most changes cause none: see get_ack_range_size().
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
@@ -126,13 +129,13 @@ struct RecordValue {
   void assume_lost_packets(std::uint32_t end_ms) {
     last_seen_ms = end_ms;
     shared_flags &= ~kExactAgeFlag;
-    local_flags = (local_flags & ~kSteadyFlag) | kRestartedTimerFlag;
+    local_flags = (local_flags & ~(kVolatileFlags | kSteadyFlag)) | kRestartedTimerFlag;
   }
 
   /// As assume_lost_packets(), for packets that would have been writes of this value.
   void assume_lost_writes(std::uint32_t end_ms) {
     assume_lost_packets(end_ms);
-    local_flags &= ~kAckFlags;
+    local_flags &= ~(state == RecordState::kEstablished ? kFixedAckFlag : 0);
   }
 };
 

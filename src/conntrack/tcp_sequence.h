@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "conntrack/record.h"
@@ -24,24 +25,38 @@ inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
 inline constexpr std::uint8_t kLastWasOriginalReset = 0x40;
 
 // Bits of `local_flags`.
-/// `max_ack` of this direction is current. Otherwise it is a lower bound that a rollback has
-/// restored, or 0 if it is unknown.
+/// `max_ack` of this direction is current. Otherwise it is a lower bound that a failed owner has
+/// replicated, or 0 if it is unknown.
 inline constexpr std::uint8_t kAckCurrentPair = 0x03;
 /// Only in kLastAck: the last packet was the answer to an ignored SYN.
 inline constexpr std::uint8_t kLastWasChallengeAck = 0x08;
 /// Only in kClosed: no FIN preceded the RST, so as in Linux, a SYN does not reuse the tuple.
 inline constexpr std::uint8_t kFinsFollowReset = 0x08;
+/// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
+/// current after a failover. The first advance is a write that clears the flag.
+inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
 /// Only with kUnverifiedReset: that RST is probably right, so the record has the timeout of a
 /// closed connection until another segment of either side.
-inline constexpr std::uint8_t kProvisionalReset = 0x10;
+inline constexpr std::uint8_t kProvisionalReset = RecordValue::kFixedAckFlag;
 
-static_assert(kAckCurrentPair == RecordValue::kAckFlags);
+static_assert(kAckCurrentPair == RecordValue::kVolatileFlags);
 
 }  // namespace tcp_flags
 
 /// Returns the bit of `pair`, two adjacent bits, that belongs to a direction.
 constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed) {
   return static_cast<std::uint8_t>((pair & pair >> 1U) << static_cast<unsigned>(is_reversed));
+}
+
+inline bool has_saved_acks(const RecordValue& value) {
+  return value.state == RecordState::kEstablished &&
+         (value.local_flags & tcp_flags::kAcksSaved) != 0;
+}
+
+/// Returns true if the next write may set kAcksSaved.
+inline bool can_save_acks(const RecordValue& value) {
+  return value.state == RecordState::kEstablished &&
+         (value.local_flags & tcp_flags::kAckCurrentPair) == tcp_flags::kAckCurrentPair;
 }
 
 inline bool has_unverified_reset(const RecordValue& value) {
@@ -63,12 +78,39 @@ inline bool is_fully_closed(const RecordValue& value) {
          (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
 }
 
-/// Returns true if the record has kSteadyFlag but not kDirtyFlag, and `sequence` is its direction's
-/// `max_ack`. Branch-free.
+/// Returns the size of the aligned range within which `max_ack` advances without a write. With 512
+/// MiB, a replica's number is never so far behind that a comparison with it wraps around.
+constexpr std::uint32_t get_ack_range_size(std::uint8_t local_flags) {
+  return (local_flags & RecordValue::kFixedAckFlag) != 0 ? 1U : 1U << 29U;
+}
+
+/// Returns true if the record has kSteadyFlag but not kDirtyFlag, and `sequence` can replace a
+/// direction's `max_ack` without a write. One comparison checks all three.
 inline bool is_steady_sequence(const RecordValue& value, bool is_reversed, std::uint32_t sequence) {
-  constexpr unsigned kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
-  return ((value.max_ack[static_cast<std::size_t>(is_reversed)] ^ sequence) |
-          ((value.local_flags & kCheckedFlags) ^ RecordValue::kSteadyFlag)) == 0;
+  static constexpr auto kRangeSizes = [] {
+    constexpr unsigned kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
+    std::array<std::uint32_t, 256> sizes{};
+    for (unsigned flags = 0; flags < sizes.size(); ++flags) {
+      if ((flags & kCheckedFlags) == RecordValue::kSteadyFlag) {
+        sizes[flags] = get_ack_range_size(static_cast<std::uint8_t>(flags));
+      }
+    }
+    return sizes;
+  }();
+  return (value.max_ack[static_cast<std::size_t>(is_reversed)] ^ sequence) <
+         kRangeSizes[value.local_flags];
+}
+
+/// Applies a kData segment whose `acknowledgement` satisfies is_steady_sequence(). Branch-free.
+inline void record_steady_segment(RecordValue& value, bool is_reversed,
+                                  std::uint32_t acknowledgement) {
+  static_assert(select_direction_bit(tcp_flags::kAckCurrentPair, false) == 1);
+  const auto direction = static_cast<unsigned>(is_reversed);
+  const std::uint32_t advance = acknowledgement - value.max_ack[direction];
+  // All ones if `acknowledgement` is older than `max_ack`. A comparison compiles to a branch.
+  const std::uint32_t older_mask = -(advance >> 31U);
+  value.max_ack[direction] += advance & ~older_mask;
+  value.local_flags |= (1 + older_mask) << direction;
 }
 
 }  // namespace flowring

@@ -203,7 +203,7 @@ ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
     return ResetClass::kExact;
   }
   if (!has_local_flag(value, tcp_flags::kAckCurrentPair, !event.is_reversed)) {
-    return ResetClass::kUnverified;  // The number may have advanced before a rollback.
+    return ResetClass::kUnverified;  // The number may have advanced on a failed owner.
   }
   if (distance == 0) {
     return ResetClass::kExact;
@@ -312,11 +312,22 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
   // A listing has no FIN flags, so is_open() also holds for its LAST_ACK and TIME_WAIT.
   const bool restarts_as_established =
       was_open && !(value.is_listed() && is_listed_as_closed(value));
+  const bool had_saved_acks = has_saved_acks(value);
+  const auto previous_acks = value.max_ack;
+  if (had_saved_acks) {
+    value.local_flags = (value.local_flags & ~tcp_flags::kAcksSaved) | tcp_flags::kAckCurrentPair;
+  }
   if (value.state == RecordState::kEstablished && has_shared_flag(value, tcp_flags::kRestarted)) {
     value.state = RecordState::kSynReceived;
     value.shared_flags &= ~tcp_flags::kRestarted;
   }
+  const bool was_in_handshake = value.state == RecordState::kSynReceived;
   const TransitionResult result = apply_linux_transition(value, event, was_open);
+  // The end of a handshake is a write anyway.
+  if (can_save_acks(value) &&
+      (was_in_handshake || (had_saved_acks && value.max_ack == previous_acks))) {
+    value.local_flags |= tcp_flags::kAcksSaved;
+  }
   if (restarts_as_established && value.state == RecordState::kSynReceived) {
     value.state = RecordState::kEstablished;
     value.shared_flags |= tcp_flags::kRestarted;

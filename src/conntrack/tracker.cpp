@@ -476,7 +476,6 @@ class PacketDecider {
         value.state == RecordState::kReplied
             ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
             : value.state == RecordState::kEstablished &&
-                  (value.local_flags & tcp_flags::kAckCurrentPair) == tcp_flags::kAckCurrentPair &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
     return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
@@ -622,10 +621,9 @@ class PacketDecider {
   Decision& decision_;
 };
 
-/// A new owner needs the exact numbers to tell a right RST from a stale one.
 bool needs_ack_write(const RecordValue& before, const RecordValue& after) {
-  return before.max_ack != after.max_ack ||
-         ((before.local_flags ^ after.local_flags) & RecordValue::kAckFlags) != 0;
+  return ((before.max_ack[0] ^ after.max_ack[0]) | (before.max_ack[1] ^ after.max_ack[1])) >=
+         get_ack_range_size(before.local_flags);
 }
 
 /// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
@@ -649,7 +647,8 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
   static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset);
   constexpr unsigned kStateFlags = tcp_flags::kProvisionalReset | tcp_flags::kLastWasChallengeAck;
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
-         ((before.local_flags ^ after.local_flags) & kStateFlags) != 0 ||
+         (((before.local_flags ^ after.local_flags) & kStateFlags) != 0 &&
+          after.state != RecordState::kEstablished) ||
          before.is_listed() != after.is_listed() ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);
@@ -681,14 +680,15 @@ template <typename Address>
   } else if (has_state_change(*existing, decision.value)) {
     mark_if_transient(request.key, decision.value);
     decision.change = RecordChange::kWrite;
-  } else if (needs_ack_write(*existing, decision.value)) {
-    decision.change = RecordChange::kWrite;
   } else if (existing->has_exact_age()) {
-    if (decision.value.last_seen_ms == existing->last_seen_ms) {
+    if (decision.value.last_seen_ms == existing->last_seen_ms &&
+        decision.value.max_ack == existing->max_ack) {
       mark_if_transient(request.key, decision.value);
     }
     // This write clears the flag, so the next packets need none.
     decision.change = decision.value.has_exact_age() ? RecordChange::kLocal : RecordChange::kWrite;
+  } else if (needs_ack_write(*existing, decision.value)) {
+    decision.change = RecordChange::kWrite;
   }
   return decision;
 }

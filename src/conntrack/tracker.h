@@ -113,8 +113,10 @@ bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordV
 
 /// Equivalent to decide_packet() for a kData packet with is_steady_sequence(), whose record has the
 /// current policy generation, and has been idle for less than get_min_steady_timeout_ms(). The
-/// verdict is (accept, established), by the policy's established rule.
-inline void update_steady_record(RecordValue& value, std::uint32_t now_ms) {
+/// verdict is (accept, established), by the policy's established rule. Branch-free.
+inline void update_steady_record(RecordValue& value, bool is_reversed, std::uint32_t sequence,
+                                 std::uint32_t now_ms) {
+  record_steady_segment(value, is_reversed, sequence);
   value.last_seen_ms = now_ms;
 }
 

@@ -123,7 +123,7 @@ inline void answer_hit(ProbeRequest request, Slot* slot, const SteadyFilter& fil
   if ((request.format & (kFull | kExpanded)) != kFull && !request.is_unauthorized &&
       is_steady_sequence(slot->value, is_reversed, request.sequence) &&
       filter.matches_record(slot->value)) [[likely]] {
-    update_steady_record(slot->value, filter.now_ms);
+    update_steady_record(slot->value, is_reversed, request.sequence, filter.now_ms);
   } else {
     handler.handle_hit(request.index, slot);
   }

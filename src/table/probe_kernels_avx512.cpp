@@ -278,24 +278,37 @@ class GroupProber {
     const LaneMask is_reversed =
         find_any_bit(UINT8_MAX, requests, std::uint64_t{kReversed} << kFormatShift);
     const Words ack_shifts = select_words(is_reversed, broadcast_word(32), Words{});
+    const Words max_acks = acks >> ack_shifts;
+    const Words differences = (max_acks ^ requests) & kLowHalf;
+    const Words range_sizes =
+        select_words(find_any_bit(UINT8_MAX, fields, to_field(RecordValue::kFixedAckFlag)),
+                     broadcast_word(get_ack_range_size(RecordValue::kFixedAckFlag)),
+                     broadcast_word(get_ack_range_size(0)));
     const Words expanded_as_full = requests / (kExpanded / kFull) & std::uint64_t{kFull}
                                                                         << kFormatShift;
     lanes = find_no_bit(lanes, requests & ~expanded_as_full,
                         std::uint64_t{kFull} << kFormatShift | 1ULL << kUnauthorizedShift);
     lanes = find_no_bit(lanes, fields ^ to_field(RecordValue::kSteadyFlag),
                         to_field(RecordValue::kSteadyFlag | RecordValue::kDirtyFlag));
-    lanes = find_no_bit(lanes, acks >> ack_shifts ^ requests, kLowHalf);
+    lanes = find_less(lanes, differences, range_sizes);
     lanes = find_less(lanes, (filter.now_ms - fields) & kLowHalf,
                       broadcast_word(filter.min_timeout_ms));
     const Words generations = fields >> kGenerationShift;
     lanes = find_equal(lanes, generations, broadcast_word(filter.policy_generations[0])) |
             find_equal(lanes, generations, broadcast_word(filter.policy_generations[1]));
 
+    const LaneMask is_current = find_no_bit(UINT8_MAX, requests - max_acks, 1U << 31U);
+    const auto get_current_flag = [&](bool direction) {
+      return to_field(select_direction_bit(tcp_flags::kAckCurrentPair, direction));
+    };
+    const Words current_flags = select_words(is_reversed, broadcast_word(get_current_flag(true)),
+                                             broadcast_word(get_current_flag(false)));
     fields = (fields & ~kLowHalf) | filter.now_ms;
     store_values(
         select_words(lanes, slots,
                      broadcast_word(reinterpret_cast<std::uintptr_t>(&state_.scratch_slot))),
-        acks, fields);
+        select_words(is_current, acks ^ differences << ack_shifts, acks),
+        select_words(is_current, fields | current_flags, fields));
     return lanes;
   }
 

@@ -20,7 +20,7 @@ from random_flows import (
     generate_tcp_flags,
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
-from synthetic_packets import Direction, pack_capture, pack_icmp
+from synthetic_packets import RST, Direction, pack_capture, pack_icmp
 from test_devices import ESTABLISHED_RULE, load_rules
 
 requires_kernel = pytest.mark.skipif(
@@ -227,6 +227,11 @@ def test_sctp_has_the_kernel_verdicts_and_states_across_an_owner_change(
         assert parse_sctp_listing(output) == {line for line in records if line.split()[0] == state}
 
 
+def is_reset(packet):
+    ip_header_length = 40 if packet[0] >> 4 == 6 else 20
+    return packet[ip_header_length + 13] & RST
+
+
 @requires_kernel
 @pytest.mark.parametrize("change_owners", [move_every_record, kill_every_owner])
 def test_tcp_has_the_kernel_verdicts_across_an_owner_change(
@@ -241,11 +246,14 @@ def test_tcp_has_the_kernel_verdicts_across_an_owner_change(
     differences = find_differences(run_kernel(packets, policy)[0], chain(*verdicts))
     assert len(differences) <= len(packets) // 1000, differences  # See docs/connections.md.
 
-    # Neither a move nor a failover causes any of those differences.
+    # A move causes none of those differences, and a failover only from the next RST on.
     # Each `replay` starts without segment ends, so the undisturbed run has the same two parts.
     undisturbed_verdicts = chain(
         *replay_with_owner_change(cluster, flows, split_indexes, lambda _: None, "--zone", 1)
     )
-    for flow, flow_verdicts in zip(flows, verdicts):
-        for index, verdict in enumerate(flow_verdicts):
-            assert verdict == next(undisturbed_verdicts), (flow, index)
+    for flow, flow_verdicts, split_index in zip(flows, verdicts, split_indexes):
+        may_differ = False
+        for index, (packet, verdict) in enumerate(zip(flow, flow_verdicts)):
+            if change_owners is kill_every_owner and index >= split_index and is_reset(packet):
+                may_differ = True
+            assert verdict == next(undisturbed_verdicts) or may_differ, (flow, index)

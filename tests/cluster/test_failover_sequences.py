@@ -45,7 +45,7 @@ def get_holders(deployment, flow, protocol="tcp"):
             for card_id in (record["owner"], *record["replicas"])]
 
 
-def test_promoted_replica_closes_after_a_long_transfer(deployment):
+def test_promoted_replica_accepts_sequence_numbers_that_it_never_saw(deployment):
     for client, closing_flags in zip(CLIENTS, (FIN | ACK, RST)):
         server = client.get_reverse()
         packets = build_handshake(client)
@@ -55,6 +55,11 @@ def test_promoted_replica_closes_after_a_long_transfer(deployment):
         with crash_processes(deployment, get_holders(deployment, client)[:1]):
             packets = [client.build_tcp(flags, 10**8 + 1, 1) for flags in (ACK, closing_flags)]
             assert send_packets(deployment, packets) == [ESTABLISHED] * 2
+            if closing_flags == RST:
+                # The new owner can verify the RST only after an acknowledgement of its receiver.
+                assert get_record(deployment, client)["state"] == "ESTABLISHED"
+                packets = [server.build_tcp(ACK, 1, 10**8 + 1), packets[1]]
+                assert send_packets(deployment, packets) == [ESTABLISHED] * 2
             expected_state = "CLOSE" if closing_flags == RST else "FIN_WAIT"
             assert get_record(deployment, client)["state"] == expected_state
 

@@ -103,6 +103,10 @@ MUTATIONS = {
     "unacknowledged_ages": Edit(
         "service/partition/assignment_applier.cpp",
         "replicator_.revoke_unacknowledged_ages(partition, now);", "(void)now;"),
+    "unacknowledged_saved_numbers": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "partition.record_saved_acks_write();", ""),
+    "acknowledged_saved_numbers": Edit(
+        "service/replication/replicator.cpp", "slot.value.has_exact_age() &&", "false &&"),
     "releasing_owner_ages": Edit(
         "service/partition/assignment_applier.cpp",
         "partition.get_role() == PartitionRole::kReleasing)) {", "false)) {"),
@@ -114,8 +118,10 @@ MUTATIONS = {
         "|| (may_have_changed_state && false) ||"),
     "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor_ = {};", ""),
     "inherited_steady_flag": Edit(
-        "service/partition/partition.h", "is_unsent(table, slot)) {",
-        "is_unsent(table, slot) && false) {"),
+        "service/partition/partition.h", "is_unsent(table, slot) ?",
+        "is_unsent(table, slot) && false ?"),
+    "inherited_acknowledgements": Edit(
+        "service/partition/partition.h", "RecordValue::kVolatileFlags |", ""),
     "inherited_policy_version": Edit(
         "service/replication/stream_receiver.cpp", "== rules_.policy_version", "!= 0"),
     "unkeyed_inherited_record": Edit(
@@ -138,14 +144,25 @@ MUTATIONS = {
         "max_ack = {}; idle_ms = age_ms -"),
     "carried_flags": Edit(
         "conntrack/record.h", "kCarriedFlags = 0x7F", "kCarriedFlags = kRestartedTimerFlag"),
-    "acknowledgement_write": Edit(
-        "conntrack/tracker.cpp", "return before.max_ack != after.max_ack ||", "return"),
+    "stale_acknowledgements": Edit(
+        "conntrack/record.h", "~(kVolatileFlags | kSteadyFlag)", "~kSteadyFlag"),
+    "sequence_range_write": Edit(
+        "conntrack/tcp_sequence.h", "1U << 29U;", "1U << 31U;"),
+    "first_advance_write": Edit(
+        "conntrack/tcp_sequence.h", "!= 0 ? 1U :", "!= 0 ? 1U << 29U :"),
+    "saved_handshake_numbers": Edit(
+        "conntrack/tcp_state.cpp", "(was_in_handshake ||", "((was_in_handshake && false) ||"),
     "outdated_exact_reset": Edit(
         "conntrack/tcp_state.cpp", "if (!has_local_flag(value, tcp_flags::kAckCurrentPair,",
         "if (distance != 0 && !has_local_flag(value, tcp_flags::kAckCurrentPair,"),
     "inexact_reset": Edit(
         "conntrack/tcp_state.cpp", "if (is_at_segment_end) {", "if (distance != 0) {"),
-    "rollback_saved_numbers": Edit("conntrack/record.h", "local_flags &= ~kAckFlags;", ""),
+    "rollback_saved_numbers": Edit("conntrack/record.h", "? kFixedAckFlag : 0", "? 0 : 0"),
+    "idle_half_closed_numbers": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "!has_saved_acks(value)",
+        "!has_saved_acks(value) && can_save_acks(value)"),
+    "idle_acknowledgement_write": Edit(
+        "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
         "service/replication/replicator.h", "] = partition.get_last_write_number();", "] = 0;"),
     "replica_timer_restart": Edit(

@@ -62,7 +62,7 @@ auto make_steady_visitor(const TrackerRules& rules, SteadyTimeouts timeouts,
       if (value.policy_generation != generation && !rules.is_validated(value)) [[unlikely]] {
         return false;
       }
-      update_steady_record(value, now_ms);
+      update_steady_record(value, is_reversed, sequence, now_ms);
       return true;
     }
     // Later packets of the record must not overtake this one.

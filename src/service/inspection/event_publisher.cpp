@@ -100,7 +100,7 @@ void EventPublisher::publish_write(const Partition& partition, const Entry<Addre
   }
   if (!was_connection || is_replaced) {
     publish_entry(RecordEvent::kNew, {previous.key, value});
-  } else if (get_replicated_state(value.state) != get_replicated_state(previous.value.state) ||
+  } else if (value.state != previous.value.state ||
              value.is_reply_seen() != previous.value.is_reply_seen()) {
     publish_entry(RecordEvent::kUpdate, {previous.key, value});
   }

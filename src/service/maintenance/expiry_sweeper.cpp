@@ -25,6 +25,9 @@ constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 /// A record gets kExactAgeFlag once it has been idle for its timeout over this divisor, which
 /// bounds how much a failover prolongs it. See journal/idle-timers.md.
 constexpr std::uint32_t kExactAgeDivisor = 8;
+/// The acknowledgement numbers of a TCP connection are replicated once it has been idle this long.
+/// See journal/reset-validation.md.
+constexpr std::uint32_t kAckReplicationAgeMs = 10'000;
 
 /// The idle times below which a replied or established record needs no work.
 struct MinIdleTimes {
@@ -33,10 +36,11 @@ struct MinIdleTimes {
 };
 
 MinIdleTimes compute_min_idle_times(const Timeouts& timeouts, std::uint32_t promotion_age_ms) {
-  return {std::min(get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp),
-                   get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp)) /
-              kExactAgeDivisor,
-          std::min(get_min_open_timeout_ms(timeouts) / kExactAgeDivisor, promotion_age_ms)};
+  return {std::min({get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp) / kExactAgeDivisor,
+                    get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp) / kExactAgeDivisor,
+                    kAckReplicationAgeMs}),
+          std::min({get_min_open_timeout_ms(timeouts) / kExactAgeDivisor, kAckReplicationAgeMs,
+                    promotion_age_ms})};
 }
 
 /// Returns a bit for each of the at most 64 `slots` that may need work.
@@ -116,7 +120,11 @@ void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, S
     ++deleted_record_count_;
     expiry_excess_ += kEntriesPerExpiredRecord;
   }
+  const bool saves_acks = has_saved_acks(value) && !has_saved_acks(slot.value);
   replicator_.write_value(partition, table, slot, value, now);
+  if (saves_acks) {
+    partition.record_saved_acks_write();
+  }
 }
 
 /// Deletes the records of `marked_ids_` whose marks are acknowledged. Leaves those of a partition
@@ -265,9 +273,17 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (partition.is_repairing() && !has_expired) {
     return std::nullopt;
   }
+  const bool has_unsaved_acks =
+      idle_ms >= kAckReplicationAgeMs && is_tcp_state(value.state) && !has_saved_acks(value);
+  // kExactAgeFlag saves the numbers too, but makes the next packet a write even if it changes none.
   if (idle_ms >= timeout_ms / kExactAgeDivisor ||
-      (value.local_flags & RecordValue::kRestartedTimerFlag) != 0) {
+      (value.local_flags & RecordValue::kRestartedTimerFlag) != 0 ||
+      (has_unsaved_acks && !can_save_acks(value))) {
     value.mark_exact_age();
+    return value;
+  }
+  if (has_unsaved_acks) {
+    value.local_flags |= tcp_flags::kAcksSaved;
     return value;
   }
   return std::nullopt;

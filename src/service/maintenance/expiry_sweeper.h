@@ -11,7 +11,8 @@ namespace flowring {
 
 /// Scans the owned tables from a cursor, and deletes records that expired at least `max_hold` ago.
 /// It only reclaims memory: a packet that finds such a record treats it as absent.
-/// It also replicates idle records, so that a failover does not prolong them.
+/// It also replicates idle records, so that a failover neither prolongs them nor loses their
+/// acknowledgement numbers.
 ///
 /// A pass takes 1 s on a small card, and up to kMaxPassDuration on a large one, where memory
 /// bandwidth counts. Expired records count towards a card's share, so while the sweep finds many,

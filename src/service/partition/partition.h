@@ -136,6 +136,7 @@ class alignas(kCacheLineSize) Partition {
   bool may_lack_writes() const { return may_lack_writes_; }
   bool is_backfill_sent() const { return is_backfill_sent_; }
   WriteNumber get_last_write_number() const { return last_write_number_; }
+  WriteNumber get_saved_acks_write_number() const { return saved_acks_write_number_; }
   const RemoteCopies& get_remote_copies() const { return remote_copies_; }
   const PartitionCopy& get_copy() const { return copy_; }
   bool is_complete() const { return copy_.is_complete(); }
@@ -155,6 +156,7 @@ class alignas(kCacheLineSize) Partition {
   void set_hold_state(HoldState hold_state) { hold_state_ = hold_state; }
   void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
   void record_write(WriteNumber write_number) { last_write_number_ = write_number; }
+  void record_saved_acks_write() { saved_acks_write_number_ = last_write_number_; }
   void add_record_counts(const RecordCounts& change) { copy_.counts.add_counts(change); }
   /// Call only before the partition is destroyed.
   PartitionCopy extract_copy() { return std::move(copy_); }
@@ -267,8 +269,9 @@ class alignas(kCacheLineSize) Partition {
     return copy_.visit_next_entries(
         promotion_cursor_, entry_limit, [&](const RecordTable& table, Slot& slot) {
           if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
-              may_lack_packets(slot.value, now) && is_unsent(table, slot)) {
-            slot.value.local_flags &= ~RecordValue::kSteadyFlag;
+              may_lack_packets(slot.value, now)) {
+            slot.value.local_flags &= ~(RecordValue::kVolatileFlags |
+                                        (is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0));
           }
         });
   }
@@ -300,6 +303,8 @@ class alignas(kCacheLineSize) Partition {
   std::vector<Copy> merged_sources_;
   TimePoint term_start_time_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
+  /// The last write with which the expiry sweep marked acknowledgement numbers as saved.
+  WriteNumber saved_acks_write_number_ = 0;
 };
 
 }  // namespace flowring

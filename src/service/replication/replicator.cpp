@@ -13,12 +13,19 @@ void Replicator::revoke_unacknowledged_ages(Partition& partition, TimePoint now)
   if (find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer) {
     return;
   }
+  const bool are_saved_acks_acknowledged =
+      find_lagging_peer(partition, partition.get_saved_acks_write_number()) == kNoPeer;
   partition.get_copy().visit_entries([&](const RecordTable&, Slot& slot) {
     if (!slot.value.is_live() || slot.value.state == RecordState::kFragment ||
         is_acknowledged(partition, slot)) {
       return;
     }
-    slot.value.assume_lost_packets(to_tick_ms(now));
+    // A successor that lacks only the exact age writes the first advance of a saved number.
+    if (slot.value.has_exact_age() && are_saved_acks_acknowledged) {
+      slot.value.assume_lost_packets(to_tick_ms(now));
+    } else {
+      slot.value.assume_lost_writes(to_tick_ms(now));
+    }
   });
 }
 

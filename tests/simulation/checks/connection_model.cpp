@@ -15,7 +15,7 @@ std::uint64_t ConnectionModel::encode_state() const {
   }
   for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
                           follows_ignored_syn_, follows_reset_, has_challenge_ack_, is_restarted_,
-                          is_server_ack_current_, has_fin_before_reset_}) {
+                          is_server_ack_current_, has_initial_acks_, has_fin_before_reset_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -25,11 +25,11 @@ std::uint64_t ConnectionModel::encode_state() const {
 }
 
 std::array<ConnectionModel, 2> ConnectionModel::list_failover_states(bool is_rollback) const {
-  if (!is_rollback) {
+  if (has_initial_acks_ && !is_rollback) {
     return {*this, *this};
   }
   ConnectionModel newest = *this;
-  newest.is_server_ack_current_ = false;
+  newest.is_server_ack_current_ = newest.has_initial_acks_ = false;
   ConnectionModel oldest = newest;
   oldest.server_ack_index_ -= server_ack_index_ % 2;
   return {newest, oldest};
@@ -132,6 +132,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
     apply_data(packet, is_resent);
   }
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
+  has_initial_acks_ = has_initial_acks_ && phase_ == Phase::kEstablished && !is_restarted_;
   has_challenge_ack_ =
       has_challenge_ack_ && phase_ == Phase::kLastAck && packet.kind == PacketKind::kData;
   follows_ignored_syn_ =
@@ -191,6 +192,7 @@ void ConnectionModel::apply_data(const Packet& packet, bool is_resent) {
   is_restarted_ = is_restarted_ && packet.is_from_server;
   if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
     phase_ = Phase::kEstablished;
+    has_initial_acks_ = is_server_ack_current_;
   } else if (phase_ == Phase::kLastAck) {
     has_challenge_ack_ =
         packet.is_from_server && follows_ignored_syn_ && (is_resent || !has_challenge_ack_);
@@ -204,6 +206,7 @@ void ConnectionModel::apply_acknowledgement(const Packet& packet) {
   }
   std::uint8_t& ack_index = packet.is_from_server ? server_ack_index_ : client_ack_index_;
   if (packet.sequence >= kAckNumbers[ack_index]) {
+    has_initial_acks_ = has_initial_acks_ && packet.sequence == kAckNumbers[ack_index];
     ack_index = static_cast<std::uint8_t>(std::ranges::find(kAckNumbers, packet.sequence) -
                                           kAckNumbers.begin());
     is_server_ack_current_ = is_server_ack_current_ || packet.is_from_server;

@@ -80,6 +80,8 @@ class ConnectionModel {
   /// A repeated handshake awaits its last ACK.
   bool is_restarted_ = false;
   bool is_server_ack_current_ = false;
+  /// No acknowledgement number has advanced since the handshake, so a failover loses none.
+  bool has_initial_acks_ = false;
   /// Indexes into kAckNumbers.
   std::uint8_t server_ack_index_ = 0;
   std::uint8_t client_ack_index_ = 0;

@@ -18,7 +18,8 @@ inline constexpr Verdict kDropUnknown = make_verdict(Action::kDrop, Reason::kUnk
 inline constexpr Verdict kDropInvalid = make_verdict(Action::kDrop, Reason::kInvalid);
 inline constexpr Verdict kDropPolicy = make_verdict(Action::kDrop, Reason::kPolicy);
 
-/// The acknowledgement numbers of all segments. Those of a pair are within one window.
+/// The acknowledgement numbers of all segments. A failover may lose an advance from the first of a
+/// pair to the second, but none between the pairs, which are over 512 MiB apart.
 inline constexpr std::array<std::uint32_t, 4> kAckNumbers = {1000, 3000, 600'001'000, 600'003'000};
 
 /// The `sequence` of a change to a fragment record has a nonce above its verdict.

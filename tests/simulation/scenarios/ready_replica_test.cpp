@@ -74,6 +74,14 @@ TEST_F(ReadyReplicaTest, write_under_an_older_policy_does_not_count_as_evaluated
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(ReadyReplicaTest, inherited_acknowledgement_numbers_are_lower_bounds) {
+  open_connection();
+  ASSERT_NE(get_record(b_).local_flags & tcp_flags::kAckCurrentPair, 0);
+  cut_data(c_, b_);
+  crash_and_repair(a_, c_);
+  EXPECT_EQ(get_record(b_).local_flags & tcp_flags::kAckCurrentPair, 0);
+}
+
 class UnkeyedReplicaTest : public ReadyReplicaTest {
  protected:
   UnkeyedReplicaTest()

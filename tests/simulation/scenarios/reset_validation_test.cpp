@@ -17,7 +17,8 @@ class ResetValidationTest : public Scenario {
     return config;
   }
 
-  void advance_numbers() {
+  /// The replica keeps the server's initial number, which the client's advance has written.
+  void advance_locally() {
     decide_packet({PacketKind::kData, false, kAckNumbers[1]});
     decide_packet(kAdvance);
     decide_packet(kData);
@@ -39,7 +40,7 @@ class ResetValidationTest : public Scenario {
 };
 
 TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
-  advance_numbers();
+  advance_locally();
   add_complete_replica(c_);
   for (const ServiceProcess* card : {&c_, &b_}) {
     commit_step(StepKind::kTransfer, *card);
@@ -51,28 +52,27 @@ TEST_F(ResetValidationTest, planned_moves_keep_the_sequence_state) {
 }
 
 TEST_F(ResetValidationTest, wrong_reset_after_a_crash_ends_nothing) {
-  advance_numbers();
+  advance_locally();
   crash_owner();
   EXPECT_EQ(decide_reset(kAckNumbers[0] - 1), kDropInvalid);
-  EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
-  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kDropInvalid);
-  EXPECT_EQ(decide_reset(kAckNumbers[1] + 1), kAcceptEstablished);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
   EXPECT_TRUE(stays_open());
 }
 
 TEST_F(ResetValidationTest, wrong_reset_after_a_merge_of_the_old_replica_ends_nothing) {
-  advance_numbers();
+  advance_locally();
   a_.crash_process(false);
   commit_repair(b_, c_);
   commit_repair(a_, d_);
-  EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
-  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kDropInvalid);
-  EXPECT_EQ(decide_reset(kAckNumbers[1] + 1), kAcceptEstablished);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_EQ(decide_reset(kAckNumbers[1] - 1), kAcceptEstablished);
   EXPECT_TRUE(stays_open());
 }
 
-TEST_F(ResetValidationTest, resent_reset_closes_on_the_new_owner) {
-  advance_numbers();
+// The RST closes A's record. B has only a lower bound, so there the re-sent RST changes nothing.
+TEST_F(ResetValidationTest, resent_reset_overrides_the_close_in_a_retired_copy) {
+  advance_locally();
   cut_data(a_, b_);
   const auto reset = submit_packet({PacketKind::kTcpRst, false, kAckNumbers[1]});
   const auto cut = cut_data(b_, c_);
@@ -81,11 +81,12 @@ TEST_F(ResetValidationTest, resent_reset_closes_on_the_new_owner) {
   network_.remove_cut(cut);
   EXPECT_EQ(wait_for_verdict(reset), kAcceptEstablished);
   crash_and_repair(b_, d_);
-  EXPECT_FALSE(stays_open());
+  EXPECT_TRUE(stays_open());
 }
 
-TEST_F(ResetValidationTest, right_reset_closes_directly_after_a_crash) {
-  advance_numbers();
+TEST_F(ResetValidationTest, replica_has_the_numbers_of_an_idle_connection) {
+  advance_locally();
+  environment_.run_for(12s);
   crash_owner();
   EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
   EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
@@ -109,17 +110,21 @@ TEST_F(ResetValidationTest, unacknowledged_exact_age_revokes_no_saved_number) {
   EXPECT_FALSE(stays_open());
 }
 
-TEST_F(ResetValidationTest, merge_restores_no_number_that_the_successor_has_advanced) {
+TEST_F(ResetValidationTest, retired_owner_revokes_saved_numbers_that_its_successor_lacks) {
+  decide_packet({PacketKind::kData, false, kAckNumbers[1]});
   cut_data(a_, b_);
+  cut_data(c_, b_);
+  environment_.run_for(kLongTimeout / 8 + 3s);
   commit_repair(a_, c_);
   EXPECT_EQ(decide_packet(kAdvance), kAcceptEstablished);
   crash_and_repair(b_, d_);
-  EXPECT_EQ(decide_reset(kAckNumbers[0]), kDropInvalid);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
   EXPECT_TRUE(stays_open());
 }
 
-TEST_F(ResetValidationTest, only_an_advance_waits_for_the_replica) {
+TEST_F(ResetValidationTest, first_advance_of_a_saved_number_waits_for_the_replica) {
   decide_packet({PacketKind::kData, false, kAckNumbers[1]});
+  environment_.run_for(12s);
   const auto cut = cut_data(a_, b_);
   EXPECT_EQ(decide_packet({PacketKind::kData, true}), kAcceptEstablished);
   const auto advance = submit_packet(kAdvance);
@@ -128,9 +133,10 @@ TEST_F(ResetValidationTest, only_an_advance_waits_for_the_replica) {
   EXPECT_EQ(wait_for_verdict(advance), kAcceptEstablished);
 }
 
-TEST_F(ResetValidationTest, right_reset_closes_a_half_closed_connection_after_a_crash) {
+TEST_F(ResetValidationTest, right_reset_closes_after_a_crash_of_an_idle_half_closed_connection) {
   decide_packet(kFin);
   decide_packet(kAdvance);
+  environment_.run_for(12s);
   crash_owner();
   EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
   EXPECT_FALSE(stays_open());
@@ -149,8 +155,8 @@ TEST_F(ResetValidationTest, rollback_restores_no_number_as_current) {
   EXPECT_TRUE(stays_open());
 }
 
-TEST_F(ResetValidationTest, advance_of_a_steady_record_is_replicated) {
-  advance_numbers();
+TEST_F(ResetValidationTest, steady_packet_that_enters_another_sequence_range_is_replicated) {
+  advance_locally();
   for (const std::uint32_t sequence : {kAckNumbers[1], kAckNumbers[2]}) {
     simulation_.clients.submit_packet(flow_, {PacketKind::kData, true, sequence}, kFirstIngress);
     simulation_.wait_for_results();

@@ -1,4 +1,4 @@
-// What the acknowledgement numbers of a record can verify.
+// Known issues: a descriptor has one number, and a replica has an old copy of it.
 
 #include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
@@ -22,7 +22,7 @@ TEST_F(ResetLimitTest, right_reset_closes_after_a_failover) {
   send_from_server(kData, kClientSequence + 2000);
   tracker_.fail_over();
   send_from_client(kTcpRst, kClientSequence + 2000);
-  EXPECT_EQ(get_record().state, RecordState::kClosed);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_record().state, RecordState::kClosed));
 }
 
 }  // namespace

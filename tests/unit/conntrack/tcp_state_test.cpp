@@ -42,7 +42,7 @@ TEST_F(TcpStateTest, only_a_permitted_syn_creates_a_record) {
   EXPECT_TRUE(tracker_.records.empty());
 }
 
-TEST_F(TcpStateTest, whole_connection_replicates_six_changes_and_each_advance) {
+TEST_F(TcpStateTest, whole_connection_replicates_seven_changes) {
   complete_handshake();
   for (std::uint32_t offset = 0; offset < 100; ++offset) {
     send_from_client(kData, kServerSequence + offset / 8);
@@ -50,7 +50,7 @@ TEST_F(TcpStateTest, whole_connection_replicates_six_changes_and_each_advance) {
   }
   close_connection();
   EXPECT_EQ(get_record().state, RecordState::kTimeWait);
-  EXPECT_EQ(tracker_.replicated_change_count, 6 + 12 + 99);
+  EXPECT_EQ(tracker_.replicated_change_count, 7);
   advance_time(10);
   EXPECT_EQ(send_from_server(), "drop unknown");
   EXPECT_TRUE(tracker_.records.empty());
@@ -201,8 +201,7 @@ TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
   send_from_server(kData, kClientSequence + 5000);
   tracker_.fail_over();
   EXPECT_EQ(send_from_client(kTcpRst, kClientSequence - 1), "drop invalid");
-  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "drop invalid");
-  for (const std::uint32_t offset : {5100, 1'000'000'000}) {
+  for (const std::uint32_t offset : {100, 1'000'000'000}) {
     send_from_server(kData, kClientSequence - 1);
     send_from_client();
     EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + offset), "accept established");
@@ -213,18 +212,16 @@ TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
   EXPECT_FALSE(stays_open());
 }
 
-TEST_F(TcpStateTest, stale_reset_after_a_failover_and_a_late_duplicate_ends_nothing) {
+TEST_F(TcpStateTest, reset_that_equals_an_outdated_replicated_number_ends_nothing) {
   complete_handshake();
   send_from_server(kData, kClientSequence + 100);
   send_from_server(kData, kClientSequence + 200);
   tracker_.fail_over();
-  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "drop invalid");
-  send_from_server(kData, kClientSequence + 100);
-  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "drop invalid");
+  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "accept established");
   EXPECT_TRUE(stays_open());
 }
 
-TEST_F(TcpStateTest, reset_at_the_segment_end_closes_after_a_failover) {
+TEST_F(TcpStateTest, reset_at_the_segment_end_closes_near_an_outdated_number) {
   complete_handshake();
   send_from_server(kData, kClientSequence + 100);
   send_from_server(kData, kClientSequence + 200);
@@ -261,11 +258,11 @@ TEST_F(TcpStateTest, replica_follows_acknowledgements_around_the_sequence_space)
   for (int count = 0; count < 7000; ++count) {
     send_from_server(kData, sequence += 1U << 20U);
   }
-  EXPECT_EQ(tracker_.replicated_change_count, 3 + 7000);
+  EXPECT_EQ(tracker_.replicated_change_count, 4 + 7000 / 512);
   tracker_.fail_over();
-  EXPECT_EQ(send_from_client(kTcpRst, sequence - 1), "drop invalid");
   EXPECT_EQ(send_from_client(kTcpRst, sequence), "accept established");
-  EXPECT_FALSE(stays_open());
+  send_from_server(kData, sequence);
+  EXPECT_EQ(send_from_client(kTcpRst, sequence - 1), "drop invalid");
 }
 
 TEST_F(TcpStateTest, wrong_reset_that_linux_does_not_check_keeps_the_timeout) {
@@ -377,7 +374,7 @@ TEST_F(TcpStateTest, steady_update_equals_decide_packet) {
     const std::string verdict = send_packet(packet);
     const bool is_reversed = tracker_.hasher.make_request(packet).is_reversed();
     if (packet.kind == kData && is_steady_sequence(expected, is_reversed, packet.sequence)) {
-      update_steady_record(expected, tracker_.now_ms);
+      update_steady_record(expected, is_reversed, packet.sequence, tracker_.now_ms);
       ASSERT_EQ(verdict, "accept established");
       ASSERT_EQ(std::memcmp(&expected, &get_record(), sizeof expected), 0);
       ++steady_count;

@@ -100,7 +100,7 @@ std::vector<std::uint32_t> run_model(Scenario& scenario) {
         TagDeadlines{scenario.deadlines, {}}.is_authorized(view.tags) &&
         is_steady_sequence(slot.value, is_reversed, request.sequence) &&
         kFilter.matches_record(slot.value)) {
-      update_steady_record(slot.value, kNowMs);
+      update_steady_record(slot.value, is_reversed, request.sequence, kNowMs);
     } else if (slot.is_empty() || !visit_record(slot.value, tag)) {
       unanswered_tags.push_back(tag);
     }
