@@ -17,7 +17,8 @@ A policy load ends the record only if no outcome of its device tests accepts it.
 **Cost.** One write for each loaded connection, and a policy evaluation for each packet before it. The table's attributes take nine bits per slot instead of eight, and a load allocates them.
 
 **Regression, found by an independent test of this fix.** At first no denied packet ended the record, and ICMP errors were not checked. All 200 denied connections stayed related, and the next policy revived them (`packet_on_denied_devices_ends_a_loaded_connection`).
-A denied UDP record also blocked the opposite flow that the policy permits, which now replaces it (`denied_loaded_flow_does_not_block_the_opposite_flow`).
+A denied UDP record also blocked the opposite flow that the policy permits, and still does if the policy admits the record without devices (`denied_loaded_flow_does_not_block_the_opposite_flow`, expected to fail).
+Letting that flow replace the record was undone: one forged SYN from a third device then ended a permitted connection (`stray_syn_from_a_third_device_leaves_a_loaded_connection`).
 
 **Second regression, from the same test.** The search on any path ran once for each device rule: 300 to 550 us per record with 4,000 of them, so a load over 100,000 records got healthy cards failed over.
 A bit vector now hides the rules that drop on some devices only, and after 16 jumps that test devices the record is left to its packets (`search_on_any_path_skips_device_drops_and_limits_device_jumps`).
@@ -26,3 +27,5 @@ A bit vector now hides the rules that drop on some devices only, and after 16 ju
 
 - It has no packet meanwhile. Nothing then tells it from a permitted one.
 - The policy admits it without devices. Ending it would let an outside host end a subscriber's loaded connections under the default policy, with one forged packet each.
+
+A FIN or RST on denied devices does not end the record either, as a further independent test found: its preparation returns the verdict without the deletion (`fin_on_denied_devices_ends_a_loaded_connection`, expected to fail).

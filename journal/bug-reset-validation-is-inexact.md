@@ -8,7 +8,7 @@
 
 **Cause.** Most advances of an acknowledgement number are not replicated, so the new owner has only a lower bound.
 
-**Failed attempt** (a37d9a4). Each advance was a write, and its verdict waited for the replica. Nothing cheaper is exact: if an accepted ACK is on one card only, the new owner gets the same packets whether the next RST is right or stale.
+**Failed attempt** ([patch](experiments/write-for-each-advance.patch)). Each advance was a write, and its verdict waited for the replica. Nothing cheaper is exact: if an accepted ACK is on one card only, the new owner gets the same packets whether the next RST is right or stale.
 It removed both symptoms, and a failover changed no verdict in the comparison with the kernel. It was undone, because an independent test with [advancing ACKs](experiments/advancing_acks.cpp) in every third packet found two outages:
 
 | Trigger | Saved packets that failed | Before |
@@ -16,6 +16,7 @@ It removed both symptoms, and a failover changed no verdict in the comparison wi
 | A SYN flood congests the links | Over 99%, also after the flood | 8% |
 | The path between two service hosts is policed | A third, with no failover | None |
 
+On a quiet machine the attempt's own cost was smaller: one client reached 14, 20 and 21 M packets/s without advances, and 16, 17 and 17 with one in every third packet.
 The replication stream has no back-pressure, and deferred verdicts show no backlog to an interface card. Another attempt needs both, and a failover for a slow path between two cards.
 
 **Test.** `right_reset_closes_after_a_failover` is expected to fail.

@@ -353,14 +353,9 @@ class PacketDecider {
 
   /// Handles a packet on whose devices `match` denies a record that lacks them. Returns false if
   /// that ends the connection. One that the policy admits without devices stays, or an outside host
-  /// could end it with a forged address, unless the packet may open the opposite connection.
+  /// could end it with a forged address.
   bool deny_packet_devices(PolicyMatch match) {
-    const bool opens_connection =
-        get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) !=
-            RecordState::kEmpty &&
-        find_rule(TrackingState::kNew).is_accepted;
-    if (opens_connection ||
-        !find_opening_match(*rules_.policy, key_, decision_.value, 0, rules_).is_accepted) {
+    if (!find_opening_match(*rules_.policy, key_, decision_.value, 0, rules_).is_accepted) {
       decision_.change = RecordChange::kDelete;
       return false;
     }

@@ -12,7 +12,7 @@ class SuspectedOwnerTest : public Scenario {
     open_connection();
     // No acknowledgement number is saved after this advance.
     decide_packet({PacketKind::kData, false, kAckNumbers[1]});
-    cut_data(c_, b_);  // C requests no backfill, and acknowledges no write.
+    successor_cut_ = cut_data(c_, b_);  // C requests no backfill, and acknowledges no write.
   }
 
   void expect_verdict_without_write() {
@@ -31,6 +31,7 @@ class SuspectedOwnerTest : public Scenario {
     return decide_packet(kLookup) == kAcceptEstablished;
   }
 
+  Network::CutId successor_cut_;
   const Duration timeout_ = cluster_.config.settings.timeouts.tcp_established_ms * 1ms;
 };
 
