@@ -533,6 +533,16 @@ TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_after_its_flow_was
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_reason(results.at(first_id)), Reason::kNew));
 }
 
+TEST_F(ResendTest, unknown_chunks_of_both_directions_take_few_round_trips) {
+  protocol_ = ip_protocol::kSctp;
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(kSctpPayload, index % 2 != 0);
+  }
+  const int round_count = decide_packets(false);
+  ASSERT_EQ(results, expected_results_);
+  EXPECT_KNOWN_ISSUE(EXPECT_LE(round_count, 3));
+}
+
 TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
   open_connection_for_other_client();
   submit_frame(kTcpFin);
