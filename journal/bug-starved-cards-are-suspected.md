@@ -13,8 +13,10 @@
 
 **Fix.** That limit becomes `heartbeat_timeout_ms` while over a quarter of the cards, beyond the one in question, have missed a heartbeat within that time. With several hosts only the cards outside the leader's host count, so one starved host is failed over as before.
 
-That rule alone held for the test's four seeds, but failed in each of three further sets of four: the controller sees no missed heartbeat while it is stalled itself, and the slow-card path had no such rule. On a single host, the controller's own stall of over `max_stall_ms` now counts too, and no card is slow meanwhile. 24 of 24 seeds pass. With several hosts the slow-card path is unchanged, because a capped host's late heartbeats would block its own failover.
+That rule alone held for the test's four seeds, but failed in each of three further sets of four: the controller sees no missed heartbeat while it is stalled itself, and the slow-card path had no such rule. On a single host, the controller's own stall of over `max_stall_ms` now lengthens that limit too, and no card is slow while so many miss heartbeats. 16 of 16 seeds pass. With several hosts the slow-card path is unchanged, because a capped host's late heartbeats would block its own failover.
 
-**Cost.** On a single host, a stall of the controller delays a slow card's failover by up to a second. In a starved cluster, a card that hangs while runnable is failed over up to 750 ms later. Stalls of that length still fail saved packets: about 2,000 in the last run of the scenario.
+A first version also suspended slow-card failovers for a second after the controller's stall. An independent test showed that a slow card's packets then failed, 119,000 to 490,000 in 3 of 4 runs, so that part was undone (`earlier_stall_of_the_controller_delays_no_failover`).
+
+**Cost.** In a starved cluster, a card that hangs while runnable is failed over up to 750 ms later. Stalls of that length still fail saved packets: about 2,000 in the last run of the scenario.
 
 **Test.** `cards_that_wait_long_for_a_cpu_are_not_suspected`. It was not repeated on real processes.

@@ -165,9 +165,10 @@ void ReportVerifier::update_stall_limit(TimePoint now) {
       kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
   // The controller sees no missed heartbeat while it lacks CPU time itself.
   own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
-  is_only_host_starved_ = card_counts[1] == 0 &&
-                          (has_starved_cards || own_stall_time_ > now - settings.heartbeat_timeout);
-  stall_limit_ = has_starved_cards || is_only_host_starved_
+  const bool has_own_stall =
+      card_counts[1] == 0 && own_stall_time_ > now - settings.heartbeat_timeout;
+  is_only_host_starved_ = card_counts[1] == 0 && has_starved_cards;
+  stall_limit_ = has_starved_cards || has_own_stall
                      ? std::max(settings.max_stall, settings.heartbeat_timeout)
                      : settings.max_stall;
 }

@@ -63,6 +63,14 @@ TEST_P(SlowCardTest, card_that_runs_a_twentieth_of_the_time_loses_its_load) {
   check_failover();
 }
 
+TEST_P(SlowCardTest, earlier_stall_of_the_controller_delays_no_failover) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(1));
+  cluster.get_member(kFirstControllerId).stall_process(400ms);
+  environment_.run_for(410ms);
+  cluster.get_member(GetParam()).slowdown_factor = 4;
+  EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(Roles, SlowCardTest,
                          testing::Values(kFirstServiceCardId, kFirstInterfaceCardId));
 
