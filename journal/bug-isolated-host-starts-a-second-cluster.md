@@ -24,7 +24,7 @@ An independent test showed that connections which the second cluster saved just 
 **What cannot be fixed.** With no disk and no link, the host has the same inputs as at a first start, which must succeed. So the second cluster starts, and its own clients find no old record until the link returns (`test_isolated_host_with_an_empty_disk_serves_no_empty_table` is expected to fail).
 
 **Regression.** At first, any card of an earlier generation with records counted. An independent test showed that a host which had been failed over long before then replaced a correct start with its stale log and policy
-(`test_host_that_was_failed_over_does_not_replace_a_new_start`). The evidence is now that of the process that made the start. If the controller restarts before it hears the cards, only a log longer than its own counts, and other cards are told to exit.
+(`test_host_that_was_failed_over_does_not_replace_a_new_start`). The evidence is now that of the process that made the start. If the controller restarts before it hears the cards, only a log longer than its own counts, and other cards are told to exit (`test_old_table_survives_a_controller_restart_behind_a_rejecting_firewall` is expected to fail). A fix must record the presumed exits in the start's entry.
 
 **Failed attempt.** At first, an embedded client of the second cluster restored the emptied store with the abandoned log, and the host abandoned it again and again. The controller now ignores that generation
 (`test_embedded_client_does_not_restore_the_second_cluster`). To undo an abandonment, delete `abandoned-generation` when you restore the store.

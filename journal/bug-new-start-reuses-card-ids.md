@@ -19,4 +19,4 @@ An independent test then interrupted the command, and the supervisor used the ol
 That caused a regression, which an independent test found: while a controller could not hear the running cluster, one crashed card got a running card's id and replaced that process, which lost connections.
 A host with a running member now keeps its ids, a new id is never that of another local daemon, and no start replaces a running process (`test_crashed_card_keeps_its_id_while_its_cluster_runs`).
 
-**Limit.** A repeated `up` that names more cards than before takes the ids of a waiting host. If too few cards then remain for the start, that host needs `down` and `join`.
+**Limit.** A repeated `up` that names more cards than before takes the ids of a waiting host. If too few cards then remain for the start, that host needs `down` and `join` (`test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host` is expected to fail).

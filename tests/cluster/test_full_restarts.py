@@ -233,3 +233,38 @@ def test_crashed_card_keeps_its_id_while_its_cluster_runs(deployment):
     finish_commands([command])
     assert host.get_pids().items() >= pids.items()
     wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 4])
+
+
+@mark_known_issue("only the process that made the start knows which exits it presumed")
+def test_old_table_survives_a_controller_restart_behind_a_rejecting_firewall(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    first_host.cut_power()
+    with contextlib.ExitStack() as faults:
+        faults.enter_context(deployment.network.drop_packets(
+            ["iifname eth0 ip daddr 192.0.2.1 ip protocol udp"]))
+        for host in other_hosts:
+            faults.enter_context(host.reject_packets("input", "ip protocol udp ip saddr 192.0.2.1"))
+        start_units([first_host])
+        first_host.run("card", "restart", first_host.get_leader()["id"])
+
+    def has_card_exited():
+        return any("no longer a member" in host.read_logs("service-card") for host in other_hosts)
+
+    wait_until(lambda: has_card_exited() or list(first_host.directory.glob("abandoned-store-*")))
+    check_promise(not has_card_exited(), "the cards of the old table were told to exit")
+
+
+@mark_known_issue("the first host's cards always get the ids from 1")
+def test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host(deployment):
+    first_host, second_host, _ = deployment.hosts
+    finish_commands([first_host.start_unit("--no-wait")])
+    finish_commands([second_host.start_unit("--no-wait")])
+    first_host.run("down", "--no-wait")
+    first_host.service_card_count = 4
+    finish_commands([first_host.start_unit("--no-wait")])
+    first_ids, second_ids = (
+        {name.rpartition("-")[2] for name in host.get_pids()
+         if "card" in name or "controller" in name}
+        for host in (first_host, second_host))
+    check_promise(not first_ids & second_ids, f"both hosts have ids={first_ids & second_ids}")
