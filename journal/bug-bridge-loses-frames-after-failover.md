@@ -34,7 +34,10 @@ exists, each frame is parsed again and has its own system call.
 **A test of this fix** still lost up to 42 of 6,350 fragmented datagrams of 900 flows: the flows took turns in the middle of datagrams, beyond the
 receiver's `ipfrag_max_dist`. A flow whose next frame is a later fragment now comes first, until that datagram ends. See `fragments_of_a_datagram_leave_together`.
 Datagrams of 20,000 bytes still lost 3%, because new ones started meanwhile. A first fragment now waits while the backlog holds the rest of another datagram
-with its two addresses, so a full class between those can delay it; by the source alone, that delayed other destinations by 340 ms. See `new_datagram_does_not_interrupt_one_of_its_source`.
+of its source, which can delay it by one datagram of a slower class. See `new_datagram_does_not_interrupt_one_of_its_source`.
+
+**Still open.** A full class thus delayed its source's datagrams in an idle class by 340 ms (`full_class_delays_no_datagram_of_an_idle_class`). Waiting only within an address pair was tried and undone:
+Linux counts the distance by source alone, so a receiver with 32 addresses lost up to 12 of 1,280 datagrams again.
 
 ## DPDK took its own limit for congestion
 

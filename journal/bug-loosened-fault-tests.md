@@ -51,7 +51,7 @@ A model that wrote none of the changes read every removed or altered line of `te
 | `test_stale_reads.py` | Without a store, `show` prints the unconfirmed value | It still exits with 1, and must say so |
 | `test_bridge_environment.py` | The corrupt fragments arrive within 2 ms | A narrower workload. The other case is an expected failure |
 | `test_host_restarts.py` | The isolated host with an empty disk must rejoin | The earlier demand stays as the expected failure `test_isolated_host_with_an_empty_disk_serves_no_empty_table` |
-| `unit_hosts.py` | `slow_delay_ms` is 10 s | It was set after failures, and hides failovers of healthy cards. Without it, the 28 tests with traffic passed twice, two and three at a time on a busy machine. The failures had eight clusters on four cores, which was not repeated |
+| `unit_hosts.py` | `slow_delay_ms` is 10 s | It was set after failures, and hides failovers of healthy cards. Without it, the 28 tests with traffic passed twice, two and three at a time on a busy machine. With 14 at a time and a load average near 80 on 20 CPUs, one of 51 failed, after healthy cards were failed over as slow. The setting stays until [that bug](bug-cpu-contention-collapses-the-rate.md) is fixed |
 
 ### Restored
 

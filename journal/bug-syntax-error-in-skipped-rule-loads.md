@@ -19,6 +19,7 @@ libnftables was rejected. It needs a netlink socket, accepts only its own releas
 | Syntax error | 21,922 | 562 load |
 | Parses | 31,600 | It rejects 10,081, of which `nft -c` accepts 3. All three use `ip` as an address, as in `dnat ip & tcp dport map ...` |
 
+An independent test of this fix with 535 further statements found four valid spellings that it refused, such as `insert rule ... index 0` (`rare_spellings_load`).
 The syntax of later releases, such as `last` and `vxlan`, could not be checked against a program.
 
 **Still open.** Most of the 562 have a keyword, or a literal of the wrong kind, for a value. Which words are reserved depends on the release of nftables and on the statement, so a

@@ -99,7 +99,9 @@ struct HeaderField
           Field<"sctp", "sport dport vtag checksum">, seq<Field<"sctp", "chunk">, SctpChunk>,
           Field<"dccp", "sport dport type">, seq<Field<"dccp", "option">, Integer>,
           Field<"icmp", "type code checksum id sequence gateway mtu">,
-          Field<"icmpv6", "type code checksum param-problem mtu id sequence max-delay taddr daddr">,
+          Field<"icmpv6",
+                "type code checksum param-problem parameter-problem mtu id sequence max-delay "
+                "taddr daddr">,
           Field<"igmp", "type checksum mrt group">, Field<"ether", "saddr daddr type">,
           Field<"vlan", "id cfi dei pcp type">, Field<"arp", "htype ptype hlen plen operation">,
           seq<Field<"arp", "saddr daddr">, Key<"ip ether">>,
@@ -227,7 +229,7 @@ struct Statement
           seq<Key<"synproxy tunnel">, ObjectReference>, seq<Key<"synproxy">, star<SynproxyOption>>,
           seq<Key<"reset">, Field<"tcp", "option">, TcpOption>,
           seq<Field<"xt", "match target">, Name>, Match> {};
-struct Rule : seq<plus<Statement>, opt<Comment>> {};
+struct Rule : seq<opt<Key<"index position handle">, Integer>, plus<Statement>, opt<Comment>> {};
 
 // Declarations.
 struct TypeName : sor<Key<"queue">, Identifier> {};
@@ -243,7 +245,8 @@ struct SetStatement
           seq<Key<"elements">, Sign<'='>, Collection>, Key<"auto-merge">, plus<StatefulStatement>,
           Comment> {};
 struct ObjectStatement
-    : sor<seq<Key<"hook">, Name, Key<"priority">, Value, opt<Sign<'+', '-'>, Integer>>,
+    : sor<seq<Key<"hook">, Name, Key<"priority">, opt<Sign<'-'>>, Value,
+              opt<Sign<'+', '-'>, Integer>>,
           seq<Key<"devices policy">, Sign<'='>, sor<Set, Name>>, Field<"flags", "offload">,
           Key<"counter">, seq<Key<"type">, Name>, Field<"protocol", "tcp udp">,
           Field<"l3proto", "ip ip6 inet arp bridge netdev">,

@@ -43,7 +43,7 @@ bool FlowBacklog::add_frame(FlowHash hash, const WaitingFrame& frame) {
 void FlowBacklog::schedule_flow(FlowHash hash, const Flow& flow) {
   if (const WaitingFrame& frame = flow.frames.front(); frame.is_later_fragment) {
     fragment_order_.push_back(hash);
-    ++partial_datagram_counts_[frame.address_hash];
+    ++partial_datagram_counts_[frame.source_hash];
   } else {
     retry_order_.push_back(hash);
   }
@@ -68,8 +68,8 @@ std::size_t FlowBacklog::retry_flows(Fifo<FlowHash>& order, const SendFunction& 
     order.pop_front(1);
     Flow& flow = flows_.at(hash);
     if (const WaitingFrame& frame = flow.frames.front();
-        frame.is_later_fragment && --partial_datagram_counts_.at(frame.address_hash) == 0) {
-      partial_datagram_counts_.erase(frame.address_hash);
+        frame.is_later_fragment && --partial_datagram_counts_.at(frame.source_hash) == 0) {
+      partial_datagram_counts_.erase(frame.source_hash);
     }
     const auto has_turn = [&] {
       return !flow.frames.empty() && finished_count < kMaxTransmitCount &&

@@ -26,8 +26,8 @@ class FlowBacklog {
     std::size_t memory_size;
     TimePoint time;
     bool is_later_fragment;
-    /// Of a fragment's two addresses, and 0 for any other frame.
-    std::uint64_t address_hash;
+    /// Of a fragment's source address, and 0 for any other frame.
+    std::uint64_t source_hash;
   };
 
   static constexpr std::chrono::milliseconds kCheckInterval{100};
@@ -42,7 +42,7 @@ class FlowBacklog {
 
   bool is_empty() const { return flows_.empty(); }
   /// Returns true if the frame must be added without an attempt: its flow has a backlog, or it
-  /// starts a datagram while the backlog holds the rest of another with its addresses.
+  /// starts a datagram while the backlog holds the rest of another from its source.
   bool must_wait(FlowHash hash, const WaitingFrame& frame) const;
 
   /// Takes a frame that was refused, or that must wait. Returns false if there is no
@@ -68,8 +68,8 @@ class FlowBacklog {
   };
 
   bool awaits_other_datagram(const WaitingFrame& frame) const {
-    return frame.address_hash != 0 && !frame.is_later_fragment &&
-           partial_datagram_counts_.contains(frame.address_hash);
+    return frame.source_hash != 0 && !frame.is_later_fragment &&
+           partial_datagram_counts_.contains(frame.source_hash);
   }
   static std::size_t get_congestion_index(FlowHash hash) {
     return (hash >> 32U) % kCongestedFlowCount;
@@ -85,7 +85,7 @@ class FlowBacklog {
   /// Linux discards one if 64 fragments of its source pass between two of its own.
   Fifo<FlowHash> fragment_order_;
   Fifo<FlowHash> retry_order_;
-  /// The flows in `fragment_order_`, by the `address_hash` of their next frame.
+  /// The flows in `fragment_order_`, by the `source_hash` of their next frame.
   boost::unordered_flat_map<std::uint64_t, std::size_t> partial_datagram_counts_;
   /// Direct-mapped.
   std::array<CongestedFlow, kCongestedFlowCount> congested_flows_{};

@@ -14,8 +14,8 @@ class FrameHasher {
   struct Result {
     PendingFrames::DirectionHash hash = PendingFrames::kNoFlow;
     bool is_later_fragment = false;
-    /// Of a fragment's two addresses, and 0 for any other frame.
-    std::uint64_t address_hash = 0;
+    /// Of a fragment's source address, and 0 for any other frame.
+    std::uint64_t source_hash = 0;
   };
 
   Result compute_hash(ByteSpan frame) {
@@ -50,9 +50,11 @@ class FrameHasher {
     if (steps.fragment.extent.begin == 0) {
       datagram = {hash, flow_hash};
     }
-    descriptor.source_port = descriptor.destination_port = 0;
+    Descriptor<Address> source{};
+    source.source_address = descriptor.source_address;
+    source.zone = descriptor.zone;
     return {datagram.hash == hash ? datagram.flow_hash : hash, steps.fragment.extent.begin != 0,
-            hasher_.compute_hash(descriptor)};
+            hasher_.compute_hash(source)};
   }
 
   DirectionHasher hasher_;

@@ -199,9 +199,9 @@ class SocketQueue final : public FrameQueue {
     }
     for (FrameBuffer* buffer : buffers.get_values().first(count)) {
       const auto& frame = *static_cast<SocketFrame*>(buffer);
-      const auto [hash, is_later_fragment, address_hash] = hasher_.compute_hash(frame.bytes);
+      const auto [hash, is_later_fragment, source_hash] = hasher_.compute_hash(frame.bytes);
       const FlowBacklog::WaitingFrame waiting_frame{buffer, get_memory_size(frame), Clock::now(),
-                                                    is_later_fragment, address_hash};
+                                                    is_later_fragment, source_hash};
       if ((backlog_.must_wait(hash, waiting_frame) || !send_frame(buffer, true, counts)) &&
           !backlog_.add_frame(hash, waiting_frame)) {
         counts.add_count(Outcome::kTransmitError);

@@ -160,6 +160,12 @@ TEST(SkippedSyntaxTest, objects_load_as_commands) {
                "add ct helper inet t h { type \"ftp\" protocol tcp; }\n");
 }
 
+TEST(SkippedSyntaxTest, rare_spellings_load) {
+  check_policy(make_table("icmpv6 parameter-problem 1") +
+               "insert rule inet t i index 0 accept\nadd rule inet t i position 3 accept\n"
+               "add flowtable inet t o { hook ingress priority - 100; }\n");
+}
+
 TEST(SkippedSyntaxTest, error_within_the_deepest_nesting_is_found) {
   for (const std::string level :
        {"dnat to { 1 : jump { ", "jhash ( mark set ( ", "mark { mark . { "}) {

@@ -5,6 +5,8 @@
 #include <deque>
 #include <map>
 
+#include "support/known_issue.h"
+
 namespace flowring::bridge {
 namespace {
 
@@ -22,7 +24,7 @@ class FlowBacklogTest : public testing::Test {
     for (std::size_t index = 0; index < count; ++index) {
       TestFrame& frame = frames_.emplace_back(TestFrame{{}, flow, frames_.size()});
       const FlowBacklog::WaitingFrame waiting_frame{&frame, 1000, now_, is_datagram && index != 0,
-                                                    is_datagram ? address_hash_ : 0};
+                                                    is_datagram ? source_hash_ : 0};
       if ((backlog_.must_wait(flow << 32U, waiting_frame) || !send_frame(&frame, true)) &&
           !backlog_.add_frame(flow << 32U, waiting_frame)) {
         ++lost_counts_.at(flow % 2);
@@ -57,7 +59,7 @@ class FlowBacklogTest : public testing::Test {
   std::map<std::uint64_t, std::size_t> last_indexes_;
   std::array<std::size_t, 2> free_counts_{};
   std::array<std::size_t, 2> lost_counts_{};
-  std::uint64_t address_hash_ = 1;
+  std::uint64_t source_hash_ = 1;
   TimePoint now_;
 };
 
@@ -89,7 +91,7 @@ TEST_F(FlowBacklogTest, fragments_of_a_datagram_leave_together) {
   for (std::uint64_t index = 0; index < 400; ++index) {
     offer_frames(2 + index % 200 * 2, 3, true);
   }
-  address_hash_ = 2;
+  source_hash_ = 2;
   offer_frames(1, 3, true);
   advance_time({0, 1});  // This datagram stays incomplete in its own class.
   sent_indexes_.clear();
@@ -125,6 +127,15 @@ TEST_F(FlowBacklogTest, datagram_in_a_slow_class_loses_no_other_of_its_source) {
     }
   }
   EXPECT_EQ(lost_counts_[0], 0);
+}
+
+TEST_F(FlowBacklogTest, full_class_delays_no_datagram_of_an_idle_class) {
+  offer_frames(1, 3, true);
+  advance_time({1000, 1});  // This datagram stays incomplete.
+  ASSERT_EQ(sent_indexes_.size(), 1);
+  offer_frames(2, 3, true);
+  advance_time({1000, 0});
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(sent_indexes_.size(), 4));
 }
 
 TEST_F(FlowBacklogTest, memory_and_delay_are_limited) {

@@ -9,7 +9,7 @@ namespace {
 
 using namespace test_packets;
 
-TEST(FrameHasher, fragments_share_their_flow_and_only_their_own_address_pair) {
+TEST(FrameHasher, fragments_share_their_flow_and_their_source) {
   FrameHasher hasher;
   const auto hash_packet = [&](const IpFields& fields) {
     const Bytes frame = join_bytes(
@@ -21,9 +21,9 @@ TEST(FrameHasher, fragments_share_their_flow_and_only_their_own_address_pair) {
   EXPECT_EQ(first.hash, hash_packet({}).hash);
   EXPECT_EQ(first.hash, last.hash);
   EXPECT_TRUE(last.is_later_fragment && !first.is_later_fragment);
-  EXPECT_EQ(first.address_hash, hash_packet({.fragment_id = 2, .fragment_offset = 8}).address_hash);
-  EXPECT_NE(first.address_hash,
-            hash_packet({.destination_host = 3, .has_more_fragments = true}).address_hash);
+  EXPECT_EQ(first.source_hash, hash_packet({.fragment_id = 2, .fragment_offset = 8}).source_hash);
+  EXPECT_EQ(first.source_hash,
+            hash_packet({.destination_host = 3, .has_more_fragments = true}).source_hash);
 }
 
 }  // namespace
