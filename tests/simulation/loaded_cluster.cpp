@@ -75,6 +75,12 @@ void LoadedCluster::set_packet_rate(double packets_per_second) {
   take_report();
 }
 
+void LoadedCluster::start_flood(double packets_per_second) {
+  for (LoadClient& client : clients_) {
+    client.start_flood(packets_per_second / static_cast<double>(clients_.size()));
+  }
+}
+
 LoadReport LoadedCluster::take_report(const std::string& excluded_host) {
   LoadReport total;
   for (LoadClient& client : clients_) {

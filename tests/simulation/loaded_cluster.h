@@ -25,6 +25,8 @@ class LoadedCluster {
   double measure_peak_rate();
   /// Advances time until the backlog of the previous rate is gone.
   void set_packet_rate(double packets_per_second);
+  /// See LoadClient::start_flood().
+  void start_flood(double packets_per_second);
   /// Returns the results since the last call, without those of the client on `excluded_host`.
   LoadReport take_report(const std::string& excluded_host = {});
   /// Requires that all faults have ended.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kSubmissionInterval = 250us;
 constexpr std::uint64_t kPacketsPerNewConnection = 150;
+constexpr std::uint64_t kPacketsPerFloodReply = 200;
 
 ClientCoreConfig make_core_config(const Cluster& cluster, const Process& client,
                                   std::size_t window) {
@@ -69,6 +70,11 @@ void LoadClient::set_packet_rate(double packets_per_second) {
   next_due_time_ = environment_.get_time();
 }
 
+void LoadClient::start_flood(double packets_per_second) {
+  reply_index_ = saved_count_;
+  set_packet_rate(packets_per_second);
+}
+
 LoadReport LoadClient::take_report() {
   const TimePoint now = environment_.get_time();
   report_ += {.max_saved_delay = now - std::min(now, next_due_time_)};
@@ -88,10 +94,13 @@ void LoadClient::submit_due_packets() {
   for (; next_due_time_ <= environment_.get_time() &&
          submitted_count_ - initial_count < max_burst_size_;
        next_due_time_ += packet_interval_) {
-    const bool is_opening = submitted_count_ % kPacketsPerNewConnection == 0;
+    const bool is_opening = reply_index_ ? submitted_count_ % kPacketsPerFloodReply != 0
+                                         : submitted_count_ % kPacketsPerNewConnection == 0;
     if (!(is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
-                     : submit_packet(random.draw_integer(0, saved_count_ - 1),
-                                     random.draw_boolean(0.5), Purpose::kSaved, next_due_time_))) {
+          : reply_index_
+              ? submit_packet((*reply_index_)++, true, Purpose::kSaved, next_due_time_)
+              : submit_packet(random.draw_integer(0, saved_count_ - 1), random.draw_boolean(0.5),
+                              Purpose::kSaved, next_due_time_))) {
       return;
     }
     opened_count_ += is_opening ? 1 : 0;

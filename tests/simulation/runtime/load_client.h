@@ -28,6 +28,9 @@ class LoadClient final : public Process {
   void open_connections(std::uint32_t count);
   /// Discards the late packets. One packet in 150 opens a new connection.
   void set_packet_rate(double packets_per_second);
+  /// Replaces the load with a flood of new connections. One packet in 200 is
+  /// the first reply to a connection that was accepted before, and so a write of a saved record.
+  void start_flood(double packets_per_second);
   /// Returns the results since the last call. The oldest unsent packet counts as delayed.
   LoadReport take_report();
 
@@ -46,6 +49,8 @@ class LoadClient final : public Process {
   const std::uint64_t max_burst_size_;
   std::uint32_t saved_count_ = 0;
   std::uint32_t opened_count_ = 0;
+  /// During a flood, the next connection to get its first reply.
+  std::optional<std::uint32_t> reply_index_;
   std::uint64_t submitted_count_ = 0;
   Duration packet_interval_{};
   TimePoint next_due_time_ = TimePoint::max();
