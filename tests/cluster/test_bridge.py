@@ -31,7 +31,9 @@ def test_subscriber_reaches_server(backend, topology, cluster, tmp_path, version
         53, "dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts",
         "--address=/flowring.test/192.0.2.9",
     )
-    server.start_server(5201, "iperf3", "--server")
+    # A server refuses the next client until it has cleaned up after the previous one.
+    for port in (5201, 5202):
+        server.start_server(port, "iperf3", "--server", f"--port={port}")
     # DPDK opens only one queue of a veth device.
     bridge = start_bridge(cluster, "--threads", 2 if backend == "socket" else 1)
 
@@ -42,9 +44,8 @@ def test_subscriber_reaches_server(backend, topology, cluster, tmp_path, version
     assert (tmp_path / "download").read_bytes() == content
     report = json.loads(subscriber.run("iperf3", "-J", "-P4", "-n100M", "-c", address).stdout)
     assert report["end"]["sum_received"]["bytes"] > 50_000_000
-    report = json.loads(
-        subscriber.run("iperf3", "-J", "-uR", "-l100", "-b8M", "-t1", "-c", address).stdout
-    )
+    udp_options = "-uR", "-l100", "-b8M", "-t1", "-p5202"
+    report = json.loads(subscriber.run("iperf3", "-J", *udp_options, "-c", address).stdout)
     assert report["end"]["sum_received"]["bytes"] > 0
     assert report["end"]["streams"][0]["udp"]["out_of_order"] == 0
     for counts in stop_bridge(bridge):
