@@ -24,6 +24,8 @@ TEST(FrameHasher, fragments_share_their_flow_and_their_source) {
   EXPECT_EQ(first.source_hash, hash_packet({.fragment_id = 2, .fragment_offset = 8}).source_hash);
   EXPECT_EQ(first.source_hash,
             hash_packet({.destination_host = 3, .has_more_fragments = true}).source_hash);
+  EXPECT_NE(first.source_hash,
+            hash_packet({.source_host = 3, .has_more_fragments = true}).source_hash);
 }
 
 }  // namespace
