@@ -7,7 +7,7 @@
 **Cause.** A listing has no devices, and the record had the id of a client that names none.
 
 **Fix.** Such a record has `kUnknownDevicePathId` until an original-direction packet passes, or a repeated load names devices. Meanwhile each packet must pass the policy as the connection's first, on its own devices, which a reply has in reverse.
-A policy load ends the record only if no outcome of its device tests accepts it. A denied packet ends it if the policy also denies it without devices. A reply's devices are not stored, because routing may be asymmetric.
+A policy load ends the record only if no outcome of its device tests accepts it. A reply's devices are not stored, because routing may be asymmetric.
 
 **Rejected.** Trying the registered paths fails if the bridge starts after the policy load. `kListedFlag` cannot mark these records, because the server's FIN clears it.
 
@@ -17,15 +17,32 @@ A policy load ends the record only if no outcome of its device tests accepts it.
 **Cost.** One write for each loaded connection, and a policy evaluation for each packet before it. The table's attributes take nine bits per slot instead of eight, and a load allocates them.
 
 **Regression, found by an independent test of this fix.** At first no denied packet ended the record, and ICMP errors were not checked. All 200 denied connections stayed related, and the next policy revived them (`packet_on_denied_devices_ends_a_loaded_connection`).
-A denied UDP record also blocked the opposite flow that the policy permits, and still does if the policy admits the record without devices (`denied_loaded_flow_does_not_block_the_opposite_flow`, expected to fail).
+A denied UDP record also blocked the opposite flow that the policy permits.
 Letting that flow replace the record was undone: one forged SYN from a third device then ended a permitted connection (`stray_syn_from_a_third_device_leaves_a_loaded_connection`).
 
 **Second regression, from the same test.** The search on any path ran once for each device rule: 300 to 550 us per record with 4,000 of them, so a load over 100,000 records got healthy cards failed over.
 A bit vector now hides the rules that drop on some devices only, and after 16 jumps that test devices the record is left to its packets (`search_on_any_path_skips_device_drops_and_limits_device_jumps`).
 
-**What remains.** A denied connection without devices stays listed, and continues under a later policy, in two cases (`next_policy_revives_no_loaded_connection_of_a_denied_device`, expected to fail):
+## A packet on denied devices
 
-- It has no packet meanwhile. Nothing then tells it from a permitted one.
-- The policy admits it without devices. Ending it would let an outside host end a subscriber's loaded connections under the default policy, with one forged packet each.
+**Found by** further independent tests of these fixes.
 
-A FIN or RST on denied devices does not end the record either, as a further independent test found: its preparation returns the verdict without the deletion (`fin_on_denied_devices_ends_a_loaded_connection`, expected to fail).
+**How it showed.** A denied packet ended the record only if the policy also denied it without devices, and a FIN or RST never did. The next policy revived the
+other connections, and they blocked the opposite UDP flow. Where a packet did end the record, a forged one could end a permitted connection.
+
+**Cause.** The packet is either the denied connection's or forged. Deleting the record is wrong in one case, and leaving it unchanged in the other.
+
+**Fix.** The record remembers the denied path in its path id (`make_denied_path_id`). It counts as absent on that path, and as before on all others, which is right in both cases.
+An opposite datagram takes the record over, with the timeout of a replied flow, and the loaded flow's next permitted packet takes it back (`restore_loaded_flow`).
+A preparation stores the path too.
+
+**Tests.** `next_policy_revives_no_loaded_connection_of_a_denied_device`, `fin_on_denied_devices_ends_a_loaded_connection`, `denied_loaded_flow_does_not_block_the_opposite_flow`,
+`forged_packet_on_denied_devices_ends_no_loaded_connection`, `stray_datagram_from_a_third_device_leaves_a_loaded_flow`.
+
+**Cost.** One write for each denied record, which stays listed until it expires. Path ids from 128 to 254 now travel between cards.
+
+## Open: a connection that shows no devices while it is denied
+
+If it is silent under the denying policy, it continues under the next (`next_policy_revives_no_silent_loaded_connection_of_a_denied_device`, expected to fail).
+Its record then equals that of a permitted silent connection, so any rule on the record alone revives the one or ends the other. Deciding it later would need every policy since the
+load on every card, with their large sets, and that is unbounded. The same holds for a second denied path, and for a reply whose reverse path no client has registered.

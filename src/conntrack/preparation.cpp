@@ -42,6 +42,12 @@ template <typename Address>
   const auto direction_bit = static_cast<std::uint8_t>(1U << unsigned{request.is_reversed()});
 
   if (is_preparation(kind)) {
+    // A packet on denied devices has no second step. Its effect on the record is idempotent.
+    if (is_unknown_path(path_ids.record) && !changes_state &&
+        (attempt.change == RecordChange::kDelete ||
+         (is_unknown_path(attempt.device_path_id) && attempt.device_path_id != path_ids.record))) {
+      return attempt;
+    }
     lookup.verdict = attempt.verdict;
     if (changes_state && (lookup.value.prepared_mask & direction_bit) == 0) {
       lookup.value.prepared_mask |= direction_bit;

@@ -1,5 +1,7 @@
 #include "conntrack/tracker.h"
 
+#include <utility>
+
 #include "conntrack/connection_phase.h"
 #include "conntrack/fragment_record.h"
 #include "conntrack/loaded_record.h"
@@ -48,7 +50,7 @@ template <typename Address>
 PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key,
                                const RecordValue& value, DevicePathId path_id,
                                const TrackerRules& rules) {
-  return path_id == kUnknownDevicePathId
+  return is_unknown_path(path_id)
              ? policy.evaluate_on_any_path(make_opening_query(key, value, kUnnamedDevicePath))
              : policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)));
 }
@@ -78,9 +80,8 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
     return find_opening_match(policy, key, value, path_id, rules).is_accepted;
   };
   // The filter and the previous policy may accept the record on different paths.
-  const Policy* const filter = path_id == kUnknownDevicePathId
-                                   ? nullptr
-                                   : find_retention_filter(rules, value.policy_generation);
+  const Policy* const filter =
+      is_unknown_path(path_id) ? nullptr : find_retention_filter(rules, value.policy_generation);
   const bool is_retained =
       value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
   if (!is_retained && !is_accepted(*rules.policy)) {
@@ -150,17 +151,18 @@ class PacketDecider {
 
   void decide_packet(const RecordValue* existing) {
     if (is_flow_packet<Address>(event_.kind, key_.protocol)) [[likely]] {
-      if (!load_record(existing) || !continue_connection()) {
+      if (!load_record(existing) || !continue_connection(existing)) {
         open_connection(existing);
       }
       return;
     }
     switch (event_.kind) {
       case PacketKind::kRelatedLookup:
-        decision_.verdict =
-            load_record(existing) && !is_aborted(decision_.value) && admits_icmp_error()
-                ? kFoundVerdict
-                : kNotFoundVerdict;
+        // An ICMP error travels against the packet that it quotes.
+        decision_.verdict = load_record(existing) && !is_aborted(decision_.value) &&
+                                    holds_on_packet_devices(!event_.is_reversed)
+                                ? kFoundVerdict
+                                : kNotFoundVerdict;
         break;
       case PacketKind::kSctpTagLookup:
         if (load_record(existing)) {
@@ -335,33 +337,86 @@ class PacketDecider {
            apply_tcp_packet(value, event_) == TransitionResult::kReopen;
   }
 
-  bool lacks_devices() const { return decision_.device_path_id == kUnknownDevicePathId; }
+  bool lacks_devices() const { return is_unknown_path(decision_.device_path_id); }
 
-  /// Decides the record's connection as new on the packet's devices, which a reply has in reverse.
-  PolicyMatch find_match_on_packet_devices(bool is_reversed) const {
-    DevicePath path = rules_.get_device_path(path_id_);
-    if (is_reversed != decision_.value.is_opener_reversed()) {
-      std::swap(path.input, path.output);
+  /// Returns the packet's path, with its devices swapped if it is a reply.
+  DevicePath get_original_path(bool is_reply) const {
+    const DevicePath& path = rules_.get_device_path(path_id_);
+    return is_reply ? DevicePath{path.output, path.input} : path;
+  }
+
+  /// Returns 0 if no client has registered `path`.
+  DevicePathId find_path_id(const DevicePath& path) const {
+    const std::vector<DevicePath>& paths = *rules_.device_paths;
+    return static_cast<DevicePathId>((std::ranges::find(paths, path) - paths.begin()) %
+                                     std::ssize(paths));
+  }
+
+  bool admits_new_connection(bool is_reversed, const DevicePath& path) const {
+    return rules_.policy->evaluate(make_query(key_, is_reversed, path, TrackingState::kNew))
+        .is_accepted;
+  }
+
+  /// Returns false if the record lacks devices, and would have ended had it those of a packet that
+  /// travels in the direction `is_reversed`.
+  bool holds_on_packet_devices(bool is_reversed) const {
+    if (!lacks_devices()) [[likely]] {
+      return true;
     }
-    return rules_.policy->evaluate(make_opening_query(key_, decision_.value, path));
+    const bool is_opener_reversed = decision_.value.is_opener_reversed();
+    const DevicePath path = get_original_path(is_reversed != is_opener_reversed);
+    return (decision_.device_path_id == kUnknownDevicePathId ||
+            decision_.device_path_id != make_denied_path_id(find_path_id(path))) &&
+           admits_new_connection(is_opener_reversed, path);
   }
 
-  /// An ICMP error travels against the packet that it quotes.
-  bool admits_icmp_error() const {
-    return !lacks_devices() || find_match_on_packet_devices(!event_.is_reversed).is_accepted;
-  }
-
-  /// Handles a packet on whose devices `match` denies a record that lacks them. Returns false if
-  /// that ends the connection. One that the policy admits without devices stays, or an outside host
-  /// could end it with a forged address.
-  bool deny_packet_devices(PolicyMatch match) {
-    if (!find_opening_match(*rules_.policy, key_, decision_.value, 0, rules_).is_accepted) {
+  /// Decides a packet for which holds_on_packet_devices() is false as one without a record. The
+  /// packet may be forged, so the record stays for other devices, and remembers the denied ones.
+  /// Returns false if the connection is over.
+  bool decide_on_denied_devices(const RecordValue* existing, bool is_reply) {
+    if (path_id_ == 0) {
       decision_.change = RecordChange::kDelete;
       return false;
     }
-    decision_.rule_index = match.rule_index;
-    decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
+    if (const DevicePathId id = find_path_id(get_original_path(is_reply));
+        id != 0 && decision_.device_path_id == kUnknownDevicePathId) {
+      decision_.device_path_id = make_denied_path_id(id);
+      decision_.change = RecordChange::kWrite;
+    }
+    if (!is_reply || get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) ==
+                         RecordState::kEmpty) {
+      return false;
+    }
+    if (key_.protocol != ip_protocol::kTcp && key_.protocol != ip_protocol::kSctp) {
+      admit_connection(existing, RecordState::kReplied);  // See has_replaced_loaded_flow().
+      return true;
+    }
+    // One record cannot hold both handshakes. The policy's default decides which one is likelier.
+    if (!admits_new_connection(!event_.is_reversed, kUnnamedDevicePath)) {
+      return false;
+    }
+    apply_policy(TrackingState::kInvalid, Reason::kInvalid);
     return true;
+  }
+
+  /// Returns true for an unreplied flow that has taken the record of a loaded opposite one.
+  bool has_replaced_loaded_flow() const {
+    return decision_.value.state == RecordState::kReplied && !decision_.value.is_reply_seen();
+  }
+
+  /// Returns the record to the loaded flow if the packet has other devices than the replacing
+  /// flow, and the policy admits the loaded one on them.
+  void restore_loaded_flow(const RecordValue* existing) {
+    const bool was_reversed = !decision_.value.is_origin_reversed();
+    if (get_original_path(event_.is_reversed == was_reversed) !=
+            rules_.get_device_path(decision_.device_path_id) &&
+        admits_new_connection(was_reversed,
+                              get_original_path(event_.is_reversed != was_reversed))) {
+      create_record(
+          existing, RecordState::kReplied,
+          RecordValue::kReplySeenFlag | (was_reversed ? RecordValue::kOriginReversedFlag : 0));
+      decision_.device_path_id = kUnknownDevicePathId;
+    }
   }
 
   /// Requires that the policy admits the packet as `ct state new`.
@@ -376,13 +431,13 @@ class PacketDecider {
   }
 
   /// Decides a packet from its record. Returns false if the record's connection is over.
-  bool continue_connection() {
+  bool continue_connection(const RecordValue* existing) {
+    if (has_replaced_loaded_flow()) [[unlikely]] {
+      restore_loaded_flow(existing);
+    }
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
-    if (lacks_devices() && !reopens_connection()) [[unlikely]] {
-      if (const PolicyMatch match = find_match_on_packet_devices(event_.is_reversed);
-          !match.is_accepted) {
-        return deny_packet_devices(match);
-      }
+    if (!holds_on_packet_devices(event_.is_reversed) && !reopens_connection()) [[unlikely]] {
+      return decide_on_denied_devices(existing, is_reply);
     }
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
@@ -546,9 +601,14 @@ class PacketDecider {
       apply_listed_time(listed_ms);
       decision_.change = RecordChange::kWrite;
     }
-    if (may_update && lacks_devices() && path_id_ != 0 &&
-        value.is_opener_reversed() == event_.is_reversed) {
-      store_devices();
+    if (may_update && lacks_devices() && value.is_opener_reversed() == event_.is_reversed) {
+      if (path_id_ != 0) {
+        store_devices();
+      } else if (std::exchange(decision_.device_path_id, kUnknownDevicePathId) !=
+                 kUnknownDevicePathId) {
+        decision_.change =
+            RecordChange::kWrite;  // A load also revives a connection that has ended.
+      }
     }
     decision_.verdict =
         is_new || is_repeated ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;

@@ -40,11 +40,12 @@ template <typename Address>
   // A payload must pass. The flags and tags that it changes stay on this card, as its timer does.
   const bool changes_state =
       is_write && has_state_change(slot.value, decision.value) &&
-      (is_closing_packet(request.get_kind()) || slot.value.state != decision.value.state);
+      (is_closing_packet(request.get_kind()) || slot.value.state != decision.value.state ||
+       slot.value.is_origin_reversed() != decision.value.is_origin_reversed());
   const bool needs_write =
       decision.change == RecordChange::kCreate ||
       (is_write && (decision.has_expired || changes_state ||
-                    (decision.device_path_id != path_id && path_id != kUnknownDevicePathId))) ||
+                    (decision.device_path_id != path_id && !is_unknown_path(path_id)))) ||
       ((is_write || decision.change == RecordChange::kLocal) &&
        is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
       request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
@@ -58,7 +59,7 @@ template <typename Address>
   if (is_write || decision.change == RecordChange::kLocal) {
     slot.value = decision.value;
     // Until a write has stored its devices, each packet of the record must pass the policy.
-    slot.value.local_flags &= ~(path_id == kUnknownDevicePathId ? RecordValue::kSteadyFlag : 0);
+    slot.value.local_flags &= ~(is_unknown_path(path_id) ? RecordValue::kSteadyFlag : 0);
     if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
       slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
     }

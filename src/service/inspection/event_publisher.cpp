@@ -89,9 +89,11 @@ void EventPublisher::publish_write(const Partition& partition, const Entry<Addre
   const bool was_connection = is_connection(previous.value.state);
   // One write replaces a closed, expired or denied connection with a new one on the same tuple.
   const bool is_replaced =
-      was_connection && is_initial_value(value) &&
-      (previous.value.is_reply_seen() || previous.value.state == RecordState::kClosed ||
-       compute_remaining_ms(partition, previous, rules, now) == 0);
+      was_connection &&
+      (previous.value.is_origin_reversed() != value.is_origin_reversed() ||
+       (is_initial_value(value) &&
+        (previous.value.is_reply_seen() || previous.value.state == RecordState::kClosed ||
+         compute_remaining_ms(partition, previous, rules, now) == 0)));
   if (was_connection && (is_replaced || !is_connection(value.state))) {
     publish_entry(RecordEvent::kDestroy, previous);
   }

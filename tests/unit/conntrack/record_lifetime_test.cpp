@@ -32,9 +32,14 @@ class RecordLifetimeTest : public TrackerFixture<Ipv4Address> {
   }
 
   void select_input_device(std::string_view name, std::string_view output_name = "") {
-    tracker_.device_path_id = static_cast<DevicePathId>(tracker_.device_paths.size());
-    tracker_.device_paths.push_back(
-        {make_device(name, kNoDeviceGroup), make_device(output_name, kNoDeviceGroup)});
+    const DevicePath path{make_device(name, kNoDeviceGroup),
+                          make_device(output_name, kNoDeviceGroup)};
+    std::vector<DevicePath>& paths = tracker_.device_paths;
+    tracker_.device_path_id =
+        static_cast<DevicePathId>(std::ranges::find(paths, path) - paths.begin());
+    if (tracker_.device_path_id == paths.size()) {
+      paths.push_back(path);
+    }
   }
 
   void send_wrong_reset() {
@@ -199,10 +204,10 @@ TEST_F(RecordLifetimeTest, device_rule_decides_each_packet_until_a_loaded_record
   EXPECT_EQ(send_from_server(), "accept established");
   EXPECT_EQ(send_from_client(kRelatedLookup), "accept established");
   select_input_device("outside", "guest");
-  EXPECT_EQ(send_from_server(), "drop policy");
+  EXPECT_EQ(send_from_server(), "drop unknown");
   EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
   select_input_device("guest", "outside");
-  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop policy");
+  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop unknown");
   select_input_device("inside", "outside");
   EXPECT_EQ(send_from_client(), "accept established");
   select_input_device("outside", "guest");
@@ -229,7 +234,58 @@ TEST_F(RecordLifetimeTest, denied_loaded_flow_does_not_block_the_opposite_flow) 
   load_record(kReplied, 100);
   load_stateful_policy("iifname outside drop\naccept");
   select_input_device("inside", "outside");
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_server(), "accept new"));
+  EXPECT_EQ(send_from_server(), "accept new");
+  tracker_.fail_over();
+  EXPECT_EQ(send_from_server(mark_resent(kData)), "accept new");
+  select_input_device("outside", "inside");
+  EXPECT_EQ(send_from_client(), "accept established");
+  load_stateful_policy("iifname inside accept");
+  EXPECT_EQ(send_from_client(), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, stray_datagram_from_a_third_device_leaves_a_loaded_flow) {
+  flow_.protocol = ip_protocol::kUdp;
+  for (const bool is_from_client : {true, false}) {
+    ++flow_.zone;
+    tracker_.device_path_id = 0;
+    load_stateful_policy("oifname guest drop\niifname outside drop\naccept");
+    load_record(kReplied, 100);
+    select_input_device("guest", "inside");
+    EXPECT_EQ(send_from_server(), "accept new");
+    advance_time(99);
+    tracker_.fail_over();
+    select_input_device(is_from_client ? "inside" : "outside",
+                        is_from_client ? "outside" : "inside");
+    EXPECT_EQ(send_packet(make_packet(is_from_client, kData)), "accept established");
+    load_stateful_policy("iifname inside udp dport 443 accept");
+    select_input_device("outside", "inside");
+    EXPECT_EQ(send_from_server(), "accept established");
+  }
+}
+
+TEST_F(RecordLifetimeTest, denied_loaded_association_does_not_block_the_opposite_one) {
+  flow_.protocol = ip_protocol::kSctp;
+  load_record(make_record_state(SctpState::kEstablished), 100);
+  load_stateful_policy("iifname inside accept");
+  select_input_device("inside", "outside");
+  prepare_packet(make_packet(false, kSctpInit, 11));
+  EXPECT_EQ(send_from_server(kSctpInit, 11), "accept new");
+}
+
+TEST_F(RecordLifetimeTest, forged_packet_on_denied_devices_ends_no_loaded_connection) {
+  for (const PacketKind kind : {kData, kTcpSyn, to_preparation_kind(kTcpRst)}) {
+    ++flow_.zone;
+    tracker_.device_path_id = 0;
+    load_stateful_policy("accept");
+    load_record(kEstablished, 300);
+    load_stateful_policy("iifname inside accept");
+    select_input_device("outside", "inside");
+    EXPECT_TRUE(send_from_client(kind).starts_with("drop"));
+    load_stateful_policy("iifname inside tcp dport 443 accept");
+    EXPECT_EQ(send_from_server(), "accept established");
+    select_input_device("inside", "outside");
+    EXPECT_EQ(send_from_client(), "accept established");
+  }
 }
 
 TEST_F(RecordLifetimeTest, stray_syn_from_a_third_device_leaves_a_loaded_connection) {
@@ -244,20 +300,56 @@ TEST_F(RecordLifetimeTest, stray_syn_from_a_third_device_leaves_a_loaded_connect
 TEST_F(RecordLifetimeTest, fin_on_denied_devices_ends_a_loaded_connection) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname inside accept");
-  select_input_device("guest");
+  select_input_device("guest", "outside");
   // After this verdict, a client does not send the FIN to its record.
   ASSERT_EQ(send_from_client(to_preparation_kind(kTcpFin)), "drop unknown");
   load_stateful_policy("accept");
-  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
+  EXPECT_EQ(send_from_client(), "drop unknown");
+  select_input_device("outside", "guest");
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, fin_of_a_client_without_devices_ends_a_denied_loaded_connection) {
+  load_record(kEstablished, 300);
+  load_stateful_policy("iifname inside accept");
+  ASSERT_EQ(send_from_client(to_preparation_kind(kTcpFin)), "drop unknown");
+  load_stateful_policy("accept");
+  EXPECT_FALSE(has_record());
 }
 
 TEST_F(RecordLifetimeTest, next_policy_revives_no_loaded_connection_of_a_denied_device) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname guest drop\naccept");
-  select_input_device("guest");
+  select_input_device("guest", "outside");
   ASSERT_NE(send_from_client(), "accept established");
+  tracker_.fail_over();
   load_stateful_policy("accept");
-  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(has_record()));
+  EXPECT_EQ(send_from_client(), "drop unknown");
+  select_input_device("outside", "guest");
+  EXPECT_FALSE(has_record());
+  EXPECT_EQ(send_from_server(), "drop unknown");
+  select_input_device("guest", "outside");
+  EXPECT_EQ(send_from_client(kTcpSyn), "accept new");
+}
+
+TEST_F(RecordLifetimeTest, repeated_load_revives_a_connection_of_a_denied_device) {
+  load_record(kEstablished, 300);
+  load_stateful_policy("iifname guest drop\naccept");
+  select_input_device("guest");
+  send_from_client();
+  load_stateful_policy("accept");
+  tracker_.device_path_id = 0;
+  load_record(kEstablished, 200);
+  select_input_device("guest");
+  EXPECT_EQ(send_from_client(), "accept established");
+}
+
+TEST_F(RecordLifetimeTest, next_policy_revives_no_silent_loaded_connection_of_a_denied_device) {
+  load_record(kEstablished, 300);
+  select_input_device("guest");
+  load_stateful_policy("iifname guest drop\naccept");
+  load_stateful_policy("accept");
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_client(), "drop unknown"));
 }
 
 TEST_F(RecordLifetimeTest, policy_ends_a_loaded_connection_that_it_denies_on_all_devices) {
