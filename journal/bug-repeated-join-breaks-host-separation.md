@@ -6,7 +6,7 @@
 
 **Cause.** `join` always allocated new ids. The old ones stayed suspected and kept their weight, so the ring saw a dominant host.
 
-**Fix.** `up` and `join` reuse the ids and ports of the members with this host's name and address whose ports are free. The log is the source, so an empty disk makes no difference. They remove by force such members as they do not replace. A forced removal of the host, which used to follow its replacement, then finds only running members, and succeeds without a change.
+**Fix.** `up` and `join` reuse the ids and ports of the members with this host's name and address whose ports are free. The log is the source, so an empty disk makes no difference. They remove by force such members as they do not replace. A forced removal of the host, which used to follow its replacement, then finds only running members, and [succeeds without a change](bug-forced-removal-of-a-running-host-succeeds.md).
 
 **Tests.** `test_host_rejoins_with_all_its_roles` and `test_host_rejoins_with_another_card_count`.
 

@@ -41,7 +41,8 @@ void to_json(json& output, const Member& member) {
                  {"dead", member.state == MemberState::kDead},
                  {"leaving", member.is_leaving},
                  {"draining", member.state == MemberState::kDraining},
-                 {"drained_by_operator", member.is_drained_by_operator}});
+                 {"drained_by_operator", member.is_drained_by_operator},
+                 {"replaces_lost_card", member.replaces_lost_card}});
   if (member.role == MemberRole::kServiceCard) {
     output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});
   }

@@ -68,6 +68,7 @@ proto::Member encode_member(const Member& member) {
   message.set_joined_version(member.joined_version);
   message.set_failure_reason(member.failure_reason);
   message.set_is_drained_by_operator(member.is_drained_by_operator);
+  message.set_replaces_lost_card(member.replaces_lost_card);
   return message;
 }
 
@@ -96,6 +97,7 @@ Member decode_member(const proto::Member& message) {
       .joined_version = message.joined_version(),
       .failure_reason = message.failure_reason(),
       .is_drained_by_operator = message.is_drained_by_operator(),
+      .replaces_lost_card = message.replaces_lost_card(),
   };
 }
 

@@ -47,6 +47,8 @@ struct Member {
   std::string failure_reason = {};
   /// `card drain` has named it since it was last active. A restart's drain does not count.
   bool is_drained_by_operator = false;
+  /// It has replaced an incarnation whose exit no process saw, as after the loss of its host.
+  bool replaces_lost_card = false;
 
   /// An interface card inside a client.
   bool is_embedded() const { return is_embedded_card(card_id); }

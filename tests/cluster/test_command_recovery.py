@@ -77,7 +77,8 @@ def test_forced_removal_of_a_host_stops_no_reachable_card(cluster, create_cluste
     host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 1,
              "--interface-cards", 1)
     pids = host.get_pids().values()
-    assert "still running" in host.run("card", "remove", "--force", "--host", "host2").stderr
+    for caller in (host, cluster):
+        assert "still running" in caller.run_failing("card", "remove", "--force", "--host", "host2")
     assert all(map(is_process_running, pids))
 
 

@@ -78,7 +78,7 @@ def test_forced_removal_of_a_host_spares_its_replacement(
     assert host.run_json("card", "remove", "--force", "--host", "host2")["ids"] == lost_ids
     assert {(card["pid"], card["state"]) for card in host.get_members() if card["host"] == "host2"
             } == {(pid, "active") for pid in replacement.get_pids().values()}
-    assert first_host.run_json("card", "remove", "--force", "--host", "host2")["ids"] == []
+    assert "still running" in first_host.run_failing("card", "remove", "--force", "--host", "host2")
     assert all(map(is_process_running, replacement.get_pids().values()))
 
 

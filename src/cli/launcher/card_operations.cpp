@@ -55,16 +55,19 @@ std::set<CardId> list_selected_ids(const json& members, const CardSelection& sel
   return ids;
 }
 
-/// Probes the members, because the log lists those that have just stopped as reachable.
-bool is_whole_host_running(const ClusterDirectory& directory, const json& members,
-                           const std::string& host) {
+/// Returns whether a replacement of `host` runs, and has taken over or removed all its members.
+/// Probes them, because the log lists those that have just stopped as reachable.
+bool is_host_replaced(const ClusterDirectory& directory, const json& members,
+                      const std::string& host) {
   std::vector<NodeAddress> addresses;
+  bool replaces_lost_card = false;
   for (const json& member : members) {
     if (member.at("host") != host || member != find_member(members, member.at("id"))) continue;
     if (!member.at("reachable").get<bool>()) return false;
     addresses.push_back(member.get<NodeAddress>());
+    replaces_lost_card |= member.value("replaces_lost_card", false);
   }
-  if (addresses.empty() || !directory.has_host_state()) return false;
+  if (!replaces_lost_card || !directory.has_host_state()) return false;
   NodeProber prober(load_cluster_key(directory.get_key_path()), directory.load_host_state());
   return prober.probe_nodes(addresses).size() == addresses.size();
 }
@@ -367,8 +370,9 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
     }
   }
   if (is_forced && selection.ids.empty() &&
-      is_whole_host_running(directory, old_members, selection.host)) {
-    fmt::print(stderr, "nothing to remove: every member of host '{}' is still running\n",
+      is_host_replaced(directory, old_members, selection.host)) {
+    fmt::print(stderr,
+               "nothing to remove: host '{}' was replaced, and its new members are running\n",
                selection.host);
     json result = RebalanceSummary{};
     result["ids"] = json::array();

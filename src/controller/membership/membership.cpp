@@ -86,6 +86,7 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       if (!predecessor->is_leaving) {
         member.weight = predecessor->weight;  // An operator may have changed it.
       }
+      member.replaces_lost_card = predecessor->state != MemberState::kDead;
     }
     builder.update_member(std::move(member));
     ++snapshot_count;
