@@ -3,11 +3,14 @@
 It replaces netem, which many guest kernels lack.
 """
 
+import contextlib
+import os
 import select
 import socket
 import sys
 import time
 from collections import deque
+from pathlib import Path
 
 SOL_PACKET, PACKET_VNET_HDR, SO_RCVBUFFORCE, ETH_P_ALL = 263, 15, 33, 3
 MAX_FRAME_SIZE = 1 << 17
@@ -37,5 +40,15 @@ def forward_frames(first: socket.socket, second: socket.socket, delay_s: float) 
             second.send(delayed_frames.popleft()[1])
 
 
+def raise_priority() -> None:
+    """Without CPU time, the delay would grow to seconds. Linux shares the CPUs among sessions."""
+    os.setsid()
+    with contextlib.suppress(PermissionError):
+        os.nice(-20)
+    with contextlib.suppress(OSError):
+        Path("/proc/self/autogroup").write_text("-20")
+
+
 if __name__ == "__main__":
+    raise_priority()
     forward_frames(open_device(sys.argv[1]), open_device(sys.argv[2]), float(sys.argv[3]))
