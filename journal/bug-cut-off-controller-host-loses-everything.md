@@ -12,7 +12,7 @@
 
 **What is still lost.** The changes during the cut existed only on the rebooted host: its new connections are unknown, and those that it closed, deleted, or denied under a policy that has since been replaced, return. No controller can know whether there were any, so each restored partition counts in `lost_partition_count`. Avoiding that would mean refusing every change while one of two hosts is down.
 
-**Still open: a cut-off host of two suspects the other.** After a cut and after the other host's crash, the controller receives exactly the same messages, namely none. So it cannot both fail over the crash and suspect nobody in the cut, and no fix is possible without a third party. Surviving the crash has priority. `cut_off_host_of_two_suspects_no_card` is expected to fail.
+**Still open: a cut-off host of two suspects the other.** After a cut and after the other host's crash, the controller receives exactly the same messages, namely none. So it cannot both fail over the crash and suspect nobody in the cut, and no fix is possible without a third party. The local evidence that was considered proves nothing either: a direct cable loses its carrier in both cases, a switch port that fails need not lose it, and clients on the controller's host are heard in both. A member on any third host already decides it. Surviving the crash has priority. `cut_off_host_of_two_suspects_no_card` is expected to fail.
 
 **Cost.**
 

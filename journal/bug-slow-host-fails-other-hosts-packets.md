@@ -1,6 +1,6 @@
 # A slow card or host stays, and saved packets fail (partly open)
 
-**Found by** the audits on real hosts, and the simulator on new seeds. The first row is fixed; the other tests are expected to fail.
+**Found by** the audits on real hosts, and the simulator on new seeds. The first and third rows are fixed; the other tests are expected to fail.
 
 | Trigger | Result in the simulator | Cause | Test |
 |---|---|---|---|
@@ -14,5 +14,7 @@
 **Fix of the first row.** A backlog that begins within that second displaces the earlier part if its card decides under a quarter of a healthy rate, both overall and in the last 50 ms. The capped host decides 6 to 12%, a successor that stalls 43 to 69%. Without that condition, or with only the overall rate, the stalling successor again replaced the capped host; `stalls_of_a_successor_do_not_bring_a_capped_host_back` checks that.
 
 **Cost.** A host that keeps over a quarter of its rate still waits for the earlier part's return.
+
+**Fix of the third row.** In an overload that has gathered at one host, the other cards still have short backlogs. So the overload has ended once no card outside the slow part has had any for six times `slow_delay_ms`. The capped host goes within 500 ms in 10 of 10 seeds. It was not repeated on real hosts.
 
 **The second row stays open by design.** Failing over both cards would break the promise that at most one slow part is out, which keeps an overload from cascading. Two slow cards are two failures.

@@ -6,6 +6,7 @@
 |---|---|---|
 | Timeouts behind delays of seconds | [CPU contention, simulated and real](bug-cpu-contention-collapses-the-rate.md). It was not shown that those four tests had this cause | Open |
 | A needless failover for slowness | [Two stalls in a row](bug-healthy-card-is-failed-over.md) | Fixed |
+| A failover for slowness while all cards wait for CPUs | [No card missed a heartbeat](bug-cpu-wait-counts-as-slowness.md) | Fixed |
 | A changed verdict | [A re-sent packet](bug-resent-packet-acts-twice.md) | See there |
 | Five of six service cards suspected | With stalls of up to 600 ms of every member, the simulator had 7 suspicions in 3 s at 1% of the peak, and 8,894 saved packets failed | Fixed |
 

@@ -60,6 +60,7 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   message.set_swept_policy_version(statistics.swept_policy_version);
   message.set_swept_term(statistics.swept_term);
   message.set_busy_seconds(statistics.busy_seconds);
+  message.set_cpu_wait_seconds(statistics.cpu_wait_seconds);
   message.set_table_bytes(statistics.table_bytes);
   message.set_request_cycle_count(statistics.request_cycle_count);
   message.set_packets_per_second(statistics.packets_per_second);
@@ -101,6 +102,7 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.swept_policy_version = message.swept_policy_version();
   statistics.swept_term = message.swept_term();
   statistics.busy_seconds = message.busy_seconds();
+  statistics.cpu_wait_seconds = message.cpu_wait_seconds();
   statistics.table_bytes = message.table_bytes();
   statistics.request_cycle_count = message.request_cycle_count();
   statistics.packets_per_second = message.packets_per_second();

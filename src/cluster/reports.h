@@ -90,6 +90,8 @@ struct CardStatistics {
   RingVersion swept_policy_version = 0;
   RingVersion swept_term = 0;
   double busy_seconds = 0;
+  /// For how long other work has kept the polling thread from a CPU.
+  double cpu_wait_seconds = 0;
   /// The duty cycles in which a service card had requests.
   std::uint64_t request_cycle_count = 0;
   /// A service card's monotonic clock, for deriving rates from two reports.

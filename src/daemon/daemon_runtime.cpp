@@ -91,6 +91,7 @@ void DaemonRuntime::run_polling_loop(StateMachine& state_machine,
   spdlog::info("{} {} started: pid={} node_id={:016x} host={} ip_address={} port={} cpus=[{}]",
                to_string(config_.role), config_.id, ::getpid(), node_id_, address.host,
                address.ip_address, address.port, fmt::join(config_.cpus, ","));
+  cpu_wait_meter_.emplace();
   duty_cycle_.emplace(transport_, state_machine,
                       IdleConfig{.has_dedicated_core = config_.dedicated_cpu,
                                  .polling_interval_factor = config_.polling_interval_factor});
@@ -112,8 +113,12 @@ void DaemonRuntime::finish_output(const std::function<bool()>& is_done, Duration
   }
 }
 
-void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) const {
-  statistics.busy_seconds = duty_cycle_ ? to_seconds(duty_cycle_->get_busy_time()) : 0;
+void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) {
+  if (duty_cycle_ && cpu_wait_meter_) {
+    statistics.busy_seconds = to_seconds(duty_cycle_->get_busy_time());
+    statistics.cpu_wait_seconds =
+        to_seconds(cpu_wait_meter_->measure_wait_time(duty_cycle_->get_yield_times()));
+  }
   if (statistics.is_detailed) {
     statistics.cpu_seconds = read_process_cpu_seconds();
     statistics.resident_bytes = read_resident_bytes();

@@ -5,6 +5,7 @@
 
 #include "cluster/member_config.h"
 #include "daemon/cpu_placement.h"
+#include "daemon/cpu_wait_meter.h"
 #include "daemon/daemon_config.h"
 #include "transport/duty_cycle.h"
 
@@ -36,7 +37,7 @@ class DaemonRuntime {
   void finish_output(const std::function<bool()>& is_done, Duration timeout);
 
  private:
-  void fill_process_statistics(CardStatistics& statistics) const;
+  void fill_process_statistics(CardStatistics& statistics);
 
   const DaemonConfig& config_;
   ClusterKey key_;
@@ -44,6 +45,7 @@ class DaemonRuntime {
   Transport transport_;
   std::optional<DutyCycle> duty_cycle_;
   std::optional<CpuPlacement> placement_;
+  std::optional<CpuWaitMeter> cpu_wait_meter_;
 };
 
 }  // namespace flowring

@@ -31,6 +31,7 @@ class DutyCycle {
 
   /// Returns how long other threads ran during the last yield, or 0 after a sleep.
   Duration get_yield_time() const { return yield_time_; }
+  const YieldTimes& get_yield_times() const { return idle_strategy_.get_yield_times(); }
 
   /// Returns the last reading of the clock.
   TimePoint get_time() const { return now_; }

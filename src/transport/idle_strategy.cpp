@@ -45,6 +45,7 @@ void IdleStrategy::record_yield(TimePoint start_time, TimePoint end_time) {
   const Duration change = (is_slow ? std::min(yield_time, kContentionThreshold / 4) : -yield_time) -
                           (start_time - run_start_time_);
   run_start_time_ = end_time;
+  (is_slow ? yield_times_.slow : yield_times_.fast) += yield_time;
   if (is_slow) {
     // With a larger share, the long runs of three cards on a core would sustain each other.
     backlog_deadline_ = end_time + std::min(yield_time / 3, kSlowYieldTime);

@@ -18,6 +18,12 @@ struct IdleConfig {
   std::uint32_t polling_interval_factor = 1;
 };
 
+/// The total duration of a thread's yields. A slow one has run a thread that does not yield.
+struct YieldTimes {
+  Duration fast{};
+  Duration slow{};
+};
+
 /// Decides what a thread does between duty cycles. Performs no I/O.
 class IdleStrategy {
  public:
@@ -35,6 +41,7 @@ class IdleStrategy {
   void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   void record_yield(TimePoint start_time, TimePoint end_time);
   void record_sleep(TimePoint end_time) { run_start_time_ = end_time; }
+  const YieldTimes& get_yield_times() const { return yield_times_; }
 
  private:
   IdleConfig config_;
@@ -49,6 +56,7 @@ class IdleStrategy {
   /// one cycle per time slice of the other process.
   TimePoint backlog_deadline_{};
   bool has_backlog_ = false;
+  YieldTimes yield_times_;
 };
 
 }  // namespace flowring

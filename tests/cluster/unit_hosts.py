@@ -96,10 +96,8 @@ class UnitDeployment:
         return host
 
     def start_with_fault_settings(self):
-        # The hosts share CPUs with other tests, which must not make one of them count as slow.
-        settings = SETTINGS | {"slow_delay_ms": 10_000}
         self.hosts[0].start_arguments += [
-            f"--set={name}={value}" for name, value in settings.items()]
+            f"--set={name}={value}" for name, value in SETTINGS.items()]
         start_units(self.hosts)
 
     def isolate_host(self, host):

@@ -128,9 +128,8 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   if (has_reports) {
     verifier_.find_failed_links(members, now, suspicions);
   }
-  if (suspicions.empty() && !verifier_.is_only_host_starved() &&
-      members.get_members() == state_.get_members()) {
-    suspicions = select_slow_part(state_, slow_card_monitor_, now);
+  if (suspicions.empty() && members.get_members() == state_.get_members()) {
+    suspicions = select_slow_part(state_, slow_card_monitor_, verifier_, now);
   }
   return suspicions;
 }

@@ -6,14 +6,59 @@
 #include <set>
 #include <tuple>
 
+#include "controller/failure/suspicions.h"
+#include "controller/placement/assignment_summary.h"
+
 namespace flowring {
 namespace {
 
 using RoleCounts = std::map<MemberRole, int>;
 
+std::set<NodeId> list_last_copy_holders(const AssignmentTable& assignments,
+                                        const MemberTable& members,
+                                        const std::set<NodeId>& new_suspects) {
+  std::set<NodeId> holders;
+  for (const AssignmentRun& run : assignments.get_runs()) {
+    int copy_count = 0;
+    NodeId holder = kNoNode;
+    const auto count_copy = [&](const Copy& copy) {
+      if (is_usable_copy(members, copy) && !new_suspects.contains(copy.holder)) {
+        ++copy_count;
+        holder = copy.holder;
+      }
+    };
+    count_copy(run.assignment.owner);
+    std::ranges::for_each(run.assignment.replicas, count_copy);
+    if (copy_count == 0) {
+      std::ranges::for_each(run.assignment.retired_copies, count_copy, &RetiredCopy::copy);
+    }
+    if (copy_count == 1) {
+      holders.insert(holder);
+    }
+  }
+  return holders;
+}
+
+std::set<std::string_view> list_hosts_with_link_suspects(const MemberTable& members,
+                                                         const std::set<NodeId>& new_suspects) {
+  std::set<std::string_view> hosts;
+  for (const Member& member : members.get_members()) {
+    if (new_suspects.contains(member.node_id) ||
+        member.failure_reason.starts_with(kFailedLinkReasonPrefix)) {
+      hosts.insert(member.address.host);
+    }
+  }
+  return hosts;
+}
+
 std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& links,
                                                const MemberTable& members,
+                                               const AssignmentTable& assignments,
+                                               const std::set<NodeId>& new_suspects,
                                                RoleCounts& reachable_counts) {
+  if (std::ranges::none_of(links, &FailedLink::is_confirmed)) {
+    return std::nullopt;
+  }
   std::map<NodeId, std::set<NodeId>> neighbours;
   for (const FailedLink& link : links) {
     neighbours[link.reporter].insert(link.peer);
@@ -27,14 +72,42 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
     return std::tuple(neighbours[member.node_id].size(), member.role == preferred_role,
                       member.card_id);
   };
+  const std::set<NodeId> last_copy_holders =
+      list_last_copy_holders(assignments, members, new_suspects);
+  const std::set<std::string_view> suspected_hosts =
+      list_hosts_with_link_suspects(members, new_suspects);
+  const auto is_required = [&](const Member& member) {
+    return member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
+  };
+  const auto is_spared = [&](const Member& member, const Member& peer) {
+    // Failed links to several hosts show that the fault is the card's own.
+    if (member.address.host == peer.address.host ||
+        std::ranges::any_of(neighbours[member.node_id], [&](NodeId node) {
+          return members.find_member(node)->address.host != peer.address.host;
+        })) {
+      return false;
+    }
+    const auto get_side_rank = [&](const Member& card) {
+      const auto other_count =
+          std::ranges::count_if(members.get_members(), [&](const Member& other) {
+            return other.role == MemberRole::kServiceCard && other.state != MemberState::kDead &&
+                   other.address.host != card.address.host;
+          });
+      return std::pair(member.role != peer.role || other_count >= 2,
+                       suspected_hosts.contains(card.address.host));
+    };
+    return last_copy_holders.contains(member.node_id) ||
+           (!last_copy_holders.contains(peer.node_id) && !is_required(peer) &&
+            get_side_rank(peer) > get_side_rank(member));
+  };
   const Member* best = nullptr;
   for (const FailedLink& link : links) {
-    for (const NodeId node : {link.reporter, link.peer}) {
+    for (const auto& [node, peer] :
+         {std::pair(link.reporter, link.peer), {link.peer, link.reporter}}) {
       const Member& member = *members.find_member(node);
-      const bool is_required =
-          member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
-      if (link.is_confirmed && !is_required &&
-          (best == nullptr || get_rank(member) > get_rank(*best))) {
+      if (link.is_confirmed && !is_required(member) &&
+          (best == nullptr || get_rank(member) > get_rank(*best)) &&
+          !is_spared(member, *members.find_member(peer))) {
         best = &member;
       }
     }
@@ -49,7 +122,8 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
 }  // namespace
 
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
-                                              const MemberTable& members) {
+                                              const MemberTable& members,
+                                              const AssignmentTable& assignments) {
   RoleCounts reachable_counts;
   for (const Member& member : members.get_members()) {
     // A draining card counts: a repair or a client uses it when no other is left.
@@ -62,9 +136,11 @@ std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
       std::stable_partition(links.begin(), links.end(), is_standalone), links.end());
   links.resize(links.size() - embedded_links.size());
   std::vector<LinkSuspect> suspects;
+  std::set<NodeId> new_suspects;
   while (std::optional<LinkSuspect> suspect =
-             select_next_suspect(links, members, reachable_counts)) {
+             select_next_suspect(links, members, assignments, new_suspects, reachable_counts)) {
     const NodeId node = suspect->node;
+    new_suspects.insert(node);
     --reachable_counts[members.find_member(node)->role];
     std::erase_if(
         links, [&](const FailedLink& link) { return link.reporter == node || link.peer == node; });

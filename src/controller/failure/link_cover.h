@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/assignment_table.h"
 #include "cluster/member_table.h"
 
 namespace flowring {
@@ -23,7 +24,12 @@ struct LinkSuspect {
 /// unconfirmed links count toward a card's degree. Of two equal candidates it takes an interface
 /// card, which costs no copying, unless that is the last one. It leaves two service cards.
 /// The link of an embedded card never counts against a service card.
+///
+/// A cut between two hosts must take cards from one side only, and leave two that reach each other.
+/// So of a link's ends, one that holds a last complete copy stays. Otherwise one goes without whose
+/// host two service cards remain, and then one whose host has already lost cards to a cut.
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
-                                              const MemberTable& members);
+                                              const MemberTable& members,
+                                              const AssignmentTable& assignments);
 
 }  // namespace flowring

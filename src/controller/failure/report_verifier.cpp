@@ -140,35 +140,52 @@ void ReportVerifier::update_answer_times() {
   }
 }
 
-// A failover helps only if the cards that take over have CPU time.
-void ReportVerifier::update_stall_limit(TimePoint now) {
+/// A card that does not run at all, as in a paused virtual machine, reports no wait for a CPU.
+bool ReportVerifier::is_starved(NodeId node, TimePoint now) const {
+  const TimePoint start_time = now - state_.get_settings().heartbeat_timeout;
+  const auto replies = replies_.find(node);
+  return peers_.get_record(node).cpu_wait_time > start_time ||
+         (replies != replies_.end() && replies->second.last_silence_time > start_time);
+}
+
+/// A failover helps only if the cards that take over have CPU time: those outside `host`, or all if
+/// there is no other host.
+bool ReportVerifier::are_successors_starved(const std::string& host, TimePoint now) const {
   constexpr int kMaxStarvedDivisor = 4;
-  const Settings& settings = state_.get_settings();
-  const std::string& own_host = state_.find_member(self_)->address.host;
-  // Only the cards of `own_host` are known to be runnable, and other hosts can take their load.
   std::array<int, 2> card_counts{};
   std::array<int, 2> starved_counts{};
+  for (const Member& card : state_.get_members()) {
+    if (card.role != MemberRole::kController && card.is_reachable() &&
+        peers_.get_record(card.node_id).last_message_time != TimePoint::min()) {
+      const std::size_t index = card.address.host == host ? 0 : 1;
+      ++card_counts[index];
+      starved_counts[index] += is_starved(card.node_id, now) ? 1 : 0;
+    }
+  }
+  const std::size_t index = card_counts[1] == 0 ? 0 : 1;
+  return kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
+}
+
+void ReportVerifier::update_stall_limit(TimePoint now) {
+  const Settings& settings = state_.get_settings();
+  const std::string& own_host = state_.find_member(self_)->address.host;
+  bool has_other_host = false;
   for (const Member& card : state_.get_members()) {
     const TimePoint message_time = peers_.get_record(card.node_id).last_message_time;
     if (card.role == MemberRole::kController || !card.is_reachable() ||
         message_time == TimePoint::min()) {
       continue;
     }
-    TimePoint& silence_time = replies_[card.node_id].last_silence_time;
-    silence_time = message_time < now - 2 * settings.heartbeat_interval ? now : silence_time;
-    const std::size_t index = card.address.host == own_host ? 0 : 1;
-    ++card_counts[index];
-    starved_counts[index] += silence_time > now - settings.heartbeat_timeout ? 1 : 0;
+    if (message_time < now - 2 * settings.heartbeat_interval) {
+      replies_[card.node_id].last_silence_time = now;
+    }
+    has_other_host |= card.address.host != own_host;
   }
-  const std::size_t index = card_counts[1] == 0 ? 0 : 1;
-  const bool has_starved_cards =
-      kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
   // The controller sees no missed heartbeat while it lacks CPU time itself.
   own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
-  const bool has_own_stall =
-      card_counts[1] == 0 && own_stall_time_ > now - settings.heartbeat_timeout;
-  is_only_host_starved_ = card_counts[1] == 0 && has_starved_cards;
-  stall_limit_ = has_starved_cards || has_own_stall
+  const bool has_own_stall = !has_other_host && own_stall_time_ > now - settings.heartbeat_timeout;
+  // Only the cards of `own_host` are known to be runnable.
+  stall_limit_ = has_own_stall || (has_reports() && are_successors_starved(own_host, now))
                      ? std::max(settings.max_stall, settings.heartbeat_timeout)
                      : settings.max_stall;
 }
@@ -264,9 +281,10 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
                                   link.last_report_time >= *link.answer_time + timeout});
     }
   }
-  for (const LinkSuspect& suspect : select_link_suspects(std::move(failed_links), members)) {
+  for (const LinkSuspect& suspect :
+       select_link_suspects(std::move(failed_links), members, state_.get_assignments())) {
     suspicions[suspect.node] =
-        fmt::format("it answers probes, but its links to {} card(s), such as {}, are overdue",
+        fmt::format("{} its links to {} card(s), such as {}, are overdue", kFailedLinkReasonPrefix,
                     suspect.unreachable_peers.size(),
                     format_member_name(*members.find_member(suspect.unreachable_peers.front())));
   }

@@ -38,8 +38,10 @@ class ReportVerifier {
   /// Call before the methods below.
   void update_evidence(TimePoint now);
   bool has_reports() const { return !links_.empty(); }
-  /// Returns whether all cards share the host of this controller, and that lacks CPU time.
-  bool is_only_host_starved() const { return is_only_host_starved_; }
+  /// Returns whether `card` lacks CPU time, as do many of the cards that would take over its load.
+  bool shares_cpu_shortage(const Member& card, TimePoint now) const {
+    return is_starved(card.node_id, now) && are_successors_starved(card.address.host, now);
+  }
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
@@ -86,6 +88,8 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
+  bool is_starved(NodeId node, TimePoint now) const;
+  bool are_successors_starved(const std::string& host, TimePoint now) const;
   void update_stall_limit(TimePoint now);
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
@@ -102,7 +106,6 @@ class ReportVerifier {
   std::map<NodeId, Probe> probes_;
   /// How long a lack of CPU time can delay a suspicion.
   Duration stall_limit_{};
-  bool is_only_host_starved_ = false;
   /// One has ended since the last update_evidence(), which then sets `own_stall_time_`.
   bool has_long_own_stall_ = false;
   TimePoint own_stall_time_ = TimePoint::min();

@@ -73,7 +73,7 @@ bool is_below_share(const ClusterState& state, const Member& card) {
 
 SlowCardMonitor::LoadSample SlowCardMonitor::make_sample(const proto::CardStatistics& statistics,
                                                          TimePoint now) {
-  return {now, statistics.clock_seconds(), statistics.busy_seconds(),
+  return {now, statistics.clock_seconds(), statistics.busy_seconds(), statistics.cpu_wait_seconds(),
           static_cast<double>(statistics.packet_count())};
 }
 
@@ -267,6 +267,13 @@ bool SlowCardMonitor::has_recent_backlog(NodeId node, bool is_extended, TimePoin
          !is_distant_reporter(found->second.long_backlog_reporter, node, now);
 }
 
+bool SlowCardMonitor::has_kept_up(NodeId node, TimePoint now) const {
+  const auto found = records_.find(node);
+  return found == records_.end() ||
+         found->second.last_report_time <=
+             now - kResponseIntervalFactor * state_.get_settings().slow_delay;
+}
+
 bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
   return records_.at(node).slow_suspicion_end_time >
          now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
@@ -446,6 +453,19 @@ bool SlowCardMonitor::answers_late(NodeId node) const {
          state_.get_settings().slow_delay;
 }
 
+bool SlowCardMonitor::answers_late_with_cpu(NodeId node) const {
+  const CardRecord& record = records_.at(node);
+  const auto get_host = [&](NodeId card) { return state_.find_member(card)->address.host; };
+  if (!answers_late(node) || record.replies.size() < 2 ||
+      get_host(node) == get_host(record.reference)) {
+    return false;
+  }
+  const LoadSample& last = record.replies.back();
+  const double wait_seconds = last.cpu_wait_seconds - record.replies.end()[-2].cpu_wait_seconds;
+  return to_seconds(compute_excess_response_time(node, {})) - wait_seconds >
+         to_seconds(state_.get_settings().slow_delay);
+}
+
 Duration SlowCardMonitor::compute_excess_response_time(NodeId node,
                                                        Duration max_queueing_delay) const {
   const auto record = records_.find(node);
@@ -581,8 +601,12 @@ std::string SlowCardMonitor::find_slowness(NodeId node, TimePoint now) const {
   if (!is_far_behind && !is_failing && !is_nearly_stopped) {
     return {};
   }
-  return fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does",
-                     1000 * seconds, 100 * rate / healthy_rate);
+  const LoadSample& last = record.replies.back();
+  return fmt::format(
+      "in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does ({:.0f} ms busy, "
+      "{:.0f} ms waiting for a CPU; the others now decide {:.0f}%)",
+      1000 * seconds, 100 * rate / healthy_rate, 1000 * (last.busy_seconds - first->busy_seconds),
+      1000 * (last.cpu_wait_seconds - first->cpu_wait_seconds), 100 * medians.rate / healthy_rate);
 }
 
 }  // namespace flowring

@@ -43,6 +43,8 @@ class SlowCardMonitor {
   bool has_longer_path(NodeId node) const {
     return compute_excess_response_time(node, Duration::max()) > state_.get_settings().slow_delay;
   }
+  /// As answers_late(), without the part of the delay that its waits for a CPU explain.
+  bool answers_late_with_cpu(NodeId node) const;
   /// Returns whether the slow card `node` replaces `suspect` as the one part that is out for
   /// slowness.
   bool displaces_card(NodeId node, NodeId suspect, TimePoint now) const;
@@ -52,6 +54,8 @@ class SlowCardMonitor {
   /// backlogs prolong that. One that has recurred for several seconds then counts for as long
   /// again, or until a second has passed without a backlog of any card.
   bool has_recent_backlog(NodeId node, bool is_extended, TimePoint now) const;
+  /// Returns whether it has had no backlog for several times `slow_delay`.
+  bool has_kept_up(NodeId node, TimePoint now) const;
   /// Returns whether it has returned from a failover for slowness, and its back-off has not ended.
   bool was_recently_slow(NodeId node, TimePoint now) const;
 
@@ -61,6 +65,7 @@ class SlowCardMonitor {
     TimePoint time = TimePoint::min();
     double clock_seconds = 0;
     double busy_seconds = 0;
+    double cpu_wait_seconds = 0;
     double packet_count = 0;
     /// Of a probe.
     Duration response_time{};

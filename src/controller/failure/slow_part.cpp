@@ -35,19 +35,22 @@ bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards
 }
 
 /// In an overloaded cluster, the clients' windows move from one card's queue to another's.
+/// The others then still have short backlogs, so the overload has ended once none has any.
 bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
                         const SlowCardMonitor& monitor, bool is_extended, TimePoint now) {
   constexpr int kMaxBackloggedDivisor = 4;
   int card_count = 0;
   int backlogged_count = 0;
+  bool have_all_kept_up = true;
   for (const Member& card : state.get_members()) {
     if (card.role != MemberRole::kController && card.is_reachable() &&
         !part.contains(card.node_id)) {
       ++card_count;
       backlogged_count += monitor.has_recent_backlog(card.node_id, is_extended, now) ? 1 : 0;
+      have_all_kept_up = have_all_kept_up && monitor.has_kept_up(card.node_id, now);
     }
   }
-  return kMaxBackloggedDivisor * backlogged_count > card_count;
+  return !have_all_kept_up && kMaxBackloggedDivisor * backlogged_count > card_count;
 }
 
 /// Returns none if another part stays suspected for slowness.
@@ -94,7 +97,7 @@ bool is_host_a_part(const ClusterState& state, const std::string& host) {
 }
 
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
-                            TimePoint now) {
+                            const ReportVerifier& verifier, TimePoint now) {
   const std::vector<NodeId> nodes = monitor.list_backlogged_cards(now);
   const auto is_backlogged = [&](const Member& member) {
     return std::ranges::binary_search(nodes, member.node_id);
@@ -104,7 +107,8 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
   }
   for (const NodeId node : nodes) {
     const std::string slowness = monitor.find_slowness(node, now);
-    if (slowness.empty()) {
+    if (slowness.empty() || (verifier.shares_cpu_shortage(*state.find_member(node), now) &&
+                             !monitor.answers_late_with_cpu(node))) {
       continue;
     }
     if (const auto clients = monitor.list_clients_with_slow_link(node, now); !clients.empty()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/failure/report_verifier.h"
 #include "controller/failure/slow_card_monitor.h"
 #include "controller/failure/suspicions.h"
 
@@ -10,9 +11,9 @@ bool is_host_a_part(const ClusterState& state, const std::string& host);
 
 /// Returns the cards to fail over for slowness: one slow card and the backlogged cards of its part.
 ///
-/// Returns none if the whole cluster is backlogged, if another part stays suspected for slowness,
-/// or if a partition would be left without a complete copy.
+/// Returns none if the whole cluster is backlogged or lacks CPU time, if another part stays
+/// suspected for slowness, or if a partition would be left without a complete copy.
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
-                            TimePoint now);
+                            const ReportVerifier& verifier, TimePoint now);
 
 }  // namespace flowring

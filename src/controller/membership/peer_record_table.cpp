@@ -8,6 +8,9 @@
 namespace flowring {
 namespace {
 
+/// Of a heartbeat interval. A card that waits less for a CPU keeps most of its rate.
+constexpr double kMinCpuWaitFraction = 0.2;
+
 bool is_joining(const PeerRecord& record, TimePoint now) {
   // A process that has no state yet sends heartbeats at the default interval.
   return record.join_request && record.is_heard_within(3 * Settings{}.heartbeat_interval, now);
@@ -89,6 +92,10 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   CardStatistics statistics = decode_statistics(heartbeat.statistics());
   if (record.heartbeat_version != 0) {
     copied_record_count_ += statistics.copied_record_count - record.statistics.copied_record_count;
+    if (statistics.cpu_wait_seconds - record.statistics.cpu_wait_seconds >=
+        kMinCpuWaitFraction * to_seconds(state_.get_settings().heartbeat_interval)) {
+      record.cpu_wait_time = record.last_message_time;
+    }
   }
   record.statistics = std::move(statistics);
   record.heartbeat_version = record.ring_version;

@@ -16,6 +16,7 @@ class MemberProcess : public Process {
     config_.node_id = node_id;
     config_.fill_process_statistics = [this](CardStatistics& statistics) {
       statistics.busy_seconds = to_seconds(get_busy_time());
+      statistics.cpu_wait_seconds = to_seconds(get_stall_time());
       statistics.owned_record_count *= cpu_costs.record_scale;
       statistics.replica_record_count *= cpu_costs.record_scale;
     };

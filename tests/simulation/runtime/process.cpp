@@ -74,8 +74,9 @@ void Process::resume_process() {
 void Process::stall_process(Duration duration) {
   ++stall_count_;
   pause_process();
-  environment_.schedule_event(duration, [this] {
+  environment_.schedule_event(duration, [this, duration] {
     --stall_count_;
+    stall_time_ += duration;
     resume_process();
   });
 }

@@ -32,6 +32,7 @@ class Process : public MessageSink {
   void charge_cpu_time(Duration duration) { cycle_cost_ += duration; }
   Duration get_cycle_time() const { return (cycle_cost_ + cpu_costs.cycle) * slowdown_factor; }
   Duration get_busy_time() const { return busy_time_; }
+  Duration get_stall_time() const { return stall_time_; }
 
   /// Returns the simulated time in which the local clock advances by `local_duration`.
   Duration to_simulated_duration(Duration local_duration) const {
@@ -91,6 +92,7 @@ class Process : public MessageSink {
   bool is_busy_ = false;
   Duration cycle_cost_{};
   Duration busy_time_{};
+  Duration stall_time_{};
   bool is_pause_deferred_ = false;
   bool is_cycle_requested_ = false;
   /// In simulated time: when the state machine must run, and when the earliest timer event fires.

@@ -12,8 +12,9 @@ class CpuContentionTest : public LoadedScenario {
   static constexpr Duration kDuration = 3s;
 
   /// Gives each member half of a CPU, in time slices of up to `max_time_slice`.
-  LoadReport run_with_contention(double load_fraction, Duration max_time_slice) {
-    const Cluster& cluster = start_load(LoadedCluster::make_config(1), load_fraction);
+  LoadReport run_with_contention(double load_fraction, Duration max_time_slice,
+                                 const ClusterConfig& config = LoadedCluster::make_config(1)) {
+    const Cluster& cluster = start_load(config, load_fraction);
     for (Process* member : cluster.list_live_members()) {
       repeat_stalls(*member, max_time_slice);
     }
@@ -25,7 +26,6 @@ class CpuContentionTest : public LoadedScenario {
     return static_cast<double>(report.accepted_packet_count) / to_seconds(kDuration) / peak_rate_;
   }
 
- private:
   void repeat_stalls(Process& member, Duration max_time_slice) {
     const Duration duration = environment_.random.draw_duration({}, max_time_slice);
     member.stall_process(duration);
@@ -51,6 +51,56 @@ TEST_F(CpuContentionTest, cards_that_wait_long_for_a_cpu_are_not_suspected) {
     return get_suspected_ids().empty();
   });
   EXPECT_TRUE(has_no_suspicion);
+}
+
+/// The parameters are the host count, the fraction of the peak rate and the longest time slice.
+class SharedShortageTest : public CpuContentionTest,
+                           public testing::WithParamInterface<std::tuple<int, double, int>> {};
+
+// No heartbeat is missed, so only the cards' own measurements show the shortage.
+TEST_P(SharedShortageTest, cards_that_get_half_of_a_cpu_are_not_suspected) {
+  ClusterConfig config = LoadedCluster::make_config(std::get<0>(GetParam()));
+  config.settings.suspicion_timeout = 400ms;
+  config.settings.lease_duration = 300ms;
+  const bool has_no_suspicion = holds_for_seeds(4, [&] {
+    const auto [host_count, load_fraction, time_slice_ms] = GetParam();
+    run_with_contention(load_fraction, time_slice_ms * 1ms, config);
+    return get_suspected_ids().empty();
+  });
+  EXPECT_TRUE(has_no_suspicion);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SharedShortageTest,
+                         testing::Values(std::tuple(1, 0.01, 100), std::tuple(1, 0.35, 100),
+                                         std::tuple(3, 0.01, 100), std::tuple(3, 0.15, 180)));
+
+TEST_F(CpuContentionTest, distant_host_is_failed_over_although_all_cards_wait_for_a_cpu) {
+  run_with_contention(0.05, 10ms, LoadedCluster::make_config(6));
+  loaded_->cluster.get_member(2).host.outbound.added_latency = 100ms;
+  wait_for_suspicion(2);
+}
+
+TEST_F(CpuContentionTest, card_that_does_not_wait_for_a_cpu_is_slow_although_the_others_wait) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(6), 0.2);
+  for (Process* member : cluster.list_live_members()) {
+    if (member != &cluster.get_member(2)) {
+      repeat_stalls(*member, 5ms);
+    }
+  }
+  environment_.run_for(500ms);
+  cluster.get_member(2).slowdown_factor = 20;
+  wait_for_suspicion(2);
+}
+
+TEST_F(CpuContentionTest, only_host_that_lacks_cpu_time_is_failed_over) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(3), 0.5);
+  for (Process* member : cluster.list_live_members()) {
+    for (Duration delay{}; &member->host == &cluster.get_member(2).host && delay < 1s;
+         delay += 21ms) {
+      environment_.schedule_event(delay, [member] { member->stall_process(20ms); });
+    }
+  }
+  wait_for_suspicion(2);
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ TEST_F(SlowPartIssueTest, host_that_is_capped_just_after_an_overload_loses_its_l
     cap_bandwidth(loaded_->cluster.get_member(2));
     return environment_.run_until([&] { return is_suspected(2); }, 500ms);
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_prompt));
+  EXPECT_TRUE(is_prompt);
 }
 
 TEST_F(SlowPartIssueTest, earlier_failover_does_not_block_that_of_a_capped_host) {

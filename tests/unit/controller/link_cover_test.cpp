@@ -1,0 +1,63 @@
+#include "controller/failure/link_cover.h"
+
+#include <gmock/gmock.h>
+
+#include "controller/failure/suspicions.h"
+
+namespace flowring {
+namespace {
+
+using testing::ElementsAre;
+
+class LinkCoverTest : public testing::Test {
+ protected:
+  void add_service_cards(const std::string& host, const std::vector<CardId>& card_ids) {
+    for (const CardId card_id : card_ids) {
+      members_.update_member({.node_id = card_id, .card_id = card_id, .address = {host, "", 0}});
+    }
+  }
+
+  /// Confirms the links from `reporter` to `peers`, and returns the cards that are then suspected.
+  std::vector<NodeId> fail_links(NodeId reporter, const std::vector<NodeId>& peers) {
+    std::vector<FailedLink> links;
+    links.reserve(peers.size());
+    for (const NodeId peer : peers) {
+      links.push_back({reporter, peer, /*is_confirmed=*/true});
+    }
+    std::vector<NodeId> nodes;
+    for (const LinkSuspect& suspect : select_link_suspects(links, members_, AssignmentTable())) {
+      Member member = *members_.find_member(suspect.node);
+      member.is_suspected = true;
+      member.failure_reason = kFailedLinkReasonPrefix;
+      members_.update_member(member);
+      nodes.push_back(suspect.node);
+    }
+    return nodes;
+  }
+
+  MemberTable members_;
+};
+
+TEST_F(LinkCoverTest, cut_that_shows_link_by_link_takes_the_cards_of_one_host) {
+  add_service_cards("host1", {1, 4});
+  add_service_cards("host2", {2, 3});
+  EXPECT_THAT(fail_links(4, {2}), ElementsAre(4));
+  EXPECT_THAT(fail_links(1, {3}), ElementsAre(1));
+}
+
+TEST_F(LinkCoverTest, cut_leaves_the_host_that_has_two_cards) {
+  add_service_cards("host1", {1});
+  add_service_cards("host2", {2, 3, 4});
+  EXPECT_THAT(fail_links(1, {4}), ElementsAre(1));
+}
+
+TEST_F(LinkCoverTest, card_that_reaches_no_host_goes_after_a_cut_of_another) {
+  add_service_cards("host1", {1, 2});
+  add_service_cards("host2", {3, 4});
+  add_service_cards("host3", {5, 6});
+  EXPECT_THAT(fail_links(1, {6}), ElementsAre(6));
+  EXPECT_THAT(fail_links(3, {1, 5}), ElementsAre(3));
+}
+
+}  // namespace
+}  // namespace flowring
