@@ -10,6 +10,8 @@
 **Fix.** Protocol names come from `/etc/protocols`, as in conntrack(8). GRE keys are filters, and a flag that no record has matches nothing.
 A record has no id, so `-o id` prints a hash of the tuple, which a later connection on that tuple shares.
 
+A further test found that `-p UDPLITE` and `-p mptcp` still failed. A name is now also tried in lower case. conntrack(8) cuts MPTCP's number 262 to a byte, so it selects TCP, as Flowring now does.
+
 **Test.** `test_rare_options_of_linux_select_the_same_records`.
 
 **Cost.** The package depends on `netbase`, which `-p udplite` and `-p dccp` now need too.

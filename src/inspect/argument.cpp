@@ -73,7 +73,16 @@ std::uint8_t Argument::parse_protocol() const {
     return named->value;
   }
   // The other protocols are tracked by their addresses alone, and listed as "unknown".
-  const protoent* entry = ::getprotobyname(std::string(text).c_str());
+  std::string protocol_name(text);
+  const protoent* entry = ::getprotobyname(protocol_name.c_str());
+  if (entry == nullptr) {
+    std::ranges::transform(text, protocol_name.begin(),
+                           [](unsigned char character) { return std::tolower(character); });
+    entry = ::getprotobyname(protocol_name.c_str());
+  }
+  if (entry != nullptr && entry->p_proto == IPPROTO_MPTCP) {
+    return IPPROTO_TCP;  // That number exists only in the socket API.
+  }
   check_condition(entry != nullptr && entry->p_proto <= UINT8_MAX,
                   "must be a number, or a name in /etc/protocols");
   return entry->p_proto;

@@ -15,6 +15,7 @@ def test_rare_options_of_linux_select_the_same_records(cluster):
     for options, expected_count in {
         "-p esp": 1, "-p ah": 0, "-p gre --srckey 3": 1, "-p gre --orig-key-dst 2": 1,
         "-p gre --reply-key-src 4 --reply-key-dst 3": 1, "-p gre --srckey 2": 0,
+        "-p UDPLITE": 0, "-p Dccp": 0, "-p mptcp": 1,
         "-p tcp --state LISTEN": 1, "-u EXPECTED": 0, "-u FIXED_TIMEOUT": 0, "-u OFFLOAD": 0,
     }.items():
         assert len(run_conntrack(f"-L {options}")) == expected_count, options
