@@ -22,8 +22,16 @@ libnftables was rejected. It needs a netlink socket, accepts only its own releas
 An independent test of this fix with 535 further statements found four valid spellings that it refused, such as `insert rule ... index 0` (`rare_spellings_load`).
 The syntax of later releases, such as `last` and `vxlan`, could not be checked against a program.
 
-**Still open.** Most of the 562 have a keyword, or a literal of the wrong kind, for a value. Which words are reserved depends on the release of nftables and on the statement, so a
-stricter grammar would refuse valid files. `keyword_in_place_of_a_value_is_an_error` is expected to fail.
+## A keyword or a wrong literal for a value
+
+Most of the 562 had one. The grammar had a single kind of expression and reserved 30 words. Nor did it see a skipped rule that the main grammar could parse, such as `tcp dport iiftype accept`.
+
+It now has nft's three kinds: constants, matched expressions and arguments. It reserves the 153 words that nft 1.0.6 refuses as a chain's name, which the scanner of a recent release reserves too.
+Every rule of a skipped chain must match it. Of the same 21,922 statements, 56 still load. It rejects four that `nft -c` accepts, which name a chain or a meter `10s` or `1.2.3.4`.
+The 535 statements of the independent test load as before.
+
+**Still open.** The 56 have a word that only their own statement reserves, or a wrong separator or priority in an unused object. `keyword_of_the_same_statement_is_no_value` is expected to fail.
+nft's scanner keeps a statement's words for one token after its end, and each release moves words between those scopes, so a list would refuse valid files. No verdict depends on such text.
 
 **Tests.** `SkippedSyntaxTest`, `misspelled_word_in_a_skipped_rule_is_an_error`.
 

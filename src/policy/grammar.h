@@ -182,6 +182,8 @@ struct MatchStatement
             not_at<sor<SimpleVerdict, ChainVerdict, Keyword<"reject">, Keyword<"comment">>>,
             SelectorName, FurtherSelectors, opt<Apply<&Builder::set_operator, Comparison>>,
             Require<Operand>> {};
+/// How nft lists `th sport A th dport B`.
+struct PortPairMatch : Apply<&Builder::add_port_pair_match, Keyword<"@th,0,32">, Require<Value>> {};
 struct RejectReply
     : sor<seq<Apply<&Builder::set_reject_protocol, Keyword<"tcp">, at<Keyword<"reset">>>, Argument>,
           seq<Apply<&Builder::set_reject_protocol,
@@ -194,13 +196,13 @@ struct Reject : seq<Apply<&Builder::push_reject, Keyword<"reject">>,
 struct StatementEnd : seq<Skip, at<Terminator>> {
   static constexpr auto kError = "unsupported here: expected the end of the statement";
 };
-struct RuleStart : at<Word> {
+struct RuleStart : at<sor<Word, Keyword<"@th,0,32">>> {
   static constexpr auto kError = "unsupported in a chain: expected a rule";
 };
 struct RuleBody
     : Recover<&Builder::add_rule_error,
               Apply<&Builder::set_rule_source, Require<RuleStart>,
-                    star<Skip, sor<Annotation, MatchStatement>>,
+                    star<Skip, sor<Annotation, PortPairMatch, MatchStatement>>,
                     opt<Apply<&Builder::set_verdict, sor<Verdict, Reject>>>, opt<CommentOption>>,
               Capture<&Builder::add_rule, Require<StatementEnd>>> {};
 
@@ -312,7 +314,8 @@ struct FlushedObject : sor<Apply<&Builder::flush_ruleset, Keyword<"ruleset">>,
   static constexpr auto kError = "unsupported object: expected ruleset, table, chain, set or map";
 };
 struct Command : sor<Apply<&Builder::add_elements, opt<Keyword<"add">>, Keyword<"element">,
-                           ParentTable, Require<Name<&Builder::select_set>>, Require<Operand>>,
+                           ParentTable, Require<Name<&Builder::select_set>>,
+                           Recover<&Builder::add_element_error, Require<Operand>>>,
                      AddedObject, seq<Keyword<"add">, Require<AddedObject>>,
                      seq<Apply<&Builder::begin_insertion, Keyword<"insert">, at<Keyword<"rule">>>,
                          RuleCommand>,

@@ -119,6 +119,8 @@ struct Script {
   std::map<TableKey, TableDeclaration> tables;
   /// Owns every expression. Operands precede the expression that has them.
   std::deque<Expression> expressions;
+  /// Owns the text of the literals that the policy text does not contain.
+  std::deque<std::string> derived_literals;
   std::size_t line_count = 1;
 };
 

@@ -1,5 +1,7 @@
 #include "policy/script_builder.h"
 
+#include "policy/value_parser.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -78,6 +80,14 @@ void ScriptBuilder::add_set_error(const PolicyMessage& error, const Token& state
   check_limit(statement, "error_count", ++set_error_count_, kMaxErrorCount);
   report_syntax_error(statement, StatementKind::kSetStatement, error);
   set_->errors.push_back(error);
+}
+
+void ScriptBuilder::add_element_error(const PolicyMessage& error, const Token& elements) {
+  check_limit(elements, "error_count", ++set_error_count_, kMaxErrorCount);
+  if (!report_syntax_error(elements, StatementKind::kElements, error)) {
+    set_->errors.push_back(error);
+  }
+  reduce_expression(Kind::kSet, elements, 0);
 }
 
 void ScriptBuilder::skip_object(const Token& remainder) {
@@ -354,6 +364,21 @@ void ScriptBuilder::add_match(const Token& token) {
   check_limit(token, "match_count", rule_.matches.size(), kMaxMatchCount);
 }
 
+void ScriptBuilder::add_port_pair_match(const Token& token) {
+  const Expression& value = *pop_expression();
+  const std::optional<FieldValue> ports =
+      value.kind == Kind::kLiteral ? parse_number(value.source.text) : std::nullopt;
+  if (!ports || *ports > UINT32_MAX) {
+    throw_error(value.source, "expected two ports as one number of 32 bits");
+  }
+  for (const auto& [name, shift] : {std::pair("sport", 16U), {"dport", 0U}}) {
+    match_.selectors.push_back(&parse_selector({"th", token.line}, name));
+    const auto port = static_cast<std::uint16_t>(*ports >> shift);
+    push_literal({script_.derived_literals.emplace_back(std::to_string(port)), token.line});
+    add_match(token);
+  }
+}
+
 void ScriptBuilder::add_log_warning(const Token& token) {
   rule_.warnings.push_back(make_message(token, "has no effect: no packet is logged"));
 }
@@ -375,8 +400,10 @@ void ScriptBuilder::set_verdict(const Token& token) {
 
 void ScriptBuilder::add_rule(const Token& /*token*/) {
   // The grammar takes any word for an argument that has no effect, as in `log flags WORD`.
-  if (!rule_.warnings.empty() || !rule_.rate_limit.text.empty()) {
-    report_syntax_error(rule_.source, StatementKind::kRule);
+  if ((!rule_.warnings.empty() || !rule_.rate_limit.text.empty()) &&
+      report_syntax_error(rule_.source, StatementKind::kRule)) {
+    discard_statement();
+    return;
   }
   if (rule_.verdict != nullptr || has_verdict_map()) {
     constexpr std::string_view kReason = "unsupported in a rule with a verdict";

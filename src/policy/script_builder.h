@@ -20,6 +20,7 @@ class ScriptBuilder {
   void add_error(const PolicyMessage& error, const Token& statement);
   void add_rule_error(const PolicyMessage& error, const Token& statement);
   void add_set_error(const PolicyMessage& error, const Token& statement);
+  void add_element_error(const PolicyMessage& error, const Token& elements);
   void skip_object(const Token& remainder);
   void report_stray_brace(const Token& token);
 
@@ -77,6 +78,7 @@ class ScriptBuilder {
   void add_meta_selector(const Token& key);
   void set_operator(const Token& token);
   void add_match(const Token& token);
+  void add_port_pair_match(const Token& token);
   void add_counter_reference(const Token& name) { rule_.counter_names.push_back(name); }
   void add_log_warning(const Token& token);
   void add_offload_warning(const Token& token);

@@ -51,22 +51,39 @@ template <typename Rule>
 struct CommaList : list<Rule, Sign<','>> {};
 
 // Values.
+/// The keywords that can be a value.
+struct ValueKeyword
+    : Key<"ah arp comp dccp dnat ecn esp ether exists icmp icmpv6 igmp ip ip6 missing "
+          "redirect reset sctp snat tcp udp udplite vlan"> {};
+/// The words that nft 1.0.6 and its successors read as keywords in every context.
 struct ReservedWord
-    : seq<ListedWord<"accept drop return continue jump goto counter log limit quota reject comment "
-                     "meta ct set map vmap eq ne lt le gt ge and or xor lshift rshift masquerade "
-                     "notrack queue">,
-          not_at<WordCharacter>> {};
+    : seq<ListedWord<
+              "accept add ah all and arp auto-merge bridge cgroup chain comment comp constant "
+              "continue counter cpu create ct day dccp define delete describe device devices "
+              "dnat drop dst dup dynamic ecn element elements eq esp ether exists expires "
+              "export exthdr fib flags flow flowtable flush frag fwd gc-interval ge get goto "
+              "gt handle hbh hook hour ibriport ibrname icmp icmpv6 igmp iif iifgroup iifname "
+              "iiftype import include index inet insert interval ip ip6 ipsec jhash jump le "
+              "limit list log lshift lt map mark masquerade meta meter mh missing monitor ne "
+              "netdev nftrace not notrack numgen obriport obrname offload oif oifgroup oifname "
+              "oiftype or osf pkttype policy position priority queue quota random redefine "
+              "redirect reject rename replace reset return rshift rt rt0 rt2 rtclassid rule "
+              "ruleset sctp secmark set size skgid skuid snat socket srh symhash synproxy "
+              "table tcp th time timeout tproxy type typeof udp udplite undefine update vlan "
+              "vmap xor xt">,
+          not_at<sor<WordCharacter, seq<opt<one<'\\'>>, one<'*'>>>>> {};
 struct Variable : Lexeme<one<'$'>, plus<WordCharacter>> {};
 struct String : Lexeme<one<'"'>, StringContent, one<'"'>> {};
 struct Identifier
     : Lexeme<not_at<ReservedWord>, sor<identifier_first, seq<one<'.'>, at<WordCharacter>>>,
              star<WordCharacter>, opt<opt<one<'\\'>>, one<'*'>>> {};
 struct Name : sor<Identifier, String, Variable> {};
-struct Integer : sor<Lexeme<one<'0'>, one<'x', 'X'>, plus<xdigit>>, Lexeme<plus<digit>>, Variable> {
-};
+struct Integer : Lexeme<sor<seq<one<'0'>, one<'x', 'X'>, plus<xdigit>>, plus<digit>>,
+                        not_at<one<'.'>, digit>> {};
+struct Time : Lexeme<plus<plus<digit>, sor<ExactText<"ms">, one<'d', 'h', 'm', 's'>>>> {};
 struct Literal : sor<Lexeme<sor<Ipv6Literal, NumericLiteral>>, Variable, String,
                      Lexeme<one<'['>, Ipv6Literal, one<']'>>> {};
-struct Value : sor<Literal, Identifier> {};
+struct Value : sor<Literal, Identifier, ValueKeyword> {};
 struct SetReference : Lexeme<one<'@'>, Skip, plus<WordCharacter>> {};
 
 // Fields.
@@ -129,37 +146,55 @@ struct ConntrackField
                   "protocol saddr daddr proto-src proto-dst bytes packets avgpkt zone">>> {};
 struct Modulus : seq<Key<"mod">, Integer, opt<Key<"seed">, Integer>, opt<Key<"offset">, Integer>> {
 };
-struct PlainSelector : sor<HeaderField, seq<Key<"vxlan geneve gre gretap">, HeaderField>,
-                           seq<Key<"meta">, MetaKey>, seq<Key<"ct">, ConntrackField>,
-                           seq<Key<"rt">, opt<Key<"ip ip6">>, Key<"classid nexthop mtu ipsec">>,
-                           seq<Key<"fib">, list<Key<"saddr daddr mark iif oif">, Sign<'.'>>,
-                               Key<"oif oifname type check">>,
-                           seq<Key<"ipsec">, Key<"in out">, opt<Key<"spnum">, Integer>,
-                               sor<Key<"reqid spi">, AddressField>>,
-                           seq<Key<"osf">, opt<Key<"ttl">, Name>, Key<"name version">>,
-                           Field<"socket", "transparent mark wildcard">, Field<"tunnel", "path id">,
-                           seq<Field<"socket", "cgroupv2">, Key<"level">, Integer>,
-                           seq<Field<"numgen", "inc random">, Modulus>,
-                           seq<Key<"symhash">, Modulus>, UnqualifiedMetaKey> {};
+struct PlainSelector
+    : sor<HeaderField, seq<Key<"vxlan geneve gre gretap">, HeaderField>, seq<Key<"meta">, MetaKey>,
+          seq<Key<"ct">, ConntrackField>,
+          seq<Key<"rt">, opt<Key<"ip ip6">>, Key<"classid nexthop mtu ipsec">>,
+          seq<Key<"fib">, list<Key<"saddr daddr mark iif oif">, Sign<'.'>>,
+              Key<"oif oifname type check">>,
+          seq<Key<"ipsec">, Key<"in out">, opt<Key<"spnum">, Integer>,
+              sor<Key<"reqid spi">, AddressField>>,
+          seq<Key<"osf">, opt<Key<"ttl">, Identifier>, Key<"name version">>,
+          Field<"socket", "transparent mark wildcard">, Field<"tunnel", "path id">,
+          seq<Field<"socket", "cgroupv2">, Key<"level">, Integer>,
+          seq<Field<"numgen", "inc random">, Modulus>, seq<Key<"symhash">, Modulus>,
+          seq<not_at<Field<"ipsec", "in out">>, UnqualifiedMetaKey>> {};
 
 // Expressions.
-struct Expression;
 struct Set;
-struct Operator : sor<Sign<'.', '&', '|', '^'>, Lexeme<sor<two<'<'>, two<'>'>>>,
-                      Key<"and or xor lshift rshift">> {};
-struct RangeOperator : sor<Operator, Sign<'-', '/'>> {};
-struct Parentheses : seq<Sign<'('>, Expression, Sign<')'>> {};
-struct Hash : seq<Key<"jhash">, list<sor<PlainSelector, Parentheses, Value>, Operator>, Modulus> {};
-struct Selector : sor<PlainSelector, Hash, Parentheses> {};
+struct Operator
+    : sor<Sign<'&', '|', '^'>, Lexeme<sor<two<'<'>, two<'>'>>>, Key<"and or xor lshift rshift">> {};
+template <typename Rule>
+struct Parentheses : seq<Sign<'('>, Rule, Sign<')'>> {};
+template <typename Rule>
+struct DotList : list<Rule, Sign<'.'>> {};
+/// What turns the preceding `Rule` into a prefix or a range.
+template <typename Rule>
+struct RangeEnd : sor<seq<Sign<'/'>, Integer>, seq<Sign<'-'>, Rule>> {};
 struct Collection : sor<Set, SetReference, Variable> {};
+struct NamedCollection : sor<SetReference, Variable> {};
 struct Lookup : opt<Key<"map">, Collection> {};
-struct Expression : sor<Set, seq<list<sor<Selector, Value>, RangeOperator>, Lookup>> {};
-struct Constant : sor<Set, SetReference, list<sor<Value, Parentheses>, RangeOperator>> {};
+
+// A constant is compared with a packet's fields, or is an element of a set.
+struct Scalar : list<sor<Value, Parentheses<Scalar>>, Operator> {};
+struct Constant : DotList<seq<Scalar, opt<RangeEnd<Scalar>>>> {};
+
+// An expression is matched, hashed or inserted into a set.
+struct Term;
+struct Expression : DotList<Term> {};
+struct Selector : sor<PlainSelector, seq<Key<"jhash">, Expression, Lookup, Modulus>> {};
+struct Term : seq<sor<Selector, Parentheses<Term>, Literal, Identifier>, opt<Operator, Scalar>> {};
+
+// An argument is assigned or passed to a statement.
+struct HeaderKeyword : Key<"ah comp dccp esp icmp icmpv6 igmp redirect sctp tcp udp udplite"> {};
+struct Operand
+    : list<sor<Selector, Parentheses<Operand>, seq<not_at<HeaderKeyword>, Value>>, Operator> {};
+struct Argument : seq<Operand, sor<RangeEnd<Operand>, seq<star<Sign<'.'>, Operand>, Lookup>>> {};
 
 // Statements that a set element can have too.
 struct Comment : seq<Key<"comment">, Name> {};
 struct Bytes : seq<Integer, Key<"bytes kbytes mbytes">> {};
-struct ObjectReference : seq<Key<"name">, Expression> {};
+struct ObjectReference : seq<Key<"name">, Argument> {};
 struct CounterValues : star<Key<"packets bytes">, Integer> {};
 struct Rate
     : seq<Key<"rate">, opt<Key<"over until">>, sor<Bytes, seq<Integer, opt<Key<"packets">>>>,
@@ -171,7 +206,7 @@ struct StatefulStatement
           seq<Key<"limit">, sor<ObjectReference, Rate>>,
           seq<Key<"quota">, sor<ObjectReference, Quota>>,
           seq<Field<"ct", "count">, sor<ObjectReference, seq<opt<Key<"over">>, Integer>>>,
-          seq<Key<"last">, opt<Key<"used">, Value>>> {};
+          seq<Key<"last">, opt<Key<"used">, sor<Time, Key<"never">>>>> {};
 
 // Sets.
 struct Rule;
@@ -179,81 +214,111 @@ template <typename Statement>
 struct Block : seq<Sign<'{'>, star<sor<Sign<';'>, Lexeme<eol>, Statement>>, Sign<'}'>> {};
 struct Verdict
     : sor<Key<"accept drop return continue">, seq<Key<"jump goto">, sor<Name, Block<Rule>>>> {};
-struct ElementOptions : star<sor<seq<Key<"timeout expires">, sor<Literal, Key<"never">>>, Comment,
-                                 StatefulStatement>> {};
-struct Element : seq<sor<Expression, Sign<'*'>>, ElementOptions,
-                     opt<Sign<':'>, sor<Verdict, Expression>, ElementOptions>> {};
+struct ElementOptions
+    : star<sor<seq<Key<"timeout expires">, sor<Time, Key<"never">>>, Comment, StatefulStatement>> {
+};
+struct Element : sor<Set, seq<sor<Constant, Sign<'*'>>, ElementOptions,
+                              opt<Sign<':'>, sor<Verdict, Constant>, ElementOptions>>> {};
 struct Set : seq<Sign<'{'>, SkipLines,
                  opt<list_tail<seq<Element, SkipLines>, plus<Sign<','>, SkipLines>>>, Sign<'}'>> {};
 
 // Rules.
 struct Comparison : sor<Lexeme<sor<seq<one<'!', '<', '>'>, opt<one<'='>>>, two<'='>>>,
                         Key<"eq ne lt le gt ge not">> {};
-struct Match : seq<sor<Selector, Variable, seq<Literal, at<Sign<'.'>>>>,
-                   star<Operator, sor<Selector, Value>>, Lookup,
-                   sor<seq<Key<"vmap">, Collection>, seq<Key<"set">, CommaList<Expression>>,
-                       seq<opt<Comparison>, CommaList<Constant>>>> {};
+struct FlagList : seq<plus<Sign<','>, Scalar>, opt<Sign<'/'>, Scalar, plus<Sign<','>, Scalar>>> {};
+/// A constant, a list of flags, or either with a mask.
+struct Comparand
+    : seq<Scalar,
+          sor<FlagList,
+              seq<Sign<'/'>, not_at<Integer, not_at<Sign<','>>>, Scalar, plus<Sign<','>, Scalar>>,
+              seq<opt<RangeEnd<Scalar>>, opt<Sign<'.'>, Constant>>>> {};
+struct Match
+    : seq<at<enable<
+              sor<PlainSelector, Key<"jhash">, Sign<'('>, Variable, seq<Literal, at<Sign<'.'>>>>>>,
+          Expression, Lookup,
+          sor<seq<Key<"vmap">, Collection>, seq<Key<"set">, CommaList<Argument>>,
+              seq<opt<Comparison>, sor<Set, SetReference, Comparand>>>> {};
 struct Log
     : seq<Key<"log">,
-          star<sor<seq<Key<"prefix level">, Name>,
+          star<sor<seq<Key<"prefix">, Name>, seq<Key<"level">, Identifier>,
                    seq<Key<"group snaplen queue-threshold">, Integer>,
                    seq<Key<"flags">, sor<seq<Key<"tcp ip">, CommaList<Key<"sequence options">>>,
                                          Key<"skuid ether all">>>>>> {};
 struct Reject
     : seq<Key<"reject">,
           opt<Key<"with">,
-              sor<Field<"tcp", "reset">, seq<Key<"icmp icmpv6 icmpx">, opt<Key<"type">>, Value>>>> {
-};
-struct Port : seq<Sign<':'>, Expression> {};
-struct Target : seq<Key<"to">, sor<Port, seq<Expression, opt<Port>>>> {};
-struct NatFlags : opt<CommaList<Key<"random fully-random persistent">>> {};
-struct Nat : sor<seq<Key<"snat dnat">, opt<Key<"ip ip6">, not_at<Key<"saddr daddr">>>,
-                     opt<sor<Key<"prefix interval">, seq<Key<"addr">, Sign<'.'>, Key<"port">>>>,
-                     sor<Target, Port, seq<Expression, opt<Port>>>, NatFlags>,
-                 seq<Key<"masquerade redirect">, opt<Target>, NatFlags>,
-                 seq<Key<"tproxy">, opt<Key<"ip ip6">>, Target>> {};
+              sor<Field<"tcp", "reset">,
+                  seq<Key<"icmp icmpv6 icmpx">, opt<Key<"type">>, sor<Identifier, Integer>>>>> {};
+struct Port : seq<Sign<':'>, Argument> {};
+struct NatKeyword : Key<"to fully-random persistent"> {};
+struct Endpoint : sor<Port, seq<not_at<NatKeyword>, Argument, opt<Port>>> {};
+struct Target : seq<Key<"to">, Endpoint> {};
+struct NatFlags : CommaList<Key<"random fully-random persistent">> {};
+struct Nat
+    : sor<seq<Key<"snat dnat">,
+              sor<seq<opt<Key<"ip ip6">>,
+                      opt<sor<Key<"prefix interval">, seq<Key<"addr">, Sign<'.'>, Key<"port">>>>,
+                      Target>,
+                  Endpoint>,
+              star<NatFlags>>,
+          seq<Key<"masquerade">, opt<Key<"to">, Port>, opt<NatFlags>>,
+          seq<Key<"redirect">, opt<Target>, opt<NatFlags>>,
+          seq<Key<"tproxy">, opt<Key<"ip ip6">>, Target>> {};
+struct QueueNumbers : seq<sor<Integer, Variable>, opt<Sign<'-'>, sor<Integer, Variable>>> {};
+struct QueueFlags : CommaList<Key<"bypass fanout">> {};
 struct Queue
-    : seq<Key<"queue">, star<sor<seq<Key<"num to">, Expression>,
-                                 seq<opt<Key<"flags">>, CommaList<Key<"bypass fanout">>>>>> {};
+    : seq<Key<"queue">,
+          sor<seq<opt<Key<"flags">, QueueFlags>, Key<"to">,
+                  sor<seq<not_at<sor<Integer, Variable>>, Expression, Lookup>,
+                      seq<QueueNumbers, Lookup>>>,
+              star<sor<seq<Key<"num">, QueueNumbers>, seq<opt<Key<"flags">>, QueueFlags>>>>> {};
 struct SynproxyOption
     : sor<seq<Key<"mss maxseg wscale">, Integer>, Key<"timestamp sack-perm sack-permitted">> {};
-struct SetUpdate : sor<seq<Key<"add update delete">, Collection, Sign<'{'>, Element, Sign<'}'>>,
-                       seq<Field<"set", "add update delete">, Element, Collection>,
-                       seq<Key<"meter">, opt<not_at<Key<"size">>, Value>, opt<Key<"size">, Integer>,
-                           Sign<'{'>, Expression, ElementOptions, opt<Rule>, Sign<'}'>>> {};
+struct UpdatedElement : seq<Expression, ElementOptions> {};
+struct SetUpdate : sor<seq<Key<"add update delete">, NamedCollection, Sign<'{'>, UpdatedElement,
+                           opt<Sign<':'>, UpdatedElement>, Sign<'}'>>,
+                       seq<Field<"set", "add update delete">, UpdatedElement, NamedCollection>,
+                       seq<Key<"meter">, Identifier, opt<Key<"size">, Integer>, Sign<'{'>,
+                           UpdatedElement, opt<Rule>, Sign<'}'>>> {};
 struct Statement
     : sor<Verdict, StatefulStatement, Log, Reject, Nat, Queue, SetUpdate, Key<"notrack">,
           seq<Field<"flow", "add offload">, SetReference>,
-          seq<Field<"ct", "timeout expectation">, Key<"set">, Expression>,
-          seq<Key<"dup fwd">, opt<Key<"ip ip6">>, Target, opt<Key<"device">, Expression>>,
+          seq<Field<"ct", "timeout expectation">, Key<"set">, Argument>,
+          seq<Key<"dup fwd">, opt<Key<"ip ip6">>, Key<"to">, Argument,
+              opt<Key<"device">, Argument>>,
           seq<Key<"synproxy tunnel">, ObjectReference>, seq<Key<"synproxy">, star<SynproxyOption>>,
           seq<Key<"reset">, Field<"tcp", "option">, TcpOption>,
           seq<Field<"xt", "match target">, Name>, Match> {};
 struct Rule : seq<opt<Key<"index position handle">, Integer>, plus<Statement>, opt<Comment>> {};
 
 // Declarations.
-struct TypeName : sor<Key<"queue">, Identifier> {};
+struct TypeName : sor<Key<"ecn mark queue time day hour">, Identifier> {};
+struct ObjectType : sor<Key<"counter limit queue quota secmark synproxy">,
+                        Field<"ct", "helper timeout expectation">> {};
 struct SetStatement
-    : sor<seq<Key<"type">, list<TypeName, Sign<'.'>>,
-              opt<Sign<':'>, sor<Key<"counter quota limit">, seq<Key<"ct">, Identifier>,
-                                 seq<opt<Key<"interval">>, list<TypeName, Sign<'.'>>>>>>,
+    : sor<seq<Key<"type">, DotList<TypeName>,
+              opt<Sign<':'>, sor<ObjectType, seq<opt<Key<"interval">>, DotList<TypeName>>>>>,
           seq<Key<"typeof">, sor<Key<"queue">, Expression>,
-              opt<Sign<':'>, opt<Key<"interval">>,
-                  sor<Key<"counter quota limit queue">, Expression, seq<Key<"ct">, Identifier>>>>,
+              opt<Sign<':'>, opt<Key<"interval">>, sor<Expression, ObjectType>>>,
           seq<Key<"flags">, CommaList<Key<"constant interval timeout dynamic">>>,
-          seq<Key<"timeout gc-interval size">, Literal>, Field<"policy", "performance memory">,
-          seq<Key<"elements">, Sign<'='>, Collection>, Key<"auto-merge">, plus<StatefulStatement>,
-          Comment> {};
+          seq<Key<"timeout gc-interval">, Time>, seq<Key<"size">, Integer>,
+          Field<"policy", "performance memory">, seq<Key<"elements">, Sign<'='>, Collection>,
+          Key<"auto-merge">, plus<StatefulStatement>, Comment> {};
+struct StateTimeout : seq<SkipLines, Identifier, Sign<':'>, sor<Time, Integer>, SkipLines> {};
 struct ObjectStatement
     : sor<seq<Key<"hook">, Name, Key<"priority">, opt<Sign<'-'>>, Value,
               opt<Sign<'+', '-'>, Integer>>,
-          seq<Key<"devices policy">, Sign<'='>, sor<Set, Name>>, Field<"flags", "offload">,
-          Key<"counter">, seq<Key<"type">, Name>, Field<"protocol", "tcp udp">,
-          Field<"l3proto", "ip ip6 inet arp bridge netdev">,
-          seq<Key<"dport timeout size">, Literal>, Rate, Quota, SynproxyOption, Comment, String> {};
+          seq<Key<"devices">, Sign<'='>, sor<Set, Name>>,
+          seq<Key<"policy">, Sign<'='>, Sign<'{'>, CommaList<StateTimeout>, Sign<'}'>>,
+          Field<"flags", "offload">, Key<"counter">, seq<Key<"type">, Name>,
+          Field<"protocol", "tcp udp">, Field<"l3proto", "ip ip6 inet arp bridge netdev">,
+          seq<Key<"dport size">, Integer>, seq<Key<"timeout">, Time>, Rate, Quota, SynproxyOption,
+          Comment> {};
 /// What follows the first word after an object's type: in a command, that can be its table's
 /// family.
-struct Object : seq<rep_opt<2, not_at<ObjectStatement>, Name>,
-                    sor<Block<ObjectStatement>, star<ObjectStatement>>> {};
+struct Object
+    : seq<rep_opt<2, not_at<sor<ObjectStatement, seq<String, Skip, eof>>>, Name>,
+          sor<Block<ObjectStatement>, Block<sor<Comment, String>>, String, star<ObjectStatement>>> {
+};
 
 }  // namespace flowring::policy::grammar::skipped

@@ -69,9 +69,10 @@ std::optional<PolicyMessage> find_structure_error(const Token& statement, Statem
 std::optional<Token> find_syntax_error(const Token& statement, StatementKind kind) {
   const std::string_view text = statement.text;
   skipped::Progress progress{text.data()};
-  if (kind == StatementKind::kRule     ? parse_statement<skipped::Rule>(text, progress)
-      : kind == StatementKind::kObject ? parse_statement<skipped::Object>(text, progress)
-                                       : parse_statement<skipped::SetStatement>(text, progress)) {
+  if (kind == StatementKind::kRule       ? parse_statement<skipped::Rule>(text, progress)
+      : kind == StatementKind::kElements ? parse_statement<skipped::Collection>(text, progress)
+      : kind == StatementKind::kObject   ? parse_statement<skipped::Object>(text, progress)
+                                         : parse_statement<skipped::SetStatement>(text, progress)) {
     return std::nullopt;
   }
   pegtl::memory_input input(text, "");

@@ -7,7 +7,7 @@
 
 namespace flowring::policy {
 
-enum class StatementKind : std::uint8_t { kRule, kSetStatement, kObject };
+enum class StatementKind : std::uint8_t { kRule, kSetStatement, kElements, kObject };
 
 /// Checks a statement that the grammar skips for the mistakes that would make it hide other
 /// statements: an open bracket or string, or a reserved word that starts another declaration.

@@ -15,24 +15,6 @@ namespace {
 
 using Kind = Expression::Kind;
 
-/// As in nft, a leading zero means octal if every digit is octal.
-std::optional<FieldValue> parse_number(std::string_view text) {
-  int base = 10;
-  if (text.starts_with("0x") || text.starts_with("0X")) {
-    base = 16;
-    text.remove_prefix(2);
-  } else if (text.starts_with('0') && text.find_first_of("89") == std::string_view::npos) {
-    base = 8;
-  }
-  std::uint64_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto result = std::from_chars(text.data(), end, value, base);
-  if (result.ec != std::errc() || result.ptr != end) {
-    return std::nullopt;
-  }
-  return value;
-}
-
 template <typename Address>
 std::optional<FieldValue> parse_address(int address_family, std::string_view text) {
   Address address{};
@@ -142,6 +124,23 @@ Interval evaluate_interval(const Expression& expression, const DataType& type) {
 }
 
 }  // namespace
+
+std::optional<FieldValue> parse_number(std::string_view text) {
+  int base = 10;
+  if (text.starts_with("0x") || text.starts_with("0X")) {
+    base = 16;
+    text.remove_prefix(2);
+  } else if (text.starts_with('0') && text.find_first_of("89") == std::string_view::npos) {
+    base = 8;
+  }
+  std::uint64_t value = 0;
+  const char* end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value, base);
+  if (result.ec != std::errc() || result.ptr != end) {
+    return std::nullopt;
+  }
+  return value;
+}
 
 std::size_t parse_stored_set_index(const Expression& expression, const StoredSets& stored_sets) {
   const auto index = parse_number(expression.source.text.substr(1));

@@ -10,6 +10,9 @@
 
 namespace flowring::policy {
 
+/// As in nft, a leading zero means octal if every digit is octal.
+std::optional<FieldValue> parse_number(std::string_view text);
+
 /// The union of some values and some stored sets.
 struct ValueList {
   /// Adds each invalid value to `errors`, and skips it.

@@ -75,6 +75,21 @@ TEST(FailClosedTest, zone_matches_only_tracked_packets) {
   }
 }
 
+TEST(FailClosedTest, listed_forms_of_supported_rules_load) {
+  const auto policy =
+      compile_policy(make_policy_text("ip protocol { skip, ax.25 } drop\nmeta l4proto { tcp, udp } "
+                                      "@th,0,32 0x350043 drop\naccept"));
+  const auto is_accepted = [&](std::uint8_t protocol, std::uint16_t source,
+                               std::uint16_t destination) {
+    return policy
+        ->evaluate(PolicyQuery<Ipv4Address>{
+            .source_port = source, .destination_port = destination, .protocol = protocol})
+        .is_accepted;
+  };
+  EXPECT_FALSE(is_accepted(57, 0, 0) || is_accepted(93, 0, 0) || is_accepted(17, 53, 67));
+  EXPECT_TRUE(is_accepted(17, 67, 53) && is_accepted(17, 53, 68) && is_accepted(17, 54, 67));
+}
+
 TEST(FailClosedTest, construct_that_nftables_decides_differently_is_an_error) {
   expect_load_error(
       make_commands("set inet t s { type inet_service; elements = { 1 }; elements = { 2 }; }"),

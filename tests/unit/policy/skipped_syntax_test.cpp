@@ -160,6 +160,14 @@ TEST(SkippedSyntaxTest, objects_load_as_commands) {
                "add ct helper inet t h { type \"ftp\" protocol tcp; }\n");
 }
 
+TEST(SkippedSyntaxTest, unsupported_element_is_an_error_only_in_a_used_set) {
+  const std::string text = make_table("", "set s { type ipv4_addr; }") +
+                           "add element inet t s { 192.0.2.1 timeout 1h }\n";
+  check_policy(text);
+  EXPECT_THROW(check_policy(text + "add rule inet t f ip saddr @s drop\n"), PolicyError);
+  EXPECT_THROW(check_policy(text + "add element inet t s { 192.0.2.1 timout 1h }\n"), PolicyError);
+}
+
 TEST(SkippedSyntaxTest, rare_spellings_load) {
   check_policy(make_table("icmpv6 parameter-problem 1") +
                "insert rule inet t i index 0 accept\nadd rule inet t i position 3 accept\n"
@@ -180,8 +188,23 @@ TEST(SkippedSyntaxTest, error_within_the_deepest_nesting_is_found) {
 }
 
 TEST(SkippedSyntaxTest, keyword_in_place_of_a_value_is_an_error) {
-  EXPECT_KNOWN_ISSUE(
-      EXPECT_THROW(check_policy(make_table("meta mark 1 tcp dport iiftype accept")), PolicyError));
+  expect_error_at(make_table("meta mark 1 tcp dport iiftype accept"), "iiftype");
+  expect_error_at(make_table("tcp dport iiftype accept"), "iiftype");
+  expect_error_at(make_table("iifname { eth0, bridge } accept"), "bridge");
+  expect_error_at(make_table("meta mark set netdev"), "netdev");
+  check_policy(make_table("iifname { vlan*, bridge*, bridge0, \"bridge\" } ct status dnat accept"));
+}
+
+TEST(SkippedSyntaxTest, keyword_of_the_same_statement_is_no_value) {
+  EXPECT_KNOWN_ISSUE(EXPECT_THROW(check_policy(make_table("ct zone set protocol")), PolicyError));
+}
+
+TEST(SkippedSyntaxTest, literal_of_the_wrong_kind_is_an_error) {
+  for (const char* rule :
+       {"meta mark set { 1 }", "dnat to", "masquerade to 80", "queue num x", "ip saddr 192.0.2.0/x",
+        "limit rate $v/second", "add @s { ip saddr timeout 10 }", "meta mark ip saddr"}) {
+    EXPECT_THROW(check_policy(make_table(rule)), PolicyError) << rule;
+  }
 }
 
 }  // namespace
