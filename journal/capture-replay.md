@@ -11,7 +11,7 @@ different interface cards, and reach 5 M packets/s in bounded memory.
   A queue releases a whole run of packets in one direction at once.
 - **Fragments.** In compressed time, a later fragment can overtake its queued first fragment by more
   than 500 ms. Replay first had its own matcher for that, which hid a fault of every other client
-  (`fragments.md`). It now releases a fragment only after all earlier packets, and matches nothing.
+  (`fragments.md`). It now only keeps the order of a datagram's fragments (`bug-replay-delays-and-refuses-fragments.md`).
 - **Output.** An orphan fragment delays every later line by 500 ms, which is 2.5 M packets at the
   target. Results wait in their own ring of 4 bytes each, so that packet slots are reused meanwhile.
 - **Reader.** libpcap rejects pcapng files whose interfaces differ in link type, so the decoder is ours.

@@ -45,7 +45,8 @@ class OverloadThrottle {
   bool record_verdict(Verdict verdict) {
     ++verdict_count_;
     new_count_ += verdict == make_verdict(Action::kAccept, Reason::kNew) ? 1 : 0;
-    const bool is_refused = verdict == make_verdict(Action::kRefused, Reason::kOverload);
+    // An accepted fragment gets `timeout` if the record for the next one is refused.
+    const bool is_refused = get_reason(verdict) == Reason::kOverload;
     has_refusal_ |= is_refused;
     return is_refused && retries_packets_;
   }

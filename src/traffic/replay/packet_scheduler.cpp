@@ -25,13 +25,14 @@ std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
   return hash;
 }
 
-/// Returns true if both are unfragmented data packets of one connection.
+/// Returns true if both are data packets of one connection. A first fragment whose checksum is to
+/// be verified may prove invalid.
 template <typename Address>
 bool is_data_pair(const ParsedPacket& left_packet, const ParsedPacket& right_packet) {
   const auto find_data = [](const ParsedPacket& packet) {
     const auto* steps = std::get_if<PacketSteps<Address>>(&packet);
     return steps != nullptr && steps->get_descriptor().kind == PacketKind::kData &&
-                   !steps->is_fragment()
+                   steps->fragment.checksum.type == FragmentChecksum::Type::kNone
                ? &steps->get_descriptor()
                : nullptr;
   };
@@ -89,48 +90,120 @@ inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, 
                          : (source_hash + destination_hash + descriptor.protocol) % kFragmentQueue;
   slot.is_reversed = !is_later_fragment && source_hash > destination_hash;
   slot.is_exclusive = starts_handshake || steps.has_follow_up();
-  slot.is_blocked = steps.is_fragment();
+  slot.is_blocked = slot.is_early_fragment = false;
+  slot.next_fragment = kNoSlot;
+  // A later fragment does not show a handshake, and is refused with its first.
   slot.can_retry =
-      !steps.is_fragment() && (starts_handshake || (descriptor.protocol != ip_protocol::kTcp &&
-                                                    descriptor.protocol != ip_protocol::kSctp));
+      (starts_handshake && !steps.is_fragment()) ||
+      (descriptor.protocol != ip_protocol::kTcp && descriptor.protocol != ip_protocol::kSctp);
+}
+
+template <typename Address>
+void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex slot_index) {
+  const Descriptor<Address>& descriptor = steps.get_all_descriptors().back();
+  const auto [begin, end, has_more_fragments] = steps.fragment.extent;
+  const std::uint32_t key_hash =
+      _mm_crc32_u32(hash_endpoint(descriptor.source_address, 0) * 0x9E3779B1U +
+                        hash_endpoint(descriptor.destination_address, 0),
+                    steps.fragment.datagram_id);
+  DatagramBucket& datagram = datagrams_[key_hash % datagrams_.size()];
+  Slot& slot = slots_[slot_index];
+  const auto [previous_index, previous_slot] = datagram.fragment;
+  if (previous_slot != kNoSlot && slots_[previous_slot].packet_index == previous_index &&
+      !slots_[previous_slot].is_released) {
+    slots_[previous_slot].next_fragment = slot_index;
+    slot.is_blocked = true;
+  }
+  if (datagram.key_hash != key_hash ||
+      (datagram.length != 0 && datagram.byte_count >= datagram.length) ||
+      (begin == 0 && datagram.has_first_fragment)) {
+    datagram = {key_hash};
+  }
+  datagram.fragment = {slot.packet_index, slot_index};
+  datagram.byte_count += end - begin;
+  datagram.length = has_more_fragments ? datagram.length : end;
+  datagram.has_first_fragment |= begin == 0;
+  slot.is_early_fragment = !datagram.has_first_fragment;
 }
 
 void PacketScheduler::enqueue_staged_packets() {
   // In stage_packet(), these loads would stall on the parser's narrow stores.
   for (const SlotIndex slot_index : staged_slots_) {
     Slot& slot = slots_[slot_index];
+    const auto add_steps = [&](const auto& steps) {
+      classify_packet(steps, slot);
+      if (steps.is_fragment()) [[unlikely]] {
+        link_fragment(steps, slot_index);
+      }
+    };
     if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&slot.packet)) {
-      classify_packet(*ipv4_steps, slot);
+      add_steps(*ipv4_steps);
     } else {
-      classify_packet(std::get<Ipv6PacketSteps>(slot.packet), slot);
+      add_steps(std::get<Ipv6PacketSteps>(slot.packet));
     }
     prefetch_queue(slot_index);
   }
   for (const SlotIndex slot_index : staged_slots_) {
-    Queue& queue = queues_[slots_[slot_index].queue_index];
-    push_slot(queue.waiting_list, slot_index);
-    if (queue.waiting_list.head == slot_index) {
-      release_packets(queue);
+    const Slot& slot = slots_[slot_index];
+    if (slot.queue_index != kFragmentQueue) [[likely]] {
+      Queue& queue = queues_[slot.queue_index];
+      push_slot(queue.waiting_list, slot_index);
+      if (queue.waiting_list.head == slot_index) {
+        release_packets(queue);
+      }
+    } else if (!slot.is_released && !slot.is_blocked && !slot.is_early_fragment) {
+      release_packet(slot_index);
     }
-    if (!slots_[slot_index].is_released) {
-      delayed_packets_.push_back({slots_[slot_index].packet_index, slot_index});
+    if (!slot.is_released) {
+      delayed_packets_.push_back({slot.packet_index, slot_index});
     }
   }
   staged_slots_.clear();
-  release_fragments();
+  release_early_fragments();
 }
 
-void PacketScheduler::release_fragments() {
+void PacketScheduler::release_early_fragments() {
   for (; !delayed_packets_.is_empty(); delayed_packets_.pop_front(1)) {
+    release_unblocked_queues();
     const auto [packet_index, slot_index] = delayed_packets_.get_values().front();
     Slot& slot = slots_[slot_index];
-    if (slot.packet_index != packet_index) {
+    if (slot.packet_index != packet_index || slot.is_released) {
       continue;
     }
-    if (std::exchange(slot.is_blocked, false)) {
-      release_packets(queues_[slot.queue_index]);
+    if (!slot.is_early_fragment) {
+      return;
     }
-    if (!slot.is_released) {
+    release_packet(slot_index);
+  }
+  release_unblocked_queues();
+}
+
+void PacketScheduler::release_unblocked_queues() {
+  while (!unblocked_queues_.empty()) {
+    const QueueIndex queue_index = unblocked_queues_.back();
+    unblocked_queues_.pop_back();
+    release_packets(queues_[queue_index]);
+  }
+}
+
+void PacketScheduler::release_packet(SlotIndex slot_index) {
+  for (;;) {
+    Slot& slot = slots_[slot_index];
+    slot.is_released = true;
+    ++queues_[slot.queue_index].active_count;
+    ++active_count_;
+    push_slot(ready_list_, slot_index);
+    slot_index = slot.next_fragment;
+    if (slot_index == kNoSlot) [[likely]] {
+      return;
+    }
+    Slot& fragment = slots_[slot_index];
+    fragment.is_blocked = false;
+    if (fragment.queue_index != kFragmentQueue) {
+      unblocked_queues_.push_back(fragment.queue_index);
+      return;
+    }
+    if (fragment.is_early_fragment) {
       return;
     }
   }
@@ -167,13 +240,10 @@ void PacketScheduler::release_packets(Queue& queue) {
                is_direction_change) {
       ++queue.direction_change_count;
     }
-    slot.is_released = true;
     queue.is_in_data_sequence = precedes_data;
     queue.is_reversed = slot.is_reversed;
     queue.is_exclusive = slot.is_exclusive || can_overtake;
-    ++queue.active_count;
-    ++active_count_;
-    push_slot(ready_list_, pop_slot(queue.waiting_list));
+    release_packet(pop_slot(queue.waiting_list));
   }
 }
 

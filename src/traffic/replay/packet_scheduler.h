@@ -23,8 +23,10 @@ namespace flowring {
 /// their order matters only within a direction. The queue then releases them together, except the
 /// last, which keeps the next packet behind all of them.
 ///
-/// A fragment is released only after every earlier packet of the capture. The client then gets the
-/// fragments of a datagram in order and together, however long the queue of its connection is.
+/// A fragment is released only after the previous one with its addresses and identifier, and a
+/// later fragment at once after it. One that precedes its first fragment waits for every earlier
+/// packet of the capture. The client thus gets the fragments of a datagram in order and together,
+/// however long the queue of its connection is.
 class PacketScheduler {
  public:
   using SlotIndex = std::uint32_t;
@@ -34,6 +36,8 @@ class PacketScheduler {
     std::uint64_t packet_index = 0;
     TimePoint submit_time;
     SlotIndex next_slot = 0;
+    /// The blocked fragment that waits for this one.
+    SlotIndex next_fragment = 0;
     QueueIndex queue_index = 0;
     bool is_reversed = false;
     /// The packet is a run by itself: it has two steps, or later packets need the record that it
@@ -41,8 +45,10 @@ class PacketScheduler {
     bool is_exclusive = false;
     /// Submitting the packet again after a refusal changes no other packet's verdict.
     bool can_retry = false;
-    /// A fragment, until all earlier packets are released.
+    /// Until the previous fragment of its DatagramBucket is released.
     bool is_blocked = false;
+    /// It precedes its first fragment. Until all earlier packets are released.
+    bool is_early_fragment = false;
     bool is_released = false;
     ParsedPacket packet;
 
@@ -79,7 +85,7 @@ class PacketScheduler {
 
  private:
   static constexpr SlotIndex kNoSlot = UINT32_MAX;
-  /// Later fragments name no connection. All lower indexes are for connections.
+  /// Only counts the later fragments, which name no connection. Lower indexes are for connections.
   static constexpr QueueIndex kFragmentQueue = 1U << 16U;
 
   struct SlotList {
@@ -105,14 +111,33 @@ class PacketScheduler {
     SlotIndex slot_index;
   };
 
+  /// The latest datagram of those whose keys have one hash. A collision only costs parallelism.
+  struct DatagramBucket {
+    std::uint32_t key_hash = 0;
+    std::uint32_t byte_count = 0;
+    /// 0 until the last fragment has been read.
+    std::uint32_t length = 0;
+    bool has_first_fragment = false;
+    /// The latest fragment.
+    DelayedPacket fragment{0, kNoSlot};
+  };
+
+  template <typename Address>
+  void link_fragment(const PacketSteps<Address>& steps, SlotIndex slot_index);
   template <typename Address>
   static void classify_packet(const PacketSteps<Address>& steps, Slot& slot);
   void push_slot(SlotList& list, SlotIndex slot_index);
   SlotIndex pop_slot(SlotList& list);
   void release_packets(Queue& queue);
-  void release_fragments();
+  /// Releases a packet and the later fragments that waited only for it.
+  void release_packet(SlotIndex slot_index);
+  void release_unblocked_queues();
+  void release_early_fragments();
 
   std::vector<Queue> queues_ = std::vector<Queue>(kFragmentQueue + 1);
+  std::vector<DatagramBucket> datagrams_ = std::vector<DatagramBucket>(kFragmentQueue);
+  /// Those whose first fragment has been unblocked since the last release_unblocked_queues().
+  std::vector<QueueIndex> unblocked_queues_;
   std::vector<Slot> slots_;
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> staged_slots_;

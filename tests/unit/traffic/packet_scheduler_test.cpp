@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <random>
-#include <set>
 
 #include "support/map_tracker.h"
 #include "support/packet_builder.h"
@@ -131,23 +131,76 @@ TEST_F(PacketSchedulerTest, busy_connection_sends_both_directions_at_once_with_t
   EXPECT_GT(max_active_count_, 100);
 }
 
-TEST_F(PacketSchedulerTest, fragment_is_submitted_after_every_earlier_packet) {
+TEST_F(PacketSchedulerTest, fragments_keep_their_order_and_follow_their_first) {
   for (int count = 0; count < 20000; ++count) {
     const auto port = static_cast<std::uint16_t>(1000 + random_() % 20);
     const auto offset = static_cast<std::uint16_t>(random_() % 8 == 0 ? 8 : 0);
     if (random_() % 2 == 0) {
-      append_packet({17, 1, 2, 0, offset, random_() % 8 == 0}, make_udp_header(port, 443));
+      append_packet(
+          {17, 1, 2, static_cast<std::uint16_t>(random_() % 3), offset, random_() % 8 == 0},
+          make_udp_header(port, 443));
     } else {
       append_packet({17, 2, 1}, make_udp_header(443, port));
     }
   }
   replay_packets();
   ASSERT_FALSE(std::ranges::is_sorted(submission_order_));
-  std::set unsubmitted_indexes(submission_order_.begin(), submission_order_.end());
+  std::map<std::uint32_t, std::uint64_t> last_indexes;
   for (const std::uint64_t index : submission_order_) {
-    ASSERT_TRUE(!packets_[index].is_fragment() || index == *unsubmitted_indexes.begin()) << index;
-    unsubmitted_indexes.erase(index);
+    if (packets_[index].is_fragment()) {
+      ASSERT_LE(std::exchange(last_indexes[packets_[index].fragment.datagram_id], index), index);
+    }
   }
+}
+
+TEST_F(PacketSchedulerTest, fragments_of_a_datagram_are_submitted_together_in_any_order) {
+  constexpr std::uint64_t kRoundSize = 16;  // As many as replay_packets() reads at once.
+  for (int round = 0; round < 1000; ++round) {
+    const auto port = static_cast<std::uint16_t>(1000 + random_() % 3);
+    for (std::uint64_t index = 0; index < kRoundSize - 3; ++index) {
+      append_packet(
+          index % 2 == 0 ? IpFields{6, 1, 2} : IpFields{6, 2, 1},
+          index % 2 == 0 ? make_tcp_segment(port, 443, 0x11) : make_tcp_segment(443, port, 0x11));
+    }
+    std::array<std::uint16_t, 3> offsets = {0, 24, 48};
+    std::ranges::shuffle(offsets, random_);
+    const auto identifier = static_cast<std::uint16_t>(random_() % 3);
+    for (const std::uint16_t offset : offsets) {
+      append_packet({6, 1, 2, identifier, offset, offset != 48},
+                    join_bytes({make_tcp_segment(port, 443, 0x10), Bytes(4)}));
+    }
+  }
+  replay_packets();
+  std::vector<std::ptrdiff_t> positions(packets_.size());
+  for (std::ptrdiff_t position = 0; position < std::ssize(submission_order_); ++position) {
+    positions[submission_order_[position]] = position;
+  }
+  for (std::size_t end = kRoundSize; end <= positions.size(); end += kRoundSize) {
+    ASSERT_LT(positions[end - 3], positions[end - 2]);
+    ASSERT_LT(positions[end - 2], positions[end - 1]);
+    ASSERT_LE(positions[end - 1] - positions[end - 3], 10) << end;
+  }
+}
+
+TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
+  for (std::uint16_t index = 0; index < 2000; ++index) {
+    append_packet(
+        index % 2 == 0 ? IpFields{6, 1, 2, index, 0, true} : IpFields{6, 2, 1, index, 0, true},
+        index % 2 == 0 ? make_tcp_segment(7, 443, 0x11) : make_tcp_segment(443, 7, 0x11));
+  }
+  append_packet({17, 1, 3}, make_udp_header(7, 443));
+  append_packet({17, 3, 1, 1, 0, true}, make_udp_header(443, 7));
+  append_packet({17, 3, 1, 1, 8}, Bytes(8));
+  replay_packets();
+  const auto query = std::ranges::find(submission_order_, 2000);
+  EXPECT_LE(std::ranges::find(submission_order_, 2002) - query, 20);
+}
+
+TEST_F(PacketSchedulerTest, refused_fragments_of_a_datagram_can_be_submitted_again) {
+  append_packet({17, 1, 2, 1, 0, true}, make_udp_header(7, 443));
+  append_packet({17, 1, 2, 1, 8}, Bytes(8));
+  replay_packets();
+  EXPECT_TRUE(scheduler_.get_slot(0).can_retry && scheduler_.get_slot(1).can_retry);
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# `replay` delayed fragments past their record's timeout, and did not retry them
+
+**Found by** an independent test of the clients.
+
+**Symptom.** A capture with only the first fragments of a tunnel ran at 400 packets/s, and a fragmented DNS answer behind it got `drop policy`.
+Of 200,000 fragmented first packets to one address, up to 81% were `refused overload`.
+
+**Cause.** A fragment waited for every earlier packet of the capture, while its query ran ahead, so the record expired in between. Fragments never travelled
+in both directions at once, and were never submitted again.
+
+**Fix.** A fragment waits only for its connection and for the previous fragment with its addresses and identifier. First fragments count as data packets.
+Fragments of connectionless protocols are retried like whole datagrams.
+
+**Tests.** `fragment_does_not_wait_for_another_connection`, `refused_fragments_of_a_datagram_can_be_submitted_again`, `fragments_of_a_datagram_are_submitted_together_in_any_order`.
+
+**Cost.** 2 MiB for the table of datagrams. A fragment that precedes its first names no connection, and still waits for all earlier packets.
