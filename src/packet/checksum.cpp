@@ -11,8 +11,6 @@ namespace {
 
 bool is_cut_short(PacketView bytes) { return bytes.get_captured_length() < bytes.get_length(); }
 
-constexpr std::size_t kSctpChecksumOffset = 8;
-
 std::uint32_t update_crc(std::uint32_t crc, PacketView bytes) {
   std::size_t offset = 0;
   for (; offset + 8 <= bytes.get_length(); offset += 8) {
@@ -26,13 +24,6 @@ std::uint32_t update_crc(std::uint32_t crc, PacketView bytes) {
 
 std::uint32_t append_zeros(std::uint32_t crc, std::size_t byte_count) {
   return update_crc(crc, PacketView({}, byte_count));
-}
-
-/// The checksum is the complement of the CRC32c of the packet with 0 in its own field (RFC 9260,
-/// appendix A).
-std::uint32_t compute_sctp_crc(PacketView packet) {
-  const std::uint32_t crc = update_crc(UINT32_MAX, packet.get_prefix(kSctpChecksumOffset));
-  return update_crc(append_zeros(crc, 4), packet.get_suffix(kSctpChecksumOffset + 4));
 }
 
 bool has_bad_sctp_checksum(PacketView packet, ChecksumMode mode) {
@@ -57,6 +48,11 @@ std::optional<std::size_t> get_checksum_offset(std::uint8_t protocol) {
 }
 
 }  // namespace
+
+std::uint32_t compute_sctp_crc(PacketView packet) {
+  const std::uint32_t crc = update_crc(UINT32_MAX, packet.get_prefix(kSctpChecksumOffset));
+  return update_crc(append_zeros(crc, 4), packet.get_suffix(kSctpChecksumOffset + 4));
+}
 
 bool has_bad_ipv4_checksum(PacketView header, ChecksumMode mode) {
   return !is_cut_short(header) && fold_words(header) != 0 &&
@@ -95,8 +91,15 @@ FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment
   using enum FragmentChecksum::Type;
   const PacketView& bytes = segment.bytes;
   const bool may_be_zero = mode == ChecksumMode::kVerifyUnlessOffloaded;
-  if (is_cut_short(bytes) || omits_checksum(segment)) {
+  if (is_cut_short(bytes)) {
     return {};
+  }
+  const auto min_length = static_cast<std::uint32_t>(
+      extension_length + (segment.protocol == ip_protocol::kUdp   ? bytes.read_uint16(4)
+                          : segment.protocol == ip_protocol::kTcp ? 4 * (bytes.read_uint8(12) >> 4U)
+                                                                  : 0));
+  if (omits_checksum(segment)) {
+    return {.type = kOmitted, .min_length = min_length};
   }
   if (segment.protocol == ip_protocol::kSctp) {
     const auto checksum = bytes.read_raw<std::uint32_t>(kSctpChecksumOffset);
@@ -111,7 +114,7 @@ FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment
   }
   const std::size_t sum = fold_words(bytes) + fold_words(addresses) + segment.protocol +
                           kChecksumModulus - extension_length;
-  return {kSumWithLength, static_cast<std::uint16_t>(sum % kChecksumModulus)};
+  return {kSumWithLength, static_cast<std::uint16_t>(sum % kChecksumModulus), 0, 0, min_length};
 }
 
 FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode mode) {
@@ -126,6 +129,10 @@ FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode m
 bool has_bad_datagram_checksum(std::span<const FragmentHeader> fragments) {
   using enum FragmentChecksum::Type;
   const FragmentChecksum& first = fragments.front().checksum;
+  if (const bool is_short = fragments.back().extent.end < first.min_length;
+      is_short || first.type == kOmitted) {
+    return is_short;
+  }
   std::uint64_t sum = first.type == kSumWithLength ? fragments.back().extent.end : 0;
   std::uint32_t crc = 0;
   for (const FragmentHeader& fragment : fragments) {

@@ -34,6 +34,12 @@ inline std::uint32_t fold_words(PacketView bytes) {
   return __builtin_bswap16(static_cast<std::uint16_t>(sum_words(bytes) % kChecksumModulus));
 }
 
+inline constexpr std::size_t kSctpChecksumOffset = 8;
+
+/// Returns the CRC32c of the packet with 0 in its checksum field. That field holds its complement
+/// (RFC 9260, appendix A).
+std::uint32_t compute_sctp_crc(PacketView packet);
+
 /// The data packets of TCP and SCTP neither create nor close a record, except during pickup.
 inline bool needs_checksum(ChecksumMode mode, std::uint8_t protocol, PacketKind kind) {
   const bool is_data =

@@ -16,8 +16,8 @@ struct FragmentExtent {
 /// One fragment's share of its datagram's transport checksum.
 struct FragmentChecksum {
   /// A later fragment has kPart, and a first fragment names the algorithm. kNone means that the
-  /// datagram is not verified.
-  enum class Type : std::uint8_t { kNone, kPart, kSum, kSumWithLength, kCrc };
+  /// datagram is not verified, and kOmitted that only its length is.
+  enum class Type : std::uint8_t { kNone, kPart, kOmitted, kSum, kSumWithLength, kCrc };
 
   Type type = Type::kNone;
   /// See fold_words(). A first fragment's includes the pseudo-header, except the payload's length.
@@ -25,6 +25,8 @@ struct FragmentChecksum {
   /// The CRC32c register. A later fragment's starts from 0.
   std::uint32_t crc = 0;
   std::uint32_t expected_crc = 0;
+  /// The length of the datagram that a first fragment's UDP length or TCP data offset requires.
+  std::uint32_t min_length = 0;
 
   bool operator==(const FragmentChecksum&) const = default;
 };

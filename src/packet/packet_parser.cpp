@@ -178,12 +178,13 @@ template <typename Address>
   const bool is_verified = transport.kind != PacketKind::kTruncated &&
                            needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
                            !header.has_remaining_route;
+  Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
   if (transport.kind != PacketKind::kTruncated &&
       ((frame.is_routed && header.hop_limit <= 1) ||
        (is_verified && has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
+    invalidate_descriptor(descriptor);
   }
-  Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
   if (header.protocol == ip_protocol::kTcp && frame.segment_ends != nullptr) {
     frame.segment_ends->apply_segment(segment.bytes, descriptor);
   }

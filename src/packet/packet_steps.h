@@ -11,6 +11,7 @@
 #include "flowring/verdict.h"
 #include "packet/fragment_header.h"
 #include "packet/packet_kind.h"
+#include "packet/transport_header.h"
 
 namespace flowring {
 
@@ -57,7 +58,7 @@ class PacketSteps {
   /// Skips to the last step, which has the packet's own tuple, and makes it kInvalid.
   void mark_invalid() {
     step_index_ = step_count_ - 1;
-    get_descriptor().kind = PacketKind::kInvalid;
+    invalidate_descriptor(get_descriptor());
   }
 
   /// Returns the descriptor of the current step.

@@ -2,8 +2,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "flowring/descriptor.h"
+#include "packet/ip_protocol.h"
+#include "packet/packet_kind.h"
 #include "packet/packet_view.h"
 
 namespace flowring {
@@ -33,6 +36,16 @@ struct TransportHeader {
 
 /// Validates and classifies a segment as Linux conntrack does. An ICMP error has the kind kRelated.
 TransportHeader parse_transport_header(const TransportSegment& segment);
+
+/// Makes a descriptor kInvalid. The ports of an ICMP reply then name its own type and code.
+template <typename Address>
+void invalidate_descriptor(Descriptor<Address>& descriptor) {
+  if (descriptor.protocol == ip_protocol::kIcmpOf<Address> &&
+      descriptor.kind == PacketKind::kIcmpReply) {
+    descriptor.destination_port = get_icmp_reply_port(std::exchange(descriptor.source_port, 0));
+  }
+  descriptor.kind = PacketKind::kInvalid;
+}
 
 /// Returns true if `port` is the make_icmp_port() of a request.
 bool is_icmp_request_port(std::uint16_t port, bool is_ipv6);

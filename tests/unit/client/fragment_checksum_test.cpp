@@ -146,6 +146,30 @@ TYPED_TEST(FragmentChecksumTest, only_an_intact_datagram_creates_a_record) {
   }
 }
 
+TYPED_TEST(FragmentChecksumTest, datagram_shorter_than_its_udp_length_creates_no_record) {
+  Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 100);
+  payload[6] = payload[7] = 0;
+  payload.pop_back();
+  this->submit_fragment(payload, 0);
+  this->submit_fragment(payload, 1);
+  EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict));
+  EXPECT_EQ(this->count_connections(), 0);
+}
+
+TYPED_TEST(FragmentChecksumTest, corrupt_icmp_reply_is_decided_by_its_type) {
+  constexpr bool kIsIpv6Test = kIsIpv6<TypeParam>;
+  this->cluster_.load_policy(make_chain_text(kIsIpv6Test ? "icmpv6 type echo-reply drop; accept"
+                                                         : "icmp type echo-reply drop; accept"));
+  for (const std::uint16_t length : {40, 100}) {
+    Bytes payload = this->make_segment(ip_protocol::kIcmpOf<TypeParam>, 0, length);
+    payload[0] = kIsIpv6Test ? 129 : 0;
+    for (std::size_t index = 0; index * kFragmentSize < length; ++index) {
+      this->submit_fragment(payload, index);
+    }
+    EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict)) << length;
+  }
+}
+
 TYPED_TEST(FragmentChecksumTest, intact_datagrams_keep_their_verdicts_on_any_path) {
   for (const std::size_t client_count : {1, 2}) {
     std::vector<Verdict> expected_verdicts;
