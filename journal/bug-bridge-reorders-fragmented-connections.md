@@ -15,7 +15,7 @@
 
 **DPDK with several queues.** Reading the code showed that a PCI device was still told to hash the ports. It now gets only the addresses, if
 it offers that for all of IPv4 and IPv6. For AF_XDP, the bridge removes the ports from the kernel device's hash of UDP and TCP.
-Neither is tested: it needs hardware, and DPDK opens only one queue of a veth device.
+Neither change is tested: it needs hardware, and DPDK opens only one queue of a veth device.
 
-**Remaining.** A device that cannot drop the ports still reorders, and the bridge warns. No program can restore an order between two
-receive queues, and a refusal would stop bridges that work today.
+A device that cannot drop the ports at first only caused a warning. No program can restore an order between two receive queues, so the bridge
+now refuses to start with several, and names the remedy (`test_queues_that_would_reorder_fragments_are_refused`, on AF_XDP only). Such a device is limited to one thread.

@@ -30,6 +30,7 @@ RECEIVER_SCRIPT = """
 import socket, struct
 link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
 link.setsockopt(263, 8, 1)  # PACKET_AUXDATA
+link.setsockopt(socket.SOL_SOCKET, 33, 1 << 22)  # SO_RCVBUFFORCE
 link.settimeout(30)
 link.bind(("eth0", 3))
 print(flush=True)

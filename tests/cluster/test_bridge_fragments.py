@@ -42,6 +42,19 @@ def test_fragment_does_not_pass_from_a_denied_device(topology, cluster):
 
 
 @pytest.mark.parametrize("backend", ["socket"])
+def test_threads_keep_the_order_of_one_source(topology, cluster):
+    """Linux limits the distance between a datagram's fragments for each source address."""
+    load_rules(cluster, "iifgroup 1 accept")
+    bridge = start_bridge(cluster, "--threads", 4)
+    # Neighbor solicitations need no verdict, so one thread keeps their order.
+    frames = [
+        build_frame(Direction("2001:db8::1", f"2001:db8::2:{index:x}").build_ip(
+            58, bytes([135]) + bytes(23), hop_limit=255), 0x86DD) for index in range(200)]
+    hosts = topology.subscriber, topology.server
+    assert exchange_ordered_frames(*hosts, frames, len(frames), stopped_process=bridge) == frames
+
+
+@pytest.mark.parametrize("backend", ["socket"])
 def test_threads_keep_fragmented_and_whole_datagrams_in_order(topology, cluster):
     load_rules(cluster, "iifgroup 1 accept")
     start_bridge(cluster, "--threads", 4)

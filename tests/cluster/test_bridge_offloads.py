@@ -1,16 +1,22 @@
 """Combined frames that a packet socket cannot transmit, and drivers that alter frames."""
 
 import random
+import struct
 import sys
 
 import pytest
 
 from bridge_support import *  # noqa: F401,F403
-from bridge_support import can_ping, make_curl_command, serve_file, start_bridge, stop_bridge
+from bridge_support import (
+    build_frame, can_ping, exchange_ordered_frames, make_curl_command, serve_file, start_bridge,
+    stop_bridge)
 from driver.bridge_topology import FIREWALL_DEVICES, SERVER_ADDRESSES, SUBSCRIBER_ADDRESSES
+from random_flows import SCTP
+from synthetic_packets import ACK, Direction
 from test_bridge_operation import on_one_backend
 from test_devices import load_rules
 
+FLOW = Direction("100.64.0.9", "203.0.113.9")
 SEGMENT_SENDER_SCRIPT = """
 import random, socket, sys
 sender = socket.socket(socket.AF_INET6 if ":" in sys.argv[1] else socket.AF_INET, socket.SOCK_DGRAM)
@@ -72,6 +78,45 @@ def test_combined_tunnel_frames_are_forwarded(
     for device in FIREWALL_DEVICES:  # As on a wire, no frame may leave combined.
         topology.firewall.run("ethtool", "-K", device, "tx", "off")
     check_transfers(topology, cluster, f"{inner_prefix}2", tmp_path)
+
+
+@on_one_backend
+def test_partly_refused_combined_frame_duplicates_no_segment(topology, cluster):
+    # With GRO, a veth device drops the frames beyond its ring of 256. It combines none with URG.
+    topology.server.run("ethtool", "-K", "eth0", "gro", "on")
+    topology.firewall.run("ethtool", "-K", "outside", "tso", "off")
+    load_rules(cluster, "accept")
+    start_bridge(cluster)
+    urgent_flag = 0x20
+    frame = build_frame(FLOW.build_tcp(ACK | urgent_flag, 0, 1, 40_000), 0x0800)
+    # NEEDS_CSUM, GSO_TCPV4, header length, segment size, checksum start and offset.
+    offload_header = struct.pack("<BB4H", 1, 1, 54, 100, 34, 16)
+    segments = exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], 400, offload_header)
+    sequences = [int.from_bytes(segment[38:42], "big") for segment in segments]
+    assert sequences == list(range(0, 40_000, 100))
+
+
+@on_one_backend
+def test_offloaded_sctp_checksum_is_a_crc(topology, cluster):
+    topology.firewall.run("ethtool", "-K", "outside", "tx", "off")
+    load_rules(cluster, "accept")
+    start_bridge(cluster)
+    frame = build_frame(FLOW.build_ip(SCTP, bytes(32)), 0x0800)
+    offload_header = struct.pack("<BB4H", 1, 0, 0, 0, 34, 8)
+    received = exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], 1, offload_header)
+    # The CRC32c of 32 zero bytes (RFC 3720, appendix B.4).
+    assert received == [frame[:42] + bytes.fromhex("aa36918a") + frame[46:]]
+
+
+@pytest.mark.parametrize("backend", ["dpdk"])
+def test_queues_that_would_reorder_fragments_are_refused(topology, cluster):
+    topology.firewall.configure(
+        "link add first numrxqueues 2 numtxqueues 2 type veth"
+        " peer name second numrxqueues 2 numtxqueues 2")
+    assert "would reorder" in cluster.run_failing(
+        "bridge", *cluster.bridge_options, "--queues=2", "first", "second")
 
 
 @pytest.mark.parametrize("backend", ["dpdk"])

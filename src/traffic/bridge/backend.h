@@ -81,8 +81,9 @@ class Backend {
   virtual std::vector<QueueAssignment> get_queues() = 0;
   /// Each thread calls this before it uses a queue.
   virtual void prepare_thread() {}
-  /// Starts the receive queues that had to wait for their link. Call it periodically.
-  virtual void start_waiting_queues() {}
+  /// Reads the devices' offloads, and starts the receive queues that had to wait for their link.
+  /// Call it periodically.
+  virtual void poll_devices() {}
 
   /// Returns the total of frames that a device discarded because no thread read them in time.
   virtual std::uint64_t read_overflow_count(std::size_t device_index) = 0;

@@ -59,7 +59,7 @@ BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& i
   const auto update_state = [&] {
     const std::string outage_reason = pool.get_outage_reason();
     links.update_links(outage_reason.empty(), Clock::now());
-    backend->start_waiting_queues();
+    backend->poll_devices();
     BridgeReport report = pool.add_statistics(description);
     set_state(links, outage_reason, report);
     publish_report(report);

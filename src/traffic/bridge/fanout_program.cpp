@@ -48,8 +48,8 @@ std::vector<sock_filter> make_fanout_program() {
                                       BPF_STMT(BPF_LDX | BPF_IMM, offset + 4),
                                   });
   }
-  append_address_hash(program, ETH_P_IP, 12, 20);
-  append_address_hash(program, ETH_P_IPV6, 8, 40);
+  append_address_hash(program, ETH_P_IP, 12, 16);
+  append_address_hash(program, ETH_P_IPV6, 8, 24);
   program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
   return program;
 }

@@ -6,9 +6,10 @@
 
 namespace flowring::bridge {
 
-/// Returns a program for PACKET_FANOUT_CBPF that hashes the IP addresses under up to three VLAN
+/// Returns a program for PACKET_FANOUT_CBPF that hashes the source address under up to three VLAN
 /// tags. A hash of the ports would give a connection's fragments another thread than its other
-/// packets.
+/// packets. With the destination, two threads would interleave the datagrams of one source, and
+/// Linux discards one if 64 fragments of its source pass between two of its own.
 std::vector<sock_filter> make_fanout_program();
 
 }  // namespace flowring::bridge

@@ -1,5 +1,6 @@
 #include "traffic/bridge/frame_segmentation.h"
 
+#include <cstring>
 #include <optional>
 
 #include "packet/checksum.h"
@@ -132,7 +133,7 @@ class SegmentWriter {
 
 }  // namespace
 
-std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame) {
+std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_forced) {
   const OffloadHeader& offload = frame.offload;
   const std::optional<std::uint8_t> protocol = offload.get_segmented_protocol();
   if (!protocol || offload.segment_size == 0) {
@@ -143,11 +144,12 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame) {
   const std::optional<Layer> outer =
       read_layer(view, bytes.size() - find_payload(bytes, {}).bytes.get_length());
   const bool has_offsets = (offload.flags & OffloadHeader::kNeedsChecksumFlag) != 0;
-  if (!outer || (has_offsets && offload.checksum_start == outer->transport_offset)) {
+  const bool is_tunnel = outer && has_offsets && offload.checksum_start != outer->transport_offset;
+  if (!outer || (has_offsets && !is_tunnel && !is_forced)) {
     return {};
   }
   const std::optional<Layer> inner =
-      has_offsets ? find_inner_layer(view, *outer, offload.checksum_start) : outer;
+      is_tunnel ? find_inner_layer(view, *outer, offload.checksum_start) : outer;
   if (!inner || inner->protocol != *protocol) {
     return {};
   }
@@ -170,11 +172,26 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame) {
                                offset + length == bytes.size());
     }
     writer.update_layer(*inner, false);
-    if (has_offsets) {
+    if (is_tunnel) {
       writer.update_layer(*outer, true);
     }
   }
   return segments;
+}
+
+void complete_sctp_checksum(SocketFrame& frame) {
+  // No other protocol with checksum offload has its field at this offset.
+  const OffloadHeader& offload = frame.offload;
+  const std::size_t field_offset = offload.checksum_start + kSctpChecksumOffset;
+  if ((offload.flags & OffloadHeader::kNeedsChecksumFlag) == 0 || offload.segmentation_type != 0 ||
+      offload.checksum_offset != kSctpChecksumOffset ||
+      field_offset + sizeof(std::uint32_t) > frame.bytes.size()) {
+    return;
+  }
+  const std::uint32_t checksum = ~compute_sctp_crc(
+      PacketView(frame.bytes, frame.bytes.size()).get_suffix(offload.checksum_start));
+  std::memcpy(&frame.bytes[field_offset], &checksum, sizeof checksum);
+  frame.offload = {};
 }
 
 }  // namespace flowring::bridge

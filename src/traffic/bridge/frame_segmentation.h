@@ -9,9 +9,13 @@ namespace flowring::bridge {
 /// Splits a combined frame that a packet socket cannot transmit into its segments, and computes
 /// their checksums. Those are the frames of a UDP, GRE or IP tunnel, which an OffloadHeader cannot
 /// describe, and those of a GRO list or of LRO, which lack the checksum offsets. Returns no segment
-/// for any other frame.
+/// for any other frame, unless `is_forced`.
 ///
 /// Requires that a device has verified the transport checksum, or has yet to compute it.
-std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame);
+std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_forced = false);
+
+/// Computes the CRC of an SCTP packet whose sender has left it to the device. An OffloadHeader
+/// cannot name the algorithm, so the output device would write the checksum of RFC 1071.
+void complete_sctp_checksum(SocketFrame& frame);
 
 }  // namespace flowring::bridge

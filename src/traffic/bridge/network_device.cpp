@@ -9,6 +9,7 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstring>
@@ -21,6 +22,9 @@
 
 namespace flowring::bridge {
 namespace {
+
+/// The kernel's feature masks have 64 bits.
+constexpr std::uint32_t kFeatureBlockCount = 2;
 
 struct LinkMessage {
   nlmsghdr header;
@@ -123,35 +127,46 @@ std::size_t NetworkDevice::read_channel_count() const {
   return std::max(1U, channels.rx_count + channels.combined_count);
 }
 
-void NetworkDevice::disable_vlan_stripping() const {
-  const std::string operation = fmt::format("cannot turn off VLAN stripping of device '{}'", name_);
-  // The kernel's structures end in flexible arrays, and its feature masks have 64 bits.
-  constexpr std::uint32_t kBlockCount = 2;
+std::uint64_t NetworkDevice::find_features(std::initializer_list<std::string_view> names) const {
+  // The kernel's structures end in flexible arrays.
   struct {
     std::uint32_t command = ETHTOOL_GSTRINGS, string_set = ETH_SS_FEATURES, count = 0;
     std::array<std::array<char, ETH_GSTRING_LEN>, 256> names{};
   } strings;
-  check_system_call(call_ethtool(&strings), operation);
-  for (std::uint32_t index = 0; index < 32 * kBlockCount; ++index) {
-    const std::string_view name = strings.names[index].data();
-    if (name != "rx-vlan-hw-parse" && name != "rx-vlan-stag-hw-parse") {
-      continue;
+  check_system_call(call_ethtool(&strings),
+                    fmt::format("cannot list the features of device '{}'", name_));
+  std::uint64_t mask = 0;
+  for (std::uint32_t index = 0; index < 32 * kFeatureBlockCount; ++index) {
+    if (std::ranges::find(names, strings.names[index].data()) != names.end()) {
+      mask |= std::uint64_t{1} << index;
     }
-    const std::uint32_t mask = 1U << index % 32;
-    struct {
-      std::uint32_t command = ETHTOOL_SFEATURES, size = kBlockCount;
-      std::array<ethtool_set_features_block, kBlockCount> blocks{};
-    } change;
-    struct {
-      std::uint32_t command = ETHTOOL_GFEATURES, size = kBlockCount;
-      std::array<ethtool_get_features_block, kBlockCount> blocks{};
-    } state;
-    change.blocks[index / 32].valid = mask;
-    check_system_call(call_ethtool(&change), operation);
-    check_system_call(call_ethtool(&state), operation);
-    if ((state.blocks[index / 32].active & mask) != 0) {
-      throw std::runtime_error(operation);
-    }
+  }
+  return mask;
+}
+
+std::optional<std::uint64_t> NetworkDevice::read_active_features() const {
+  struct {
+    std::uint32_t command = ETHTOOL_GFEATURES, size = kFeatureBlockCount;
+    std::array<ethtool_get_features_block, kFeatureBlockCount> blocks{};
+  } state;
+  if (call_ethtool(&state) != 0) {
+    return std::nullopt;
+  }
+  return std::uint64_t{state.blocks[1].active} << 32U | state.blocks[0].active;
+}
+
+void NetworkDevice::disable_vlan_stripping() const {
+  const std::string operation = fmt::format("cannot turn off VLAN stripping of device '{}'", name_);
+  const std::uint64_t mask = find_features({"rx-vlan-hw-parse", "rx-vlan-stag-hw-parse"});
+  struct {
+    std::uint32_t command = ETHTOOL_SFEATURES, size = kFeatureBlockCount;
+    std::array<ethtool_set_features_block, kFeatureBlockCount> blocks{};
+  } change;
+  change.blocks[0].valid = static_cast<std::uint32_t>(mask);
+  change.blocks[1].valid = static_cast<std::uint32_t>(mask >> 32U);
+  check_system_call(call_ethtool(&change), operation);
+  if ((read_active_features().value_or(mask) & mask) != 0) {
+    throw std::runtime_error(operation);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "traffic/bridge/backend.h"
@@ -20,6 +21,10 @@ class NetworkDevice final : public DeviceLink {
   int get_mtu() const { return mtu_; }
   /// Returns the number of receive queues.
   std::size_t read_channel_count() const;
+  /// Returns the bits of the features that `ethtool -k` lists under `names`.
+  std::uint64_t find_features(std::initializer_list<std::string_view> names) const;
+  /// Returns nullopt if the device no longer exists.
+  std::optional<std::uint64_t> read_active_features() const;
   /// Leaves VLAN tags in received frames. XDP cannot see a tag that the device has removed.
   void disable_vlan_stripping() const;
 

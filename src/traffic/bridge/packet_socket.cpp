@@ -10,6 +10,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <deque>
 
@@ -119,13 +120,41 @@ std::uint32_t get_memory_size(const SocketFrame& frame) {
   return static_cast<std::uint32_t>(frame.bytes.size() + kFrameOverhead);
 }
 
+/// The combined frames that an output device takes whole. The kernel would segment the others
+/// and report only the last segment's result, so a retry could duplicate the earlier ones.
+class SegmentationOffloads {
+ public:
+  explicit SegmentationOffloads(const NetworkDevice& device)
+      : device_(device),
+        tcp_mask_(device.find_features({"tx-tcp-segmentation", "tx-tcp6-segmentation"})),
+        udp_mask_(device.find_features({"tx-udp-segmentation"})) {}
+
+  void read_features() {
+    features_.store(device_.read_active_features().value_or(0), std::memory_order_relaxed);
+  }
+
+  /// Thread-safe.
+  bool has_offload(const OffloadHeader& offload) const {
+    const std::uint64_t mask =
+        offload.get_segmented_protocol() == ip_protocol::kTcp ? tcp_mask_ : udp_mask_;
+    return (features_.load(std::memory_order_relaxed) & mask) == mask;
+  }
+
+ private:
+  const NetworkDevice& device_;
+  const std::uint64_t tcp_mask_;
+  const std::uint64_t udp_mask_;
+  std::atomic<std::uint64_t> features_ = 0;
+};
+
 /// Keeps the input device in promiscuous mode.
 class SocketQueue final : public FrameQueue {
  public:
   /// Adds its own to `output_sockets`, which are those of all queues with this output device.
   SocketQueue(const NetworkDevice& input_device, const NetworkDevice& output_device,
-              std::vector<int>& output_sockets, std::size_t buffer_bytes)
-      : output_sockets_(output_sockets), backlog_(buffer_bytes) {
+              const SegmentationOffloads& offloads, std::vector<int>& output_sockets,
+              std::size_t buffer_bytes)
+      : offloads_(offloads), output_sockets_(output_sockets), backlog_(buffer_bytes) {
     output_sockets.push_back(output_socket_.get());
     for (std::size_t index = 0; index < kBurstSize; ++index) {
       buffers_->reset_message(index);
@@ -141,8 +170,8 @@ class SocketQueue final : public FrameQueue {
     bind_socket(output_socket_, output_device, 0);
   }
 
-  /// Divides the device's frames among the members of a group, by addresses. Creates the group if
-  /// `group_id` is empty. Returns its id.
+  /// Divides the device's frames among the members of a group, by source address. Creates the group
+  /// if `group_id` is empty. Returns its id.
   std::uint16_t join_fanout_group(std::optional<std::uint16_t> group_id) {
     const std::uint32_t mode = PACKET_FANOUT_CBPF | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
     std::uint32_t value = mode << 16U | group_id.value_or(0);
@@ -254,7 +283,8 @@ class SocketQueue final : public FrameQueue {
   void add_received_frame(SocketFrame frame, bool is_checksum_verified) {
     std::vector<SocketFrame> segments;
     if (is_checksum_verified) {
-      segments = split_combined_frame(frame);
+      complete_sctp_checksum(frame);
+      segments = split_combined_frame(frame, !offloads_.has_offload(frame.offload));
     }
     for (SocketFrame& part : segments.empty() ? std::span(&frame, 1) : std::span(segments)) {
       received_frames_.push_back(
@@ -308,6 +338,7 @@ class SocketQueue final : public FrameQueue {
     buffers.pop_front(count);
   }
 
+  const SegmentationOffloads& offloads_;
   const std::vector<int>& output_sockets_;
   FlowBacklog backlog_;
   FrameHasher hasher_;
@@ -325,15 +356,16 @@ class SocketBackend final : public Backend {
       : devices_{NetworkDevice(options.device_names[0]), NetworkDevice(options.device_names[1])} {
     check_device_pair(devices_[0], devices_[1]);
     for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
-      queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2], output_sockets_[index % 2],
-                           options.buffer_bytes);
+      queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2], offloads_[1 - index % 2],
+                           output_sockets_[index % 2], options.buffer_bytes);
     }
-    start_waiting_queues();
+    poll_devices();
   }
 
   /// Before Linux 6.13, a socket cannot join a fanout group while its device is down, which is how
   /// link-state propagation leaves it.
-  void start_waiting_queues() override {
+  void poll_devices() override {
+    std::ranges::for_each(offloads_, &SegmentationOffloads::read_features);
     const bool uses_fanout = queues_.size() > devices_.size();
     for (std::size_t device_index = 0; device_index < devices_.size(); ++device_index) {
       if (is_receiving_[device_index] || (uses_fanout && !devices_[device_index].has_carrier())) {
@@ -369,6 +401,8 @@ class SocketBackend final : public Backend {
 
  private:
   std::array<NetworkDevice, 2> devices_;
+  std::array<SegmentationOffloads, 2> offloads_{SegmentationOffloads(devices_[0]),
+                                                SegmentationOffloads(devices_[1])};
   /// By receiving device.
   std::array<std::vector<int>, 2> output_sockets_;
   std::deque<SocketQueue> queues_;

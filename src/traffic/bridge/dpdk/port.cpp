@@ -4,7 +4,6 @@
 #include <rte_ethdev.h>
 #include <rte_pci.h>
 
-#include <cstdio>
 #include <system_error>
 #include <utility>
 
@@ -21,6 +20,13 @@ bool can_hash_only_addresses(const rte_eth_dev_info& info) {
   return (info.flow_type_rss_offloads & kAddressFields) == kAddressFields;
 }
 
+std::runtime_error make_port_hash_error(std::string_view name, std::string_view remedy) {
+  return std::runtime_error(fmt::format(
+      "device '{}' cannot select its receive queue by the IP addresses alone, so several queues "
+      "would reorder connections that have fragments: {}",
+      name, remedy));
+}
+
 rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::size_t queue_count,
                          std::uint32_t mtu) {
   rte_eth_conf config{};
@@ -29,9 +35,7 @@ rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::
   if (is_pci_device && std::string_view(info.driver_name) != "net_virtio") {
     config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
   }
-  const std::uint64_t hashed_fields =
-      info.flow_type_rss_offloads &
-      (RTE_ETH_RSS_IP | (can_hash_only_addresses(info) ? 0 : RTE_ETH_RSS_TCP | RTE_ETH_RSS_UDP));
+  const std::uint64_t hashed_fields = info.flow_type_rss_offloads & RTE_ETH_RSS_IP;
   if (queue_count > 1 && hashed_fields != 0) {
     config.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
     config.rx_adv_conf.rss_conf.rss_hf = hashed_fields;
@@ -75,8 +79,15 @@ std::string Port::make_eal_argument(std::size_t queue_count) const {
   if (!kernel_device_) {
     return fmt::format("--{}={}{}", is_pci_device_ ? "allow" : "vdev", name_, driver_arguments_);
   }
+  const std::size_t count = kernel_device_->read_channel_count();
+  if (count > 1 && !kernel_device_->hash_only_addresses()) {
+    throw make_port_hash_error(
+        kernel_device_->get_name(),
+        fmt::format("run 'ethtool -L {} combined 1' and use one thread, or omit --dpdk",
+                    kernel_device_->get_name()));
+  }
   // The frames of any other channel would go to the kernel.
-  if (const std::size_t count = kernel_device_->read_channel_count(); count != queue_count) {
+  if (count != queue_count) {
     throw std::runtime_error(fmt::format(
         "device '{0}' has {1} receive channels: use --queues={1}, or run 'ethtool -L {0} combined "
         "{2}'",
@@ -110,12 +121,8 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
                         mtu);
   rte_eth_dev_info info{};
   check_result(rte_eth_dev_info_get(id_, &info), operation);
-  if (queue_count > 1 && (kernel_device_ ? !kernel_device_->hash_only_addresses()
-                                         : is_pci_device_ && !can_hash_only_addresses(info))) {
-    std::fprintf(stderr,
-                 "warning: device '%s' may select its queue by ports, which reorders connections "
-                 "that have fragments; --queues=1 keeps their order\n",
-                 name.c_str());
+  if (queue_count > 1 && is_pci_device_ && !can_hash_only_addresses(info)) {
+    throw make_port_hash_error(name, "use --threads=1 --queues=1");
   }
   const rte_eth_conf config = make_config(info, is_pci_device_, queue_count, mtu);
   check_result(rte_eth_dev_configure(id_, queue_count, queue_count, &config), operation);

@@ -1,0 +1,13 @@
+# The bridge duplicated the segments of a partly refused frame
+
+**Found by** reading the retry of refused frames.
+
+**Symptom.** A combined TCP frame of 400 segments went to a device without TSO, whose ring holds 256. The first 256 arrived, the retry sent them again, and the others never did.
+
+**Cause.** The kernel segments such a frame and reports only the last segment's result. ENOBUFS thus does not mean that nothing has left.
+
+**Fix.** The bridge segments each frame for which the output device has no offload, so every result is that of one frame. It reads the device's features every 50 ms.
+
+**Test.** `test_partly_refused_combined_frame_duplicates_no_segment`.
+
+**Cost.** On such a device each segment needs a verdict and a checksum. A stacked device that offers an offload which its lower device lacks is not detected.
