@@ -36,8 +36,19 @@ receiver's `ipfrag_max_dist`. A flow whose next frame is a later fragment now co
 Datagrams of 20,000 bytes still lost 3%, because new ones started meanwhile. A first fragment now waits while the backlog holds the rest of another datagram
 of its source, which can delay it by one datagram of a slower class. See `new_datagram_does_not_interrupt_one_of_its_source`.
 
-**Still open.** A full class thus delayed its source's datagrams in an idle class by 340 ms (`full_class_delays_no_datagram_of_an_idle_class`). Waiting only within an address pair was tried and undone:
-Linux counts the distance by source alone, so a receiver with 32 addresses lost up to 12 of 1,280 datagrams again.
+**Still open.** A full class thus delays its source's datagrams in an idle class by 340 ms (`full_class_delays_no_datagram_of_an_idle_class`). Two fixes were tried and undone, because a loss is worse than that delay:
+
+- Waiting only within an address pair. Linux counts the distance by source alone, so a receiver with 32 addresses lost up to 12 of 1,280 datagrams again.
+- Giving a flow that was never refused an attempt directly after the partial datagram's refusal, with at most two partial datagrams of a source. The unit tests passed.
+  On a busy machine, the real bridge then lost 1 to 4 of 1,100 datagrams in a single class in 4 of 8 runs, against 0 of 7, and the idle class still waited over 300 ms in most runs.
+
+## Threads interleaved one source's datagrams
+
+**Found by** an independent test of the bridge. With `--threads 2`, a failover cost up to 11 of 2,800 datagrams to 32 addresses of one receiver, with every frame forwarded.
+
+**Cause.** The thread was chosen by both addresses. **Fix.** Packet sockets choose it by the source. **Test.** `test_threads_keep_the_order_of_one_source`.
+
+**Cost.** All connections of one source share a thread. DPDK devices still hash both addresses: hashing one needs hardware to test.
 
 ## DPDK took its own limit for congestion
 
