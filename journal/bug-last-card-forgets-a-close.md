@@ -1,22 +1,24 @@
-# The last reachable card accepted a close that it did not store
+# The last reachable card forgot a close, and then refused it
 
-**Found by** a comparison of the manual's exceptions with the promises.
+**Found by** a comparison of the manual's exceptions with the promises. An independent review found the refusal.
 
 **Symptom.** While a partition had one copy, a FIN or RST was accepted and a newly denied connection was dropped, but the record stayed. The connection was open again once the other cards returned, or the next policy permitted it.
 
 **Cause.** By design, `answer_without_replica` stored no change, and the policy sweep skipped such a partition.
 
-**Fix.** The card refuses a closing packet that would change its record, and any packet that would change the state. Its policy sweep marks a denied record as expired, which no later policy undoes.
-The simulator's checker and the fault tests no longer permit a forgotten close or denial.
+**First fix.** The policy sweep marks a denied record as expired, which no later policy undoes. The card refused each packet that would change a record's state.
+But one host's crash can leave a single card, so a single failure changed the verdicts of saved connections: their FINs and RSTs were refused, and so were the SYN-ACK or first reply of a connection that was saved just before, and the fragments that need a record.
 
-**Rejected.** Storing the close on the one copy releases a verdict that a rollback can undo. Refusing every change also refuses all data after a duplicate SYN, because that data clears a flag.
+**Fix.** The card accepts these packets and stores the change on its own copy. It refuses only a packet that may open a connection which two cards have not saved.
 
-**Tests.** `last_card_accepts_no_close_until_it_has_a_replica`, `denial_on_the_last_reachable_card_outlasts_its_reversal`, `last_reachable_card_answers_but_changes_nothing`.
+Only that card's death undoes such a change. The step that adds a replica is a repair, which sends it each changed record before the next verdict. If the card is suspected during that repair, its copy is the newest source of the merge, and the older copy is never read.
+Its death is a second failure, after which the rollback counts as a loss. A closed connection is then open until its idle timeout, and a completed handshake is half-open again.
 
-**Cost.** No connection closes until a second card is back; its endpoints repeat the FIN, or draw another RST. A policy load waits until the last card's copy is complete.
+A record's dirty flag is cleared lazily, so it does not say whether a young record is saved. Each partition now keeps the first write number that its replicas had not acknowledged at the end of a term.
 
-**What remains.** If the last card dies too, the rollback, which counts as a loss, forgets its marks. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).
+**Tests.** `last_card_accepts_the_fin_of_a_saved_connection`, `close_on_the_last_card_survives_its_suspicion_during_the_repair`, `owner_completes_the_handshake_of_a_saved_connection`, `unfinished_repair_saves_no_connection`, `last_card_passes_on_the_verdict_of_a_fragment`, `denial_on_the_last_reachable_card_outlasts_its_reversal`.
 
-**Open: a refusal after a single failure.** An independent review noted that one host's crash can leave a single card. The FINs and RSTs of saved connections are then refused, against promise 1
-(`last_card_accepts_the_fin_of_a_saved_connection`, expected to fail). [This patch](experiments/last-card-stores-closes.patch) accepts the close and stores it on the one copy, which only a rollback undoes.
-It passed the simulation's scenarios and the last card's cluster tests. It was not applied, because it breaks the promise that this card changes no state, and had no independent test.
+**Cost.** The manual no longer promises that this card changes no state. A policy load waits until its copy is complete.
+
+**What remains.** Write numbers are kept for 16,384 classes of keys, so a saved half-open record counts as unsaved if both its class and its partition had a write in flight at the failure.
+A SYN on an open record can start another connection, so even a duplicate is refused. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).

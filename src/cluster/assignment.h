@@ -39,7 +39,7 @@ struct Assignment {
   /// The old owner while a transfer is open, otherwise kNoNode.
   NodeId transfer_source = kNoNode;
   Copy owner;
-  /// Empty only if the owner is the last reachable service card, which then changes no state.
+  /// Empty only if the owner is the last reachable service card, which then opens no connection.
   /// The entry that gives it a replica again counts as a repair.
   boost::container::static_vector<Copy, 2> replicas;
   std::vector<RetiredCopy> retired_copies;

@@ -237,6 +237,7 @@ class PacketDecider {
         RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
+    decision_.is_new_record = true;
   }
 
   PolicyMatch find_rule(TrackingState state) const {

@@ -82,6 +82,8 @@ struct Decision {
   DevicePathId device_path_id = 0;  ///< Of the record. Valid if `value` is.
   /// The existing record has expired, and `change` deletes or replaces it.
   bool has_expired = false;
+  /// `value` derives from no existing record, although it may replace one.
+  bool is_new_record = false;
 };
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that

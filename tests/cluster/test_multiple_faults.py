@@ -67,21 +67,12 @@ def is_past_handshake(audit, violation):
     return violation.packet.send_ns >= saved_ns
 
 
-def is_part_of_close(audit, violation):
-    """Return True for a FIN, an RST or a packet after two accepted FINs."""
-    fin_count = sum(packet.kind == "fin" and packet.verdict == "accept"
-                    and packet.send_ns <= violation.packet.send_ns
-                    for packet in audit.history[violation.key])
-    return violation.packet.kind in ("fin", "rst") or fin_count >= 2
-
-
-def check_no_loss(audit, start_ns, end_ns, has_single_card=False):
+def check_no_loss(audit, start_ns, end_ns):
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
     def is_tolerated(violation):
-        if (violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation)
-                and not (has_single_card and is_part_of_close(audit, violation))):
+        if violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation):
             return False
         return (violation.packet and violation.anomaly in UNDECIDED
                 and is_during_outage(violation.packet))
@@ -115,7 +106,7 @@ def test_paused_copy_is_awaited_and_merged(tmp_path, fail_second_card, transport
 def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
         tmp_path, fail_card, store, transport):
     def check_audit(audit):
-        check_no_loss(audit, start_ns, end_ns, has_single_card=True)
+        check_no_loss(audit, start_ns, end_ns)
         results = {(packet.kind, packet.verdict) for key, packets in audit.history.items()
                    for packet in packets if key[0] == "tcp"
                    and alone_start_ns < packet.send_ns and packet.receive_ns < alone_end_ns}
@@ -147,7 +138,7 @@ def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
 @pytest.mark.parametrize("store, transport", zip(STORES, TRANSPORTS))
 def test_repeated_wrong_suspicions_lose_nothing(tmp_path, store, transport):
     def check_audit(audit):
-        check_no_loss(audit, start_ns, end_ns, has_single_card=True)
+        check_no_loss(audit, start_ns, end_ns)
 
     with run_scenario(tmp_path, check_audit, store=store, transport=transport) as deployment:
         start_ns = time.monotonic_ns()

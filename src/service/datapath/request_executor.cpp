@@ -1,6 +1,7 @@
 #include "service/datapath/request_executor.h"
 
 #include "base/prefetch.h"
+#include "conntrack/connection_phase.h"
 #include "conntrack/protocol_state.h"
 #include "packet/fragment_change.h"
 #include "service/partition/record_expiry.h"
@@ -25,46 +26,16 @@ bool has_same_bytes(const Value& left, const Value& right) {
   return std::memcmp(&left, &right, sizeof left) == 0;
 }
 
-/// Answers for a partition without a replica. Refuses each packet that would change a record's
-/// state.
-template <typename Address>
-[[gnu::noinline]] Verdict answer_without_replica(const Request<Address>& request, Slot& slot,
-                                                 const Decision& decision, TimePoint now,
-                                                 DevicePathId path_id) {
-  const bool has_ended = decision.has_expired || (decision.change == RecordChange::kDelete &&
-                                                  !is_deletion(request.get_kind()));
-  if (has_ended && slot.value.state != RecordState::kFragment) {
-    slot.value.mark_expired(to_tick_ms(now));  // No later repair, setting or policy may revive it.
+/// Returns true if the packet would open a connection that two cards have not saved. `is_saved`
+/// says that they have saved the record `before`.
+bool opens_unsaved_connection(PacketKind kind, const RecordValue& before, bool is_saved,
+                              const Decision& decision) {
+  if (decision.is_new_record || (!is_saved && decision.verdict == kAdmitted)) {
+    return true;
   }
-  const bool is_write = decision.change == RecordChange::kWrite;
-  // A payload must pass. The flags and tags that it changes stay on this card, as its timer does.
-  const bool changes_state =
-      is_write && has_state_change(slot.value, decision.value) &&
-      (is_closing_packet(request.get_kind()) || slot.value.state != decision.value.state ||
-       slot.value.is_origin_reversed() != decision.value.is_origin_reversed());
-  const bool needs_write =
-      decision.change == RecordChange::kCreate ||
-      (is_write && (decision.has_expired || changes_state ||
-                    (decision.device_path_id != path_id && !is_unknown_path(path_id)))) ||
-      ((is_write || decision.change == RecordChange::kLocal) &&
-       is_handshake_step(request.get_kind(), slot.value, decision.value)) ||
-      request.get_kind() == PacketKind::kFragmentVerdict || is_deletion(request.get_kind()) ||
-      request.get_kind() == PacketKind::kLoadRecord;
-  // The last replica may have failed before it saved the record of an earlier attempt.
-  const bool may_be_unsaved = decision.verdict == make_verdict(Action::kAccept, Reason::kNew) &&
-                              (slot.value.local_flags & RecordValue::kDirtyFlag) != 0;
-  if (needs_write || may_be_unsaved) {
-    return make_refusal(request, Reason::kUnavailable);
-  }
-  if (is_write || decision.change == RecordChange::kLocal) {
-    slot.value = decision.value;
-    // Until a write has stored its devices, each packet of the record must pass the policy.
-    slot.value.local_flags &= ~(is_unknown_path(path_id) ? RecordValue::kSteadyFlag : 0);
-    if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0) {
-      slot.value.local_flags |= RecordValue::kDirtyFlag;  // No replica acknowledged it (rule 9).
-    }
-  }
-  return decision.verdict;
+  const bool continues_connection =
+      is_saved && (get_phase(before) == ConnectionPhase::kOpening || is_closing_packet(kind));
+  return !continues_connection && is_handshake_step(kind, before, decision.value);
 }
 
 }  // namespace
@@ -301,10 +272,51 @@ template <typename Address>
     return decision.verdict;
   }
   if (!has_replica) [[unlikely]] {
-    return answer_without_replica(request, slot, decision, now,
-                                  partition.get_table(kIsIpv6<Address>).get_device_path_id(slot));
+    return answer_without_replica(staged, now);
   }
   return commit_decision(staged, now);
+}
+
+/// Answers for a partition without a replica. Stores the changes of saved connections and the
+/// verdicts of fragments on this card alone. Refuses commands and the packets that would open
+/// another connection.
+template <typename Address>
+[[gnu::noinline]] Verdict RequestExecutor::answer_without_replica(StagedRequest<Address>& staged,
+                                                                  TimePoint now) {
+  const Request<Address>& request = staged.request;
+  const Decision& decision = staged.decision;
+  const PacketKind kind = request.get_kind();
+  Partition& partition = *staged.partition;
+  Slot& slot = *staged.slot;
+  const bool has_ended =
+      decision.has_expired || (decision.change == RecordChange::kDelete && !is_deletion(kind));
+  if (has_ended && slot.value.state != RecordState::kFragment) {
+    slot.value.mark_expired(to_tick_ms(now));  // No later repair, setting or policy may revive it.
+  }
+  if (kind == PacketKind::kDeleteRecord || kind == PacketKind::kLoadRecord) {
+    return make_refusal(request, Reason::kUnavailable);
+  }
+  if (decision.change == RecordChange::kNone || decision.change == RecordChange::kDelete) {
+    return decision.verdict;
+  }
+  if (decision.value.state != RecordState::kFragment) {
+    if (opens_unsaved_connection(kind, slot.value, replicator_.was_saved(partition, slot),
+                                 decision)) {
+      return make_refusal(request, Reason::kUnavailable);
+    }
+  } else if (decision.change != RecordChange::kLocal) {
+    const Verdict admission =
+        decision.change == RecordChange::kCreate ? check_admission(staged, now) : kAdmitted;
+    if (admission != kAdmitted) {
+      return admission == kDeferredReply ? hold_request(staged, HoldState::kAwaitingEntry)
+                                         : make_refusal(request, get_reason(admission));
+    }
+    schedule_fragments(request.id.get_hash());
+  }
+  const KeyRemainder remainder = get_remainder(request.key);
+  replicator_.store_unreplicated_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder,
+                                       decision.value, decision.device_path_id, now);
+  return decision.verdict;
 }
 
 /// Applies a decision of RecordChange::kCreate in a partition that has a replica.

@@ -104,6 +104,8 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
           now - blocked_since_.value_or(now) < state_.get_settings().suspicion_timeout) {
         break;
       }
+    } else if (partition != nullptr && partition->get_role() == PartitionRole::kOwner) {
+      erase_expired_fragments(*partition, partition->get_table(table_index_ % 2 != 0), budget, now);
     }
     table_index_ = (table_index_ + 1) & (2 * store_.get_partition_count() - 1);
     slot_index_ = 0;
@@ -112,6 +114,22 @@ StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   }
   schedule_step(std::max<std::int64_t>(kStepSlotCount - budget.slot_count, 0), now);
   return {static_cast<std::uint32_t>(write_limit - budget.write_count)};
+}
+
+/// The last reachable card creates fragment records, and so must reclaim them. They need no
+/// tombstone: any other copy has an older value, whose timer no repair restarts.
+void ExpirySweeper::erase_expired_fragments(Partition& partition, const RecordTable& table,
+                                            Budget& budget, TimePoint now) {
+  if (partition.get_copy().counts.fragment_count == 0) {
+    return;
+  }
+  budget.slot_count -= std::ssize(table.get_slots());
+  for (Slot& slot : table.get_slots()) {
+    while (slot.value.state == RecordState::kFragment &&
+           is_expired(FlowKey<Ipv4Address>{}, slot.value, *rules_.timeouts, to_tick_ms(now))) {
+      store_.erase_entry(partition, table.is_ipv6(), slot);
+    }
+  }
 }
 
 void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, Slot& slot,

@@ -53,6 +53,8 @@ class ExpirySweeper final : public BackgroundTask {
     bool is_ipv6;
   };
 
+  void erase_expired_fragments(Partition& partition, const RecordTable& table, Budget& budget,
+                               TimePoint now);
   void write_slot(Partition& partition, const RecordTable& table, Slot& slot,
                   const RecordValue& value, TimePoint now);
   void delete_marked_records(Budget& budget, TimePoint now);

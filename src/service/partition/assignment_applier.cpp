@@ -157,6 +157,7 @@ void AssignmentApplier::begin_term(Partition& partition, const Assignment& assig
   if (role == PartitionRole::kOwner && partition.get_role() != PartitionRole::kOwner) {
     promotion_sweeper_.add_partition(partition, now);
   }
+  replicator_.record_saved_writes(partition);
   if (role != PartitionRole::kReleasing) {
     partition.set_remote_copies({});
   }

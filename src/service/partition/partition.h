@@ -137,6 +137,7 @@ class alignas(kCacheLineSize) Partition {
   bool is_backfill_sent() const { return is_backfill_sent_; }
   WriteNumber get_last_write_number() const { return last_write_number_; }
   WriteNumber get_saved_acks_write_number() const { return saved_acks_write_number_; }
+  WriteNumber get_first_unsaved_write_number() const { return first_unsaved_write_number_; }
   const RemoteCopies& get_remote_copies() const { return remote_copies_; }
   const PartitionCopy& get_copy() const { return copy_; }
   bool is_complete() const { return copy_.is_complete(); }
@@ -157,6 +158,7 @@ class alignas(kCacheLineSize) Partition {
   void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
   void record_write(WriteNumber write_number) { last_write_number_ = write_number; }
   void record_saved_acks_write() { saved_acks_write_number_ = last_write_number_; }
+  void set_first_unsaved_write_number(WriteNumber number) { first_unsaved_write_number_ = number; }
   void add_record_counts(const RecordCounts& change) { copy_.counts.add_counts(change); }
   /// Call only before the partition is destroyed.
   PartitionCopy extract_copy() { return std::move(copy_); }
@@ -305,6 +307,8 @@ class alignas(kCacheLineSize) Partition {
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.
   WriteNumber saved_acks_write_number_ = 0;
+  /// The replicas of an earlier term have acknowledged this card's writes below this number.
+  WriteNumber first_unsaved_write_number_ = 0;
 };
 
 }  // namespace flowring

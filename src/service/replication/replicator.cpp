@@ -9,6 +9,36 @@ void Replicator::notify_observer(const Partition& partition, const RecordTable& 
   });
 }
 
+void Replicator::store_unreplicated_entry(Partition& partition, bool is_ipv6, Slot& slot,
+                                          const FlowId& id, const KeyRemainder* remainder,
+                                          const RecordValue& value, DevicePathId device_path_id,
+                                          TimePoint now) {
+  RecordTable& table = partition.get_table(is_ipv6);
+  Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
+  if (observer_ != nullptr) {
+    notify_observer(partition, table, stored, value, now);
+  }
+  stored.value = value;
+  table.set_device_path_id(stored, device_path_id);
+  if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
+    stored.value.local_flags |= RecordValue::kDirtyFlag;  // A repair exempts clean steady records.
+  }
+}
+
+void Replicator::record_saved_writes(Partition& partition) const {
+  // An incomplete copy has dirty entries from merges, and an unfinished repair has saved nothing.
+  if (!partition.is_complete() || partition.is_repairing()) {
+    return;
+  }
+  WriteNumber write_number = peers_.get_sent_item_count();
+  for (const RemoteCopy& remote : partition.get_remote_copies()) {
+    if (const OutboundStream& stream = peers_.get_peer(remote.peer).stream; !stream.is_drained()) {
+      write_number = std::min(write_number, stream.get_acknowledged_number());
+    }
+  }
+  partition.set_first_unsaved_write_number(write_number + 1);
+}
+
 void Replicator::revoke_unacknowledged_ages(Partition& partition, TimePoint now) const {
   if (find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer) {
     return;

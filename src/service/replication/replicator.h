@@ -107,6 +107,12 @@ class Replicator {
                 table.get_device_path_id(slot), now);
   }
 
+  /// As write_entry(), for a live `value` in a partition that has no replica. The repair that adds
+  /// one replicates it (rule 9).
+  void store_unreplicated_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
+                                const KeyRemainder* remainder, const RecordValue& value,
+                                DevicePathId device_path_id, TimePoint now);
+
   void prefetch_write_number(const FlowId& id) const {
     prefetch_line(&last_write_numbers_[id.get_hash() % last_write_numbers_.size()]);
   }
@@ -132,6 +138,17 @@ class Replicator {
       }
     }
     return kNoPeer;
+  }
+
+  /// Call before a new term of `partition` replaces its remote copies.
+  void record_saved_writes(Partition& partition) const;
+  /// Returns true if two cards held the record in `slot`, as of its last write, when the term of
+  /// `partition` began. A later write of another key can make the result false.
+  bool was_saved(const Partition& partition, const Slot& slot) const {
+    return (slot.value.local_flags & RecordValue::kDirtyFlag) == 0 ||
+           std::min(partition.get_last_write_number(),
+                    last_write_numbers_[slot.id.get_hash() % last_write_numbers_.size()]) <
+               partition.get_first_unsaved_write_number();
   }
 
   /// Rule 9: returns true if the owner may delete or replace the record in `slot` once it has

@@ -71,11 +71,11 @@ TEST_F(EdgeCaseTest, request_that_was_held_for_max_hold_is_not_redirected) {
   EXPECT_EQ(count_redirects(), redirect_count);
 }
 
-TEST_F(EdgeCaseTest, last_reachable_card_answers_but_changes_nothing) {
+TEST_F(EdgeCaseTest, last_reachable_card_keeps_an_open_connection) {
   open_connection();
   commit_repair(b_, nullptr);
   EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
-  EXPECT_EQ(get_action(decide_packet(kReset)), Action::kRefused);
+  EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[1]}), kAcceptEstablished);
   for (int count = 0; count < 6; ++count) {
     environment_.run_for(idle_timeout_ / 2);
     EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
@@ -95,6 +95,7 @@ TEST_F(EdgeCaseTest, last_reachable_card_admits_no_connection_whose_write_was_in
   commit_repair(b_, nullptr);
   EXPECT_EQ(wait_for_verdict(syn), kTimeout);
   EXPECT_EQ(get_action(decide_packet(kSyn)), Action::kRefused);
+  EXPECT_EQ(get_action(decide_packet(kSynAck)), Action::kRefused);
 }
 
 TEST_F(EdgeCaseTest, last_reachable_card_admits_no_unsaved_connection_from_a_merge) {
@@ -106,12 +107,6 @@ TEST_F(EdgeCaseTest, last_reachable_card_admits_no_unsaved_connection_from_a_mer
   commit_repair(b_, nullptr);
   EXPECT_EQ(wait_for_verdict(syn), kTimeout);
   EXPECT_EQ(count_records(c_), 1);
-}
-
-TEST_F(EdgeCaseTest, last_reachable_card_accepts_no_handshake_step_that_it_would_forget) {
-  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
-  commit_repair(b_, nullptr);
-  EXPECT_GT(get_action(decide_packet(kSynAck)), Action::kDrop);
 }
 
 // Such an owner needs no lease. That is safe because its successors cannot become complete without
