@@ -1,13 +1,22 @@
-# Open: a flood that congests the links fails the writes of saved connections
+# A flood that congested the links failed the writes of saved connections
 
-**Found by** an independent test of the changes to TCP state. The previous build has it too.
+**Found by** an independent test of the changes to TCP state.
 
 **Symptom.** Three service hosts on links of 20 Mbit/s got 100,000 SYNs a second with spread addresses. Of the saved packets of connections whose acknowledgement number first advanced
 during the flood, 90 to 98% timed out, while flood SYNs were still admitted. In two of five runs without advances, the congestion also got two of three healthy cards suspected.
 
-**Cause,** by the code. Nothing limits an owner's stream to its replica. A deferred request is answered at once, so the interface card sees no queue, and a replica's backlog refuses only heavy addresses.
-A write then waits behind the flood's creations for over `max_hold_ms`, and the record's other packets wait for that write.
+**Cause.** Nothing limited an owner's stream to its replica. A deferred request is answered at once, so the interface card saw no queue, and a replica's backlog refused only heavy addresses.
+A write then waited behind the flood's creations for over `max_hold_ms`, and the record's other packets waited for that write.
 
-**Fix.** None was tried. An owner could refuse all new connections while its oldest unacknowledged item is old. [Exact RST validation](bug-reset-validation-is-inexact.md) needs that first.
+**Fix.** `StreamBacklog` detects a standing queue: for 50 ms, each acknowledgement leaves an item that is 50 ms old. A stalled or silent replica does not cause that.
+While a stream to another host has one, the card refuses heavy addresses, and lowers the share of its requests that may open a connection, down to 1/32. The share doubles each second afterwards.
+The sweeps get an eighth of such a stream.
 
-**Test.** `flood_that_congests_the_links_fails_no_write_of_a_saved_connection` is expected to fail. Its writes are first UDP replies, of which 361 fail without a suspicion, and none with links four times as fast.
+**Failed attempt.** Refusing new connections only while their own stream's predicted delay exceeded 250 ms, or 60 ms, kept the links saturated. The requests then queued instead: 143 of 361 failures remained in the simulation, and 212,000 on running cards.
+Without a response to the requests' delay, the share also rose too early, and 7,900 packets failed.
+
+**Result.** In the first case, 0 saved packets failed in each of three runs, against 159,000 to 196,000, and the longest wait was 325 ms. In one of two runs of an earlier version, on a busy machine, the onset got a card failed over as slow, and the other two could not carry the requests.
+
+**Tests.** `flood_that_congests_the_links_fails_no_write_of_a_saved_connection`, `StreamBacklogTest`, `congested_network_limits_new_connections_for_seconds`.
+
+**Cost.** For up to 5 s after a congestion, a card refuses some new connections if over 1/32 of its packets open one. That includes a client that fills the table in a closed loop over a slow link.

@@ -257,6 +257,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       executor_.schedule_retry();
     }
     peers_.handle_stream_header(peer, *header, items, now);
+    if (peer.backlog.has_standing_queue() && peers_.find_queueing_delay(peer.node_id))
+        [[unlikely]] {
+      backlog_.record_congested_network();
+    }
     output_commit_.release_verdicts(peer.index);
     return true;
   }

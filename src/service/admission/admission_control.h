@@ -61,7 +61,7 @@ class AdmissionControl {
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_ &&
         !is_nearly_full(occupancy)) [[likely]] {
       grant_unchecked_connections(occupancy, now);
-      return std::nullopt;
+      return check_network_share(request);
     }
     decay_counts(now);
     if (check_heavy_addresses(request, limit, now) &&
@@ -78,11 +78,12 @@ class AdmissionControl {
       }
     }
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
-    // would keep a popular address heavy forever after one refusal.
+    // would keep a popular address heavy forever after one refusal. The network's share comes
+    // later, so that a flood becomes heavy at once and leaves that share to the others.
     if (weight != 0) {
       sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room_);
     }
-    return std::nullopt;
+    return check_network_share(request);
   }
 
   /// Returns why `request` must not create the fragment record `value`. Those of established
@@ -127,7 +128,7 @@ class AdmissionControl {
   bool admit_unchecked(FlowHash hash, std::uint32_t replica_backlog, TimePoint now) {
     backlog_.record_replica_backlog(replica_backlog);
     return now == unchecked_time_ && --unchecked_count_ >= 0 && get_sample_weight(hash) == 0 &&
-           replica_backlog < kMaxReplicaBacklog;
+           replica_backlog < kMaxReplicaBacklog && !backlog_.is_creation_limited();
   }
 
   /// Starts loading the counters of `request`, if it is in the sample.
@@ -202,6 +203,12 @@ class AdmissionControl {
     return is_nearly_full(occupancy) && !request.is_resent() &&
            check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
                               now);
+  }
+  /// A re-sent packet is exempt for the same reason.
+  template <typename Address>
+  std::optional<Reason> check_network_share(const Request<Address>& request) {
+    return request.is_resent() || backlog_.admit_creation() ? std::nullopt
+                                                            : std::optional(Reason::kOverload);
   }
   /// Counts the connections after the present one that cannot take the room below any threshold.
   void grant_unchecked_connections(const Occupancy& occupancy, TimePoint now) {

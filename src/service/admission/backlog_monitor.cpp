@@ -1,5 +1,6 @@
 #include "service/admission/backlog_monitor.h"
 
+#include <cmath>
 #include <utility>
 
 namespace flowring {
@@ -19,6 +20,18 @@ constexpr std::uint64_t kReplicaBacklogFactor = 16;
 /// above its limit.
 constexpr Duration kRefuseAllDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kRefuseAllFactor = 4;
+
+/// Ordinary traffic opens fewer connections, and refusing those would free no bandwidth.
+constexpr double kMinCreationShare = 1.0 / 32;
+/// Applies to each window with a congested network.
+constexpr double kCreationShareFactor = 0.7;
+constexpr Duration kCreationShareDoublingTime = std::chrono::seconds(1);
+/// The streams recover while requests still queue on the same links. So for this long, a window
+/// with a request of this delay counts as congested too. A closed loop must not prolong that.
+constexpr Duration kRecoveryDuration = std::chrono::seconds(10);
+constexpr Duration kMaxRecoveredDelay = std::chrono::milliseconds(25);
+/// The burst of new connections that an unused share permits.
+constexpr double kMaxCreationCredit = 64;
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
 /// A failover waits for the lease, so it is extended only to `max_stall` over this divisor.
@@ -41,8 +54,31 @@ void BacklogMonitor::record_peer_refusal(std::uint8_t state, TimePoint now) {
   }
 }
 
+void BacklogMonitor::add_creation_credit(std::uint32_t request_count) {
+  creation_credit_ =
+      std::min(creation_credit_, kMaxCreationCredit) + creation_share_ * request_count;
+}
+
+void BacklogMonitor::update_creation_share(const Window& window, TimePoint now) {
+  congestion_time_ = window.has_congested_network ? now : congestion_time_;
+  if (window.has_congested_network ||
+      (window.max_delay > kMaxRecoveredDelay && now < congestion_time_ + kRecoveryDuration)) {
+    creation_credit_ = is_creation_limited() ? creation_credit_ : kMaxCreationCredit;
+    creation_share_ = std::max(creation_share_ * kCreationShareFactor, kMinCreationShare);
+  } else if (is_creation_limited()) {
+    const Duration elapsed = now - window_end_time_ + kWindowDuration;
+    creation_share_ = std::min(
+        creation_share_ * std::exp2(to_seconds(elapsed) / to_seconds(kCreationShareDoublingTime)),
+        1.0);
+  }
+  // Admitting the flood again would congest the network, and so refuse other connections too.
+  has_network_flood_ =
+      window.has_congested_network || (has_network_flood_ && now < own_flood_end_time_);
+}
+
 void BacklogMonitor::finish_window(TimePoint now) {
   const Window window = std::exchange(window_, {});
+  update_creation_share(window, now);
   window_end_time_ = now + kWindowDuration;
   finished_cycle_count_ += window.cycle_count;
   queue_delay_.raise_baselines(kWindowDuration);
@@ -51,7 +87,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const bool is_backlogged =
       window.has_long_queue(window.has_refusal ? limit / kHysteresisDivisor : limit);
   backlog_window_count_ = is_backlogged ? backlog_window_count_ + 1 : 0;
-  if (backlog_window_count_ >= kStandingWindowCount) {
+  if (backlog_window_count_ >= kStandingWindowCount || has_network_flood_) {
     refusal_end_time_ = now + kHeavyRefusalDuration;
   }
   static_assert(kHeavyRefusalDuration / kRefusalTick < kFloodFlag);

@@ -28,8 +28,24 @@ class BacklogMonitor {
   void record_cycle(std::uint32_t request_count, NodeId sender, TimePoint deadline, TimePoint now) {
     ++window_.cycle_count;
     window_.request_count += request_count;
-    window_.min_delay =
-        std::min(window_.min_delay, queue_delay_.record_batch(sender, deadline, now));
+    const Duration delay = queue_delay_.record_batch(sender, deadline, now);
+    window_.min_delay = std::min(window_.min_delay, delay);
+    window_.max_delay = std::max(window_.max_delay, delay);
+    if (is_creation_limited()) [[unlikely]] {
+      add_creation_credit(request_count);
+    }
+  }
+
+  /// Records that the stream to a replica on another host has a standing queue. New connections
+  /// then get a falling share of the requests, because their writes take the bandwidth that the
+  /// packets and writes of saved connections need.
+  void record_congested_network() { window_.has_congested_network = true; }
+  bool is_creation_limited() const { return creation_share_ < 1; }
+  /// Counts a new connection towards that share. Returns false if it must be refused.
+  bool admit_creation() {
+    const bool has_credit = creation_credit_ >= 1;
+    creation_credit_ -= has_credit && is_creation_limited() ? 1 : 0;
+    return has_credit || !is_creation_limited();
   }
 
   /// Records how many creations a replica that is still answering has yet to acknowledge.
@@ -80,10 +96,14 @@ class BacklogMonitor {
     std::uint64_t request_count = 0;
     std::uint32_t max_replica_backlog = 0;
     bool has_refusal = false;
+    bool has_congested_network = false;
     Duration min_delay = Duration::max();
+    Duration max_delay{};
   };
 
   void finish_window(TimePoint now);
+  void update_creation_share(const Window& window, TimePoint now);
+  void add_creation_credit(std::uint32_t request_count);
 
   const Settings& settings_;
   QueueDelayMonitor queue_delay_{settings_};
@@ -104,6 +124,12 @@ class BacklogMonitor {
   /// Consecutive windows whose lowest delay exceeds `lease_duration`.
   std::uint32_t starved_window_count_ = 0;
   Duration min_lease_duration_{};
+  /// The fraction of the requests that may open a connection, and the unused part of it.
+  double creation_share_ = 1;
+  double creation_credit_ = 0;
+  TimePoint congestion_time_ = TimePoint::min();
+  /// The network was congested, and heavy addresses have been refused ever since.
+  bool has_network_flood_ = false;
 };
 
 }  // namespace flowring

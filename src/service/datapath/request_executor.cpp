@@ -54,7 +54,8 @@ bool RequestExecutor::can_write_records(const Partition& partition, TimePoint no
   return acquire_authority(partition, now) &&
          std::none_of(partition.get_remote_copies().begin(), partition.get_remote_copies().end(),
                       [&](const RemoteCopy& remote) {
-                        return peers_.get_peer(remote.peer).stream.is_congested();
+                        const ServicePeer& peer = peers_.get_peer(remote.peer);
+                        return peer.stream.is_congested() || !peer.backlog.admits_background_item();
                       });
 }
 

@@ -64,6 +64,8 @@ class OutboundStream {
   }
   /// Returns true if the link has not been taking messages as fast as they are built.
   bool is_congested() const { return full_chunk_count_ - send_index_ >= 4; }
+  /// Returns the size of all items so far.
+  std::uint64_t get_byte_count() const { return open_chunk_.byte_offset + get_open_size(); }
   WriteNumber get_appended_number() const { return appended_number_; }
   WriteNumber get_acknowledged_number() const { return acknowledged_number_; }
 

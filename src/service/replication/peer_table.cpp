@@ -114,6 +114,9 @@ void PeerTable::handle_stream_header(ServicePeer& peer, const StreamHeader& head
   // Only an answer ends the silence: the peer's own writes still arrive across a one-way cut.
   if (!peer.stream.is_acknowledged(header.acknowledged_write_number)) {
     peer.stream.acknowledge_items(header.acknowledged_write_number);
+    // No lease could be held across a longer path.
+    peer.backlog.record_acknowledgement(peer.stream,
+                                        agent_.get_state().get_settings().lease_duration / 2, now);
     if (peer.sampled_write_number != 0 && peer.stream.is_acknowledged(peer.sampled_write_number)) {
       peer.replication_lag = now - peer.sampled_write_time;
       replication_lag_.record_duration(peer.replication_lag);
@@ -201,6 +204,9 @@ bool PeerTable::flush_peer(ServicePeer& peer, std::uint32_t credit_count, TimePo
   if (peer.sampled_write_number == 0 && peer.stream.has_unsent_items()) {
     peer.sampled_write_number = peer.stream.get_appended_number();
     peer.sampled_write_time = now;
+  }
+  if (peer.stream.has_unsent_items()) {
+    peer.backlog.record_items(peer.stream, now);
   }
   peer.stream.send_items(send_stream_message);
   if (peer.needs_acknowledgement) {

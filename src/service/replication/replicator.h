@@ -99,9 +99,12 @@ class Replicator {
     }
   }
 
-  /// As write_entry(), for an entry of `table` that keeps its key and its devices.
+  /// As write_entry(), for background work. The entry of `table` keeps its key and its devices.
   void write_value(Partition& partition, const RecordTable& table, Slot& slot, RecordValue value,
                    TimePoint now) {
+    for (const RemoteCopy& remote : partition.get_remote_copies()) {
+      peers_.get_peer(remote.peer).backlog.record_background_item();
+    }
     write_entry(partition, table.is_ipv6(), slot, slot.id,
                 table.is_ipv6() ? table.get_view().get_remainder(slot) : nullptr, value,
                 table.get_device_path_id(slot), now);

@@ -4,6 +4,7 @@
 
 #include "service/replication/lease.h"
 #include "service/replication/outbound_stream.h"
+#include "service/replication/stream_backlog.h"
 #include "wire/peer_liveness.h"
 
 namespace flowring {
@@ -39,6 +40,7 @@ struct alignas(64) ServicePeer {
   Duration replication_lag{};
   /// Before this time, a small message waits for the acknowledgement of the previous ones.
   TimePoint next_send_time;
+  StreamBacklog backlog;
 
   GrantedLease granted_lease;
   HeldLease held_lease;

@@ -1,7 +1,6 @@
 // See journal/bug-flood-delays-writes-of-saved-connections.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
-#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -20,7 +19,8 @@ TEST_F(FloodIssueTest, flood_that_congests_the_links_fails_no_write_of_a_saved_c
   loaded_->start_flood(30'000);
   environment_.run_for(4s);
   const LoadReport report = take_report();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
+  EXPECT_EQ(report.failed_saved_packet_count, 0);
+  EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
 }
 
 }  // namespace

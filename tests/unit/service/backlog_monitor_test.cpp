@@ -40,6 +40,31 @@ TEST_F(BacklogMonitorTest, network_delay_without_a_queue_is_not_overload) {
   EXPECT_EQ(run_cycles(5s, 20, 300ms), OverloadLevel::kNone);
 }
 
+TEST_F(BacklogMonitorTest, congested_network_limits_new_connections_for_seconds) {
+  // Each of 32 requests a millisecond would open a connection.
+  const auto count_admissions = [&](int duration_ms, bool is_congested, Duration delay = {}) {
+    int count = 0;
+    for (int time_ms = 0; time_ms < duration_ms; ++time_ms) {
+      if (is_congested) {
+        monitor_.record_congested_network();
+      }
+      run_cycles(1ms, 32, delay);
+      for (int index = 0; index < 32; ++index) {
+        count += monitor_.admit_creation() ? 1 : 0;
+      }
+    }
+    return count;
+  };
+  EXPECT_EQ(count_admissions(100, false, 100ms), 3200);
+  count_admissions(300, true);
+  EXPECT_EQ(count_admissions(100, true), 100);
+  EXPECT_EQ(monitor_.get_level(), OverloadLevel::kRefuseHeavy);
+  EXPECT_EQ(count_admissions(5000, false, 100ms), 5000);
+  count_admissions(10'100, false, 100ms);
+  EXPECT_EQ(count_admissions(100, false, 100ms), 3200);
+  EXPECT_EQ(monitor_.get_level(), OverloadLevel::kNone);
+}
+
 TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
   run_cycles(10s, 20, 3ms);
   EXPECT_FALSE(monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms));
