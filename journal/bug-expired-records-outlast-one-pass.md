@@ -1,18 +1,17 @@
 # Expired records stayed for two passes of the sweep
 
-**Found by.** An independent test of the core.
+**Found by.** Two independent tests of the core.
 
-**How it showed.** After a timeout was lowered, 10 M expired records took 22 to 28 s to go, not 10 s.
+**How it showed.** After a timeout was lowered, 10 M expired records took 22 to 28 s to go, not 10 s. After a first fix, 46 to 6,650 of them remained for a second pass in 3 of 8 runs.
 
 **Cause.** The sweep must replicate a record's exact age before it deletes it, and left the deletion to the next pass. Dropping tombstones also moved a few entries behind the cursor.
+The first fix queued the ids of such records. It dropped ids from a long queue, skipped a table whose replica was silent for `suspicion_timeout_ms`, and did not protect the cursor of a blocked step.
 
-**Fix.** The sweep queues the ids of the records that it marks, and deletes them once the marks are acknowledged. Meanwhile it may use 40% of a core, not 20%, and a step resumes at the start of the run of entries that the last one ended in. The queue alone left 159 records until 18 s, and resuming a fixed 64 slots earlier left 424. At 20%, the bulk took 12 s.
+**Fix.** The sweep queues tables, not ids. It returns to each table in which it has left an expired record or was blocked, as soon as the replicas have acknowledged its writes. Meanwhile it may use 40% of a core, not 20%.
+Every step resumes at the start of the run of entries that the last one ended in, and at the start of a table that has been resized.
 
-**Tests.** `sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended`.
+**Failed attempts.** Resuming a fixed 64 slots earlier left 424 records. At 20% of a core, the bulk took 12 s.
 
-**Cost.** A queue of up to 32,768 ids, and up to 40% of a core for some seconds after a timeout is lowered.
+**Tests.** `sweep_deletes_in_one_pass_what_a_lowered_timeout_has_ended`, `sweep_that_was_blocked_leaves_no_record_for_the_next_pass`.
 
-**What remains.** A later independent test left 46 to 6,650 of 10 M records for a second pass in 3 of 8 runs, until 17 to 19 s. No verdict is wrong. Three runs with counters did not repeat that, but showed two ways to miss a record:
-the sweep dropped 80 queued ids in one run, and 2 to 4 steps in each were blocked within a table, after which the next step does not return to the start of its run of entries.
-A table whose replica is silent for `suspicion_timeout_ms` is skipped too. All of these wait for the next pass; a fix would list such tables and sweep them again, and has not been built.
-`sweep_that_was_blocked_leaves_no_record_for_the_next_pass` shows the last case, and is expected to fail.
+**Cost.** Such tables are read twice, with up to 40% of a core for some seconds after a timeout is lowered. A card that gets less CPU time than that misses the 10 s.

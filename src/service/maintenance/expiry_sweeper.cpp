@@ -17,7 +17,9 @@ constexpr double kPreferredSlotsPerSecond = 500'000;
 constexpr std::int64_t kEntriesPerExpiredRecord = 8;
 constexpr std::int64_t kMaxExpiryExcess = 4096;
 constexpr std::size_t kGroupSlotCount = 64;
-constexpr std::size_t kMaxMarkedIdCount = 32768;
+/// Of one step, and of one table in a pass. Records may keep expiring in a large table.
+constexpr std::size_t kMaxRepeatedVisitCount = 32;
+constexpr std::uint32_t kMaxRepeatCount = 8;
 /// An idle card wakes this late, and then runs many steps.
 constexpr Duration kWakeUpSlack = std::chrono::milliseconds(100);
 constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
@@ -89,31 +91,68 @@ auto visit_timeout_key(const RecordTable& table, const Slot& slot, const Tracker
 StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   const std::uint32_t write_limit = 1 + entry_limit / 2;
   Budget budget{kStepSlotCount, write_limit};
-  delete_marked_records(budget, now);
-  if (!budget.is_exhausted()) {
-    budget.slot_count += repeated_slot_count_;
-    slot_index_ -= std::exchange(repeated_slot_count_, 0);
-  }
+  repeat_visits(budget, now);
+  const std::int64_t pass_slot_count = budget.slot_count;
   while (!budget.is_exhausted()) {
-    Partition* partition = store_.find_partition(table_index_ / 2);
-    if (is_swept(partition)) {
-      const bool is_finished =
-          sweep_table(*partition, partition->get_copy().tables[table_index_ % 2], budget, now);
-      // A replica that stays silent must not stop the expiry of the other partitions.
-      if (!is_finished &&
-          now - blocked_since_.value_or(now) < state_.get_settings().suspicion_timeout) {
-        break;
-      }
-    } else if (partition != nullptr && partition->get_role() == PartitionRole::kOwner) {
-      erase_expired_fragments(*partition, partition->get_table(table_index_ % 2 != 0), budget, now);
+    if (!continue_visit(pass_visit_, budget, now)) {
+      break;
     }
-    table_index_ = (table_index_ + 1) & (2 * store_.get_partition_count() - 1);
-    slot_index_ = 0;
-    blocked_since_.reset();
+    pass_visit_ = {(pass_visit_.table_index + 1) & (2 * store_.get_partition_count() - 1)};
     --budget.slot_count;
   }
-  schedule_step(std::max<std::int64_t>(kStepSlotCount - budget.slot_count, 0), now);
+  schedule_step(pass_slot_count - budget.slot_count, now);
   return {static_cast<std::uint32_t>(write_limit - budget.write_count)};
+}
+
+/// Continues the visits of `unfinished_visits_` whose partitions can be written again.
+void ExpirySweeper::repeat_visits(Budget& budget, TimePoint now) {
+  for (std::size_t count = std::min(unfinished_visits_.size(), kMaxRepeatedVisitCount);
+       count != 0 && !budget.is_exhausted(); --count) {
+    Visit visit = unfinished_visits_.front();
+    unfinished_visits_.pop_front();
+    const Partition* partition = store_.find_partition(visit.table_index / 2);
+    if (!is_swept(partition)) {
+      continue;
+    }
+    if (replicator_.find_lagging_peer(*partition, visit.awaited_write_number) != kNoPeer ||
+        !executor_.can_write_records(*partition, now)) {
+      unfinished_visits_.push_back(visit);
+    } else if (!continue_visit(visit, budget, now)) {
+      visit.awaited_write_number = partition->get_last_write_number();
+      unfinished_visits_.push_back(visit);
+    }
+  }
+}
+
+/// Returns true if `visit` has ended, or has been left to `unfinished_visits_`.
+bool ExpirySweeper::continue_visit(Visit& visit, Budget& budget, TimePoint now) {
+  Partition* partition = store_.find_partition(visit.table_index / 2);
+  if (partition == nullptr || partition->get_role() != PartitionRole::kOwner) {
+    return true;
+  }
+  const RecordTable& table = partition->get_table(visit.table_index % 2 != 0);
+  if (!is_swept(partition)) {
+    erase_expired_fragments(*partition, table, budget, now);
+    return true;
+  }
+  const auto repeat_later = [&](const Visit& unfinished) {
+    if (unfinished_visits_.size() < std::size_t{2} * store_.get_partition_count()) {
+      unfinished_visits_.push_back(unfinished);
+    }
+  };
+  if (!sweep_table(*partition, table, visit, budget, now)) {
+    // A replica that stays silent must not stop the expiry of the other partitions.
+    if (now - visit.blocked_since.value_or(now) < state_.get_settings().suspicion_timeout) {
+      return false;
+    }
+    visit.blocked_since.reset();
+    repeat_later(visit);
+  } else if (visit.has_undeleted_records && visit.repeat_count < kMaxRepeatCount) {
+    repeat_later({.table_index = visit.table_index,
+                  .repeat_count = visit.repeat_count + 1,
+                  .awaited_write_number = partition->get_last_write_number()});
+  }
+  return true;
 }
 
 /// The last reachable card creates fragment records, and so must reclaim them. They need no
@@ -145,34 +184,6 @@ void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, S
   }
 }
 
-/// Deletes the records of `marked_ids_` whose marks are acknowledged. Leaves those of a partition
-/// that cannot be written to the next pass.
-void ExpirySweeper::delete_marked_records(Budget& budget, TimePoint now) {
-  for (; !marked_ids_.is_empty() && !budget.is_exhausted(); marked_ids_.pop_front(1)) {
-    const auto [id, is_ipv6] = marked_ids_.get_values().front();
-    Partition* partition = store_.find_partition(store_.to_partition(id));
-    if (!is_swept(partition)) {
-      continue;
-    }
-    Slot& slot = store_.find_slot(id, is_ipv6);
-    if (!slot.value.is_live() || !slot.value.has_exact_age()) {
-      continue;
-    }
-    if (!replicator_.can_expire(*partition, slot) ||
-        !executor_.can_write_records(*partition, now)) {
-      if (marked_ids_.get_size() < kMaxMarkedIdCount / 2) {
-        return;
-      }
-      continue;
-    }
-    const RecordTable& table = partition->get_table(is_ipv6);
-    if (const std::optional<RecordValue> value = examine_slot(*partition, table, slot, now)) {
-      --budget.write_count;
-      write_slot(*partition, table, slot, *value, now);
-    }
-  }
-}
-
 void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now) {
   // About half of the tables are owned.
   const double pass_slot_count =
@@ -192,50 +203,65 @@ void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now
                          : next_step_time_;
   wake_up_time_ =
       early_step_time_ < next_step_time_ ? early_step_time_ : next_step_time_ + kWakeUpSlack;
-  if (blocked_since_) {
+  if (pass_visit_.blocked_since) {
     // A step that awaits a lease must resume before that lease expires.
     early_step_time_ = now + Duration(1);
     wake_up_time_ = now + kBlockedRetryInterval;
-  } else if (!marked_ids_.is_empty()) {
+  } else if (!unfinished_visits_.empty()) {
     wake_up_time_ = early_step_time_ = std::min(early_step_time_, now + kBlockedRetryInterval);
   }
 }
 
-/// Returns true if the cursor has reached the end of the table.
-bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, Budget& budget,
-                                TimePoint now) {
+/// Returns true if `visit` has reached the end of the table.
+bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, Visit& visit,
+                                Budget& budget, TimePoint now) {
   const std::span slots = table.get_slots();
+  if (std::exchange(visit.slot_count, slots.size()) != slots.size()) {
+    visit.run_start_index = visit.slot_index = 0;  // The table is new, or has been resized.
+  }
+  std::uint32_t index = visit.run_start_index;
+  const auto interrupt_visit = [&] {
+    visit.slot_index = index;
+    while (index != 0 && !slots[index - 1].is_empty()) {
+      --index;
+    }
+    visit.run_start_index = index;
+    return false;
+  };
   const MinIdleTimes min_idle_times =
       compute_min_idle_times(state_.get_settings().timeouts, partition.get_promotion_age_ms(now));
+  // This step's own writes would make some of the records count as unacknowledged again.
+  const bool is_clean =
+      visit.repeat_count != 0 && !partition.is_repairing() &&
+      replicator_.find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer;
   bool can_write = false;
-  while (slot_index_ < slots.size() && !budget.is_exhausted()) {
-    const std::span group =
-        slots.subspan(slot_index_, std::min(kGroupSlotCount, slots.size() - slot_index_));
-    table.prefetch_remainders(slot_index_ + kGroupSlotCount, kGroupSlotCount);
+  while (index < slots.size()) {
+    if (budget.is_exhausted()) {
+      visit.blocked_since.reset();
+      return interrupt_visit();
+    }
+    const std::span group = slots.subspan(index, std::min(kGroupSlotCount, slots.size() - index));
+    table.prefetch_remainders(index + kGroupSlotCount, kGroupSlotCount);
     for (std::uint64_t mask = find_candidates(group, min_idle_times, to_tick_ms(now)); mask != 0;
          mask &= mask - 1) {
       Slot& slot = group[std::countr_zero(mask)];
-      if (const std::optional<RecordValue> value = examine_slot(partition, table, slot, now)) {
+      if (is_clean && slot.value.is_live()) {
+        slot.value.local_flags &= ~RecordValue::kDirtyFlag;
+      }
+      if (const std::optional<RecordValue> value =
+              examine_slot(partition, table, slot, visit, now)) {
         can_write = can_write || executor_.can_write_records(partition, now);
         if (!can_write) {
-          blocked_since_ = blocked_since_.value_or(now);
-          return false;
+          visit.blocked_since = visit.blocked_since.value_or(now);
+          return interrupt_visit();
         }
         --budget.write_count;
         write_slot(partition, table, slot, *value, now);
       }
     }
-    slot_index_ += group.size();
-    budget.slot_count -= std::ssize(group);
-  }
-  blocked_since_.reset();
-  if (slot_index_ < slots.size()) {
-    // Dropping a tombstone moves later entries of its run back, possibly behind the cursor.
-    while (!marked_ids_.is_empty() && repeated_slot_count_ < slot_index_ &&
-           !slots[slot_index_ - repeated_slot_count_ - 1].is_empty()) {
-      ++repeated_slot_count_;
-    }
-    return false;
+    index += group.size();
+    budget.slot_count -=
+        std::clamp<std::int64_t>(std::int64_t{index} - visit.slot_index, 0, std::ssize(group));
   }
   expiry_excess_ = std::clamp(expiry_excess_ - std::max(table.get_entry_count(), 1U),
                               -kMaxExpiryExcess, kMaxExpiryExcess);
@@ -248,7 +274,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
 /// Drops an acknowledged tombstone. Returns the value to be written to `slot`, if any.
 std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
                                                        const RecordTable& table, Slot& slot,
-                                                       TimePoint now) {
+                                                       Visit& visit, TimePoint now) {
   while (slot.value.state == RecordState::kTombstone &&
          replicator_.can_drop_tombstone(partition, slot.value)) {
     store_.erase_entry(partition, table.is_ipv6(), slot);
@@ -270,9 +296,7 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   if (has_expired && replicator_.can_expire(partition, slot)) {
     return PartitionStore::make_tombstone();
   }
-  if (has_expired && !value.has_exact_age() && marked_ids_.get_size() < kMaxMarkedIdCount) {
-    marked_ids_.push_back({slot.id, table.is_ipv6()});
-  }
+  visit.has_undeleted_records |= has_expired;
   // Each transfer to another card rounds a deadline up.
   constexpr std::uint32_t kDeadlineToleranceMs = 100;
   if (value.has_deadline() &&

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
-#include "base/fifo.h"
 #include "service/datapath/request_executor.h"
 #include "service/scheduling/background_task.h"
 
@@ -31,7 +31,7 @@ class ExpirySweeper final : public BackgroundTask {
       return {};
     }
     const CpuShare* due_share =
-        marked_ids_.is_empty() ? &cpu_shares::kExpiry : &cpu_shares::kMassExpiry;
+        unfinished_visits_.empty() ? &cpu_shares::kExpiry : &cpu_shares::kMassExpiry;
     return {early_step_time_, now < next_step_time_ ? &cpu_shares::kEarlyExpiry : due_share,
             wake_up_time_};
   }
@@ -48,20 +48,37 @@ class ExpirySweeper final : public BackgroundTask {
     bool is_exhausted() const { return slot_count <= 0 || write_count <= 0; }
   };
 
-  struct MarkedId {
-    FlowId id;
-    bool is_ipv6;
+  /// The progress of the sweep in one table.
+  struct Visit {
+    /// Twice the partition, plus 1 for its IPv6 table.
+    std::uint32_t table_index = 0;
+    /// The first slot that it has not read, while the table has `slot_count` slots.
+    std::uint32_t slot_index = 0;
+    std::uint32_t slot_count = 0;
+    /// It resumes here, because an erasure moves later entries back as far as the start of their
+    /// run.
+    std::uint32_t run_start_index = 0;
+    /// It has left expired records, whose exact ages the replicas must acknowledge first.
+    bool has_undeleted_records = false;
+    /// The earlier visits of this pass that have left such records.
+    std::uint32_t repeat_count = 0;
+    /// In `unfinished_visits_`, it waits until the replicas have acknowledged this write.
+    WriteNumber awaited_write_number = 0;
+    /// Since when it has been waiting for a lease or for room in a stream.
+    std::optional<TimePoint> blocked_since = std::nullopt;
   };
 
+  void repeat_visits(Budget& budget, TimePoint now);
+  bool continue_visit(Visit& visit, Budget& budget, TimePoint now);
   void erase_expired_fragments(Partition& partition, const RecordTable& table, Budget& budget,
                                TimePoint now);
   void write_slot(Partition& partition, const RecordTable& table, Slot& slot,
                   const RecordValue& value, TimePoint now);
-  void delete_marked_records(Budget& budget, TimePoint now);
   void schedule_step(std::int64_t scanned_slot_count, TimePoint now);
-  bool sweep_table(Partition& partition, const RecordTable& table, Budget& budget, TimePoint now);
+  bool sweep_table(Partition& partition, const RecordTable& table, Visit& visit, Budget& budget,
+                   TimePoint now);
   std::optional<RecordValue> examine_slot(Partition& partition, const RecordTable& table,
-                                          Slot& slot, TimePoint now);
+                                          Slot& slot, Visit& visit, TimePoint now);
 
   const ClusterState& state_;
   PartitionStore& store_;
@@ -69,22 +86,15 @@ class ExpirySweeper final : public BackgroundTask {
   RequestExecutor& executor_;
   const TrackerRules& rules_;
 
-  /// Expired records that lacked an exact age. They are deleted once the replicas have it.
-  Fifo<MarkedId> marked_ids_;
-
-  /// Twice the partition, plus 1 for its IPv6 table.
-  std::uint32_t table_index_ = 0;
-  std::uint32_t slot_index_ = 0;
-  /// The next step starts this far before `slot_index_`.
-  std::uint32_t repeated_slot_count_ = 0;
+  Visit pass_visit_;
+  /// The tables in which the pass has left expired records. They do not wait for the next one.
+  std::deque<Visit> unfinished_visits_;
   /// Positive while the tables that were swept last held many expired records.
   std::int64_t expiry_excess_ = 0;
   /// When the pass requires the next step, and when it permits it.
   TimePoint next_step_time_ = TimePoint::min();
   TimePoint early_step_time_ = TimePoint::min();
   TimePoint wake_up_time_ = TimePoint::min();
-  /// Since when the cursor has been waiting for a lease or for room in a stream.
-  std::optional<TimePoint> blocked_since_;
   std::uint64_t deleted_record_count_ = 0;
 };
 

@@ -271,8 +271,7 @@ TEST_F(RecordExpiryTest, sweep_that_was_blocked_leaves_no_record_for_the_next_pa
   };
   constexpr Duration kPassDuration = 1100ms;  // With the wake-up slack.
   EXPECT_LE(measure_deletion(0ms), kPassDuration);
-  const Duration duration = measure_deletion(100ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_LE(duration, kPassDuration));
+  EXPECT_LE(measure_deletion(100ms), kPassDuration);
 }
 
 TEST_F(RecordExpiryTest, new_owner_keeps_the_acknowledgements_of_its_first_millisecond) {
