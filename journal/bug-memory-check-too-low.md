@@ -11,8 +11,8 @@ the gaps that shrinking IPv4 tables leave in the arena, which are too small for 
 **Fix.** `up`, `join` and `card add` require 135 bytes per record of each card's limit, and the default capacity uses the same figure. That is the
 worst case below and the 8% reserve for a failover. It is a measurement, not a proven bound.
 
-**Still open.** A change of the mix can take more than the documented quarter beyond 48 and 84 bytes per record: 111 instead of 91 with 30% IPv4 first.
-Two fixes were built and failed. The cells are the arena's bytes per record of a limit of 1 M in 4,096 partitions, from one run each.
+**The gaps.** A change of the mix took more than the documented quarter beyond 48 and 84 bytes per record: 111 instead of 91 with 30% IPv4 first.
+Two fixes failed. The cells are the arena's bytes per record of a limit of 1 M in 4,096 partitions, from one run each.
 
 | Design | 5% IPv4, then IPv6 | 10% | 40% | 10% IPv6, then IPv4 | A full table changes its family four times |
 |---|---|---|---|---|---|
@@ -22,7 +22,13 @@ Two fixes were built and failed. The cells are the arena's bytes per record of a
 
 Returning the gaps to the kernel was not built. Tables of this size are far smaller than a huge page, so it would split those, and move page faults to the polling thread.
 
-**Tests.** `SizingTest.memory_check_covers_the_tables_of_every_card_after_a_change_of_the_mix` and
-`SizingTest.tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory`. `ArenaResizerTest.change_of_the_mix_takes_at_most_a_quarter_more_memory` is expected to fail.
+**Fix of the gaps.** The resizer compacts the arena. While over 1/32 of it is in gaps and none has 1/64, it moves the table behind a gap to the gap's start, in the order of the addresses, so the gaps join.
+That needs the owner of each block, so the arena has its own best-fit allocator instead of Boost's. The first column fell from 107 to 88.
 
-**Cost.** A host is refused a capacity that it could have held with a constant mix, above all with only IPv4. Hosts with under about 4 GB per service card get a lower default capacity.
+Compacting only before the resizer's own allocations changed nothing, because inserts make most tables grow near the limit. On running cards, compaction at the resizer's 5% of a core made it worse (115 instead of 111):
+the IPv4 tables shrank too late. With 40% while memory is wasted, the first case takes 88 bytes, against the bound of 91. A faster change of the mix, or retired copies, which are not moved, can still take more, so `up` keeps its check.
+
+**Tests.** `SizingTest.memory_check_covers_the_tables_of_every_card_after_a_change_of_the_mix` and
+`SizingTest.tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory`. `change_of_the_mix_takes_at_most_a_quarter_more_memory` and `compaction_keeps_every_record_and_ends_beside_retired_copies`.
+
+**Cost.** Up to 40% of a core while the mix changes. A host is refused a capacity that it could have held with a constant mix, above all with only IPv4. Hosts with under about 4 GB per service card get a lower default capacity.

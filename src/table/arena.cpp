@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <bit>
 #include <cerrno>
+#include <cstring>
+#include <map>
+#include <set>
 #include <span>
 #include <system_error>
 
 #include <fmt/core.h>
-#include <boost/interprocess/indexes/null_index.hpp>
-#include <boost/interprocess/managed_external_buffer.hpp>
 
+#include "base/check.h"
 #include "table/page_prefaulter.h"
 
 namespace flowring {
@@ -28,8 +30,8 @@ class HugePageMapping {
       throw std::system_error(errno, std::generic_category(),
                               fmt::format("cannot reserve {} bytes for the tables", size_));
     }
-    // Advice only: small pages are slower but correct. It omits the allocator's end marker.
-    madvise(address_, size_ - 2 * kHugePageSize, MADV_HUGEPAGE);
+    // Advice only: small pages are slower but correct.
+    madvise(address_, size_, MADV_HUGEPAGE);
   }
   HugePageMapping(const HugePageMapping&) = delete;
   HugePageMapping& operator=(const HugePageMapping&) = delete;
@@ -47,13 +49,11 @@ class HugePageMapping {
   void* address_;
 };
 
-/// Aligns every block. Aligning on request leaves tiny fragments, which slow down the allocator.
 constexpr std::size_t kBlockAlignment = 64;
-using BestFitAllocator = boost::interprocess::basic_managed_external_buffer<
-    char,
-    boost::interprocess::rbtree_best_fit<boost::interprocess::null_mutex_family, void*,
-                                         kBlockAlignment>,
-    boost::interprocess::null_index>;
+
+constexpr std::size_t align_size(std::size_t size) {
+  return (std::max<std::size_t>(size, 1) + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
+}
 
 /// Returns how far beyond `used_size` pages are faulted in.
 std::size_t compute_headroom(std::size_t used_size) {
@@ -63,13 +63,48 @@ std::size_t compute_headroom(std::size_t used_size) {
 }  // namespace
 
 struct Arena::Implementation {
+  /// By offset.
+  using Gaps = std::map<std::size_t, std::size_t>;
+
   explicit Implementation(std::size_t size) : mapping(size) {}
+
+  std::size_t to_offset(const void* address) const {
+    return std::bit_cast<std::uintptr_t>(address) - std::bit_cast<std::uintptr_t>(bytes.data());
+  }
+  void remove_gap(Gaps::iterator gap) {
+    gap_byte_count -= gap->second;
+    gaps_by_size.erase({gap->second, gap->first});
+    gaps.erase(gap);
+  }
+  /// Joins it with the adjacent ones.
+  void add_gap(std::size_t offset, std::size_t size) {
+    if (const auto next = gaps.find(offset + size); next != gaps.end()) {
+      size += next->second;
+      remove_gap(next);
+    }
+    if (auto previous = gaps.lower_bound(offset); previous != gaps.begin()) {
+      --previous;
+      if (previous->first + previous->second == offset) {
+        offset = previous->first;
+        size += previous->second;
+        remove_gap(previous);
+      }
+    }
+    gap_byte_count += size;
+    gaps.emplace(offset, size);
+    gaps_by_size.emplace(size, offset);
+  }
 
   HugePageMapping mapping;
   std::span<std::byte> bytes = mapping.get_aligned_bytes();
-  BestFitAllocator allocator{boost::interprocess::create_only, bytes.data(), bytes.size()};
   PagePrefaulter prefaulter{bytes};
   std::size_t used_size = 0;
+  /// The sizes of the free ranges below `used_size`.
+  Gaps gaps;
+  std::set<std::pair<std::size_t, std::size_t>> gaps_by_size;
+  std::size_t gap_byte_count = 0;
+  /// By offset.
+  std::map<std::size_t, std::uint32_t> tags;
 };
 
 Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {}
@@ -86,29 +121,83 @@ double Arena::read_resident_headroom() const {
 
 std::size_t Arena::get_used_size() const { return implementation_->used_size; }
 
-void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
+void Arena::set_tag(const void* block, std::uint32_t tag) {
   Implementation& arena = *implementation_;
-  auto* start =
-      static_cast<std::byte*>(arena.allocator.allocate_aligned(size, alignment, std::nothrow));
-  if (start == nullptr) [[unlikely]] {
+  if (arena.to_offset(block) < arena.bytes.size()) {
+    arena.tags[arena.to_offset(block)] = tag;
+  }
+}
+
+bool Arena::needs_compaction() const {
+  // Fractions of the used size.
+  constexpr std::size_t kMaxGapsDivisor = 32;
+  constexpr std::size_t kLargeGapDivisor = 64;
+  const Implementation& arena = *implementation_;
+  return arena.gap_byte_count > arena.used_size / kMaxGapsDivisor &&
+         arena.gaps_by_size.rbegin()->first < arena.used_size / kLargeGapDivisor;
+}
+
+std::optional<Arena::TaggedBlock> Arena::find_block_after_gap(const void* address) const {
+  const Implementation& arena = *implementation_;
+  auto gap = arena.gaps.lower_bound(address != nullptr ? arena.to_offset(address) : 0);
+  for (; gap != arena.gaps.end(); ++gap) {
+    if (const auto found = arena.tags.find(gap->first + gap->second); found != arena.tags.end()) {
+      return TaggedBlock{&arena.bytes[found->first], found->second};
+    }
+  }
+  return std::nullopt;
+}
+
+std::byte* Arena::move_into_gap(std::byte* block, std::size_t size) {
+  Implementation& arena = *implementation_;
+  const auto gap = std::prev(arena.gaps.lower_bound(arena.to_offset(block)));
+  const auto [offset, gap_size] = *gap;
+  FLOWRING_CHECK(offset + gap_size == arena.to_offset(block));
+  arena.remove_gap(gap);
+  arena.add_gap(offset + align_size(size), gap_size);
+  auto tag = arena.tags.extract(offset + gap_size);
+  tag.key() = offset;
+  arena.tags.insert(std::move(tag));
+  return static_cast<std::byte*>(std::memmove(&arena.bytes[offset], block, size));
+}
+
+void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
+  FLOWRING_CHECK(alignment <= kBlockAlignment);
+  Implementation& arena = *implementation_;
+  const std::size_t block_size = align_size(size);
+  if (const auto fit = arena.gaps_by_size.lower_bound({block_size, 0});
+      fit != arena.gaps_by_size.end()) {
+    const auto [gap_size, offset] = *fit;
+    arena.remove_gap(arena.gaps.find(offset));
+    if (gap_size != block_size) {
+      arena.add_gap(offset + block_size, gap_size - block_size);
+    }
+    return &arena.bytes[offset];
+  }
+  const auto last_gap = arena.gaps.rbegin();
+  const bool ends_with_gap =
+      last_gap != arena.gaps.rend() && last_gap->first + last_gap->second == arena.used_size;
+  const std::size_t offset = ends_with_gap ? last_gap->first : arena.used_size;
+  if (block_size > arena.bytes.size() - offset) [[unlikely]] {
     return std::pmr::new_delete_resource()->allocate(size, alignment);
   }
-  const auto end_offset = static_cast<std::size_t>(start - arena.bytes.data()) + size;
-  if (end_offset > arena.used_size) {
-    arena.used_size = end_offset;
-    is_headroom_resident_ = false;
-    const auto reserve_size =
-        static_cast<std::size_t>(reserve_fraction_ * static_cast<double>(end_offset));
-    arena.prefaulter.set_target_size(end_offset + compute_headroom(end_offset) + reserve_size);
+  if (ends_with_gap) {
+    arena.remove_gap(std::prev(arena.gaps.end()));
   }
-  return start;
+  arena.used_size = offset + block_size;
+  is_headroom_resident_ = false;
+  const auto reserve_size =
+      static_cast<std::size_t>(reserve_fraction_ * static_cast<double>(arena.used_size));
+  arena.prefaulter.set_target_size(arena.used_size + compute_headroom(arena.used_size) +
+                                   reserve_size);
+  return &arena.bytes[offset];
 }
 
 void Arena::do_deallocate(void* pointer, std::size_t size, std::size_t alignment) {
   Implementation& arena = *implementation_;
-  if (std::bit_cast<std::uintptr_t>(pointer) - std::bit_cast<std::uintptr_t>(arena.bytes.data()) <
-      arena.bytes.size()) [[likely]] {
-    arena.allocator.deallocate(pointer);
+  if (const std::size_t offset = arena.to_offset(pointer); offset < arena.bytes.size()) [[likely]] {
+    arena.tags.erase(offset);
+    arena.add_gap(offset, align_size(size));
   } else {
     std::pmr::new_delete_resource()->deallocate(pointer, size, alignment);
   }

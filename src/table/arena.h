@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <memory_resource>
+#include <optional>
 
 namespace flowring {
 
@@ -32,6 +34,20 @@ class Arena final : public std::pmr::memory_resource {
   void set_reserve_fraction(double fraction) { reserve_fraction_ = fraction; }
   /// Returns the end offset of the highest allocation so far.
   std::size_t get_used_size() const;
+
+  // Compaction. Shrinking tables leave gaps that are too small for growing ones.
+  struct TaggedBlock {
+    std::byte* address;
+    std::uint32_t tag;
+  };
+  /// Declares that the owner of `block`, which `tag` names, can move it.
+  void set_tag(const void* block, std::uint32_t tag);
+  /// Returns true if much memory is in gaps, and none is large enough for many tables.
+  bool needs_compaction() const;
+  /// Returns the first block with a tag that follows a gap from `address` on, which may be nullptr.
+  std::optional<TaggedBlock> find_block_after_gap(const void* address) const;
+  /// Moves such a block to the start of its gap, which joins the next one. Returns the new address.
+  std::byte* move_into_gap(std::byte* block, std::size_t size);
 
  private:
   struct Implementation;

@@ -13,7 +13,8 @@ RecordTable::RecordTable(RecordTable&& other) noexcept
       attributes_(std::exchange(other.attributes_, nullptr)),
       context_(other.context_),
       min_growth_count_(std::exchange(other.min_growth_count_, 0)),
-      is_ipv6_(other.is_ipv6_) {}
+      is_ipv6_(other.is_ipv6_),
+      partition_(other.partition_) {}
 
 RecordTable::~RecordTable() {
   add_entry_count(-std::int64_t{entry_count_});
@@ -137,7 +138,7 @@ void RecordTable::resize_table(std::uint32_t home_slot_count, std::uint32_t min_
   std::uint32_t overflow_count =
       std::max(min_overflow_count, std::min(2 + home_slot_count / 10, 24U));
   for (;; overflow_count *= 2) {
-    RecordTable target(*context_, is_ipv6_);
+    RecordTable target(*context_, is_ipv6_, partition_);
     target.allocate_slots(home_slot_count, overflow_count);
     if (target.copy_entries(*this)) {
       std::swap(view_, target.view_);
@@ -168,6 +169,36 @@ bool RecordTable::copy_entries(const RecordTable& source) {
   return has_room;
 }
 
+std::span<std::byte> RecordTable::move_into_gap(std::byte* block) {
+  Arena& arena = *context_->get_arena();
+  if (block == reinterpret_cast<std::byte*>(attributes_)) {
+    const std::span moved(arena.move_into_gap(block, get_attributes_size()), get_attributes_size());
+    attributes_ = reinterpret_cast<std::uint8_t*>(moved.data());
+    return moved;
+  }
+  if (block != get_slot_block().data()) {
+    return {};
+  }
+  const std::size_t size = get_slot_block().size();
+  const std::span moved(arena.move_into_gap(block, size), size);
+  view_.slots = reinterpret_cast<Slot*>(moved.data() + size) - slot_count_;
+  return moved;
+}
+
+std::byte* RecordTable::allocate_block(std::size_t size) const {
+  auto* block = static_cast<std::byte*>(context_->get_memory().allocate(size, kCacheLineSize));
+  if (Arena* arena = context_->get_arena()) {
+    arena->set_tag(block, get_table_index(partition_, is_ipv6_));
+  }
+  return block;
+}
+
+/// The remainders precede the slots.
+std::span<std::byte> RecordTable::get_slot_block() const {
+  const std::size_t size = slot_count_ * get_slot_size(is_ipv6_);
+  return {reinterpret_cast<std::byte*>(view_.slots + slot_count_) - size, size};
+}
+
 void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t overflow_count) {
   // The slots then start on a cache line, and the empty last slot ends a bucket.
   constexpr std::uint32_t kSlotCountUnit = 8;
@@ -176,7 +207,7 @@ void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t ov
   const std::uint32_t slot_count =
       (view_.get_home_slot_count() + overflow_count + unit - 1) / unit * unit;
   const std::size_t size = slot_count * get_slot_size(is_ipv6_);
-  auto* bytes = static_cast<std::byte*>(context_->get_memory().allocate(size, kCacheLineSize));
+  auto* bytes = allocate_block(size);
   const std::size_t slots_size = slot_count * sizeof(Slot);
   view_.slots = static_cast<Slot*>(std::memset(bytes + size - slots_size, 0, slots_size));
   slot_count_ = slot_count;
@@ -188,9 +219,8 @@ void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t ov
 void RecordTable::free_slots() {
   if (slot_count_ != 0) {
     free_attributes();
-    const std::size_t size = slot_count_ * get_slot_size(is_ipv6_);
-    context_->get_memory().deallocate(
-        reinterpret_cast<std::byte*>(view_.slots + slot_count_) - size, size, kCacheLineSize);
+    const std::span block = get_slot_block();
+    context_->get_memory().deallocate(block.data(), block.size(), kCacheLineSize);
     context_->add_counts(is_ipv6_, 0, -std::int64_t{std::exchange(slot_count_, 0)});
     view_ = {};
     min_growth_count_ = 0;
@@ -199,8 +229,7 @@ void RecordTable::free_slots() {
 
 void RecordTable::allocate_attributes() {
   const std::size_t size = get_attributes_size();
-  attributes_ = static_cast<std::uint8_t*>(
-      std::memset(context_->get_memory().allocate(size, kCacheLineSize), 0, size));
+  attributes_ = static_cast<std::uint8_t*>(std::memset(allocate_block(size), 0, size));
 }
 
 void RecordTable::free_attributes() {

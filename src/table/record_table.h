@@ -21,7 +21,8 @@ namespace flowring {
 class RecordTable {
  public:
   /// Allocates nothing. `context` must outlive the table.
-  RecordTable(TableContext& context, bool is_ipv6) : context_(&context), is_ipv6_(is_ipv6) {}
+  RecordTable(TableContext& context, bool is_ipv6, PartitionId partition = 0)
+      : context_(&context), is_ipv6_(is_ipv6), partition_(static_cast<std::uint16_t>(partition)) {}
   RecordTable(RecordTable&& other) noexcept;
   RecordTable& operator=(RecordTable&&) = delete;
   ~RecordTable();
@@ -74,6 +75,10 @@ class RecordTable {
 
   /// Gives the table its planned size. Returns false if that is too small for its entries.
   bool resize_to_plan();
+
+  /// Applies Arena::move_into_gap() to `block`, and returns its new range. That is empty if the
+  /// block is not of this table. The tag of a table's blocks is its get_table_index().
+  std::span<std::byte> move_into_gap(std::byte* block);
 
   /// Calls `visit(Slot&)` for each entry, in slot order. It must not insert or erase.
   /// `reads_keys` prefetches the remainders.
@@ -209,6 +214,8 @@ class RecordTable {
   void resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count = 0);
   void copy_entry(const RecordTable& source, const Slot& source_slot, Slot& slot);
   bool copy_entries(const RecordTable& source);
+  std::byte* allocate_block(std::size_t size) const;
+  std::span<std::byte> get_slot_block() const;
   void allocate_slots(std::uint32_t home_slot_count, std::uint32_t overflow_count);
   void free_slots();
 
@@ -221,6 +228,7 @@ class RecordTable {
   /// The entries at TableContext::kMinGrowthLoadPercent.
   std::uint32_t min_growth_count_ = 0;
   bool is_ipv6_;
+  std::uint16_t partition_;
 };
 
 }  // namespace flowring

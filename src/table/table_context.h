@@ -36,13 +36,14 @@ class TableContext {
   /// Returns true if `table` would have to grow before `entry_limit`, or if it is one of the tables
   /// that make the card exceed 1.5 slots per entry at `entry_limit`.
   bool deviates_from_plan(const TableView& table, bool is_ipv6) const {
-    constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
     constexpr double kMinPlanFraction = 1.01 * kFinalLoadFactor / kMaxLoadFactor;
     const double planned_count = get_planned_slot_count(is_ipv6);
     const double slot_count = table.get_home_slot_count();
     return slot_count < kMinPlanFraction * planned_count ||
-           (has_plan_ && slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount &&
-            static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_);
+           (slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount && exceeds_plan());
+  }
+  bool exceeds_plan() const {
+    return has_plan_ && static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_;
   }
   /// Returns the planned number of home slots, or 0 if the table is to grow with its entries.
   std::uint32_t get_planned_slot_count(bool is_ipv6) const {
@@ -71,6 +72,8 @@ class TableContext {
   std::pmr::memory_resource& get_memory() const {
     return arena_ != nullptr ? *arena_ : *std::pmr::new_delete_resource();
   }
+  /// Returns nullptr if the tables come from the heap.
+  Arena* get_arena() const { return arena_; }
   /// See Arena::get_resident_headroom().
   double get_resident_headroom() const {
     return arena_ != nullptr ? arena_->get_resident_headroom() : 1;
@@ -86,6 +89,7 @@ class TableContext {
   }
 
  private:
+  static constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
   /// Smaller tables differ too much in their entry counts, and are cheap to rehash.
   static constexpr double kMinPlannedSlotCount = 32;
 

@@ -45,7 +45,7 @@ StepWork TableResizer::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   return {};
 }
 
-/// Returns false if it resized none.
+/// Returns false if it has no work left.
 bool TableResizer::resize_tables() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
@@ -60,8 +60,16 @@ bool TableResizer::resize_tables() {
   // Backfilled tables have room for this much growth. Until then, the page faults of resizing them
   // would only take time from a loaded machine.
   const bool has_grown = context.get_entry_count() > base_entry_count_ + base_entry_count_ / 8;
-  if (!context.has_plan() || !has_grown ||
-      store_.get_resident_headroom() < kMinHeadroomForResizing) {
+  const Arena* arena = context.get_arena();
+  is_wasting_memory_ =
+      has_grown && (context.exceeds_plan() || (arena != nullptr && arena->needs_compaction()));
+  if (!context.has_plan()) {
+    return false;
+  }
+  if (!compact_arena()) {
+    return true;
+  }
+  if (!has_grown || store_.get_resident_headroom() < kMinHeadroomForResizing) {
     return false;
   }
   std::size_t byte_count = 0;
@@ -74,6 +82,34 @@ bool TableResizer::resize_tables() {
     next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
   }
   return byte_count != 0;
+}
+
+/// Joins the gaps of the arena in the order of their addresses. Returns false if another step must
+/// continue that.
+bool TableResizer::compact_arena() {
+  // Moving a table costs much less than rehashing it.
+  constexpr std::size_t kMoveCostDivisor = 4;
+  constexpr std::size_t kBlockCost = 256;
+  const Arena* arena = store_.get_table_context().get_arena();
+  for (std::size_t byte_count = 0; arena != nullptr && arena->needs_compaction();) {
+    if (byte_count >= kBytesPerStep) {
+      return false;
+    }
+    const std::optional<Arena::TaggedBlock> block =
+        arena->find_block_after_gap(compaction_address_);
+    if (!block) {
+      compaction_address_ = nullptr;
+      break;  // Retired copies, which stay in place, may separate the remaining gaps.
+    }
+    std::span<std::byte> moved;
+    if (Partition* partition = store_.find_partition(block->tag / 2)) {
+      store_.update_table(*partition, block->tag % 2 != 0,
+                          [&](RecordTable& table) { moved = table.move_into_gap(block->address); });
+    }
+    compaction_address_ = moved.empty() ? block->address : moved.data();
+    byte_count += kBlockCost + moved.size() / kMoveCostDivisor;
+  }
+  return true;
 }
 
 /// Returns the new size of the table in bytes, or 0 if it is unchanged.

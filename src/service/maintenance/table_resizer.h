@@ -10,7 +10,8 @@
 namespace flowring {
 
 /// Keeps the plan of the TableContext current, and brings the tables to their planned size from a
-/// cursor, before inserts force them to grow. It uses only memory that is already resident.
+/// cursor, before inserts force them to grow. It uses only memory that is already resident, and
+/// moves tables so that the gaps between them can be used again.
 class TableResizer final : public BackgroundTask {
  public:
   TableResizer(PartitionStore& store, double weight) : store_(store), weight_(weight) {}
@@ -18,7 +19,7 @@ class TableResizer final : public BackgroundTask {
   void handle_member_change(std::span<const Member> members);
 
   TaskDemand get_demand(TimePoint /*now*/) const override {
-    return {next_step_time_, &cpu_shares::kResizing,
+    return {next_step_time_, is_wasting_memory_ ? &cpu_shares::kReclaiming : &cpu_shares::kResizing,
             store_.get_table_context().has_plan() ? next_step_time_ : TimePoint::max()};
   }
   /// Resizes one large table or a few small ones.
@@ -26,6 +27,7 @@ class TableResizer final : public BackgroundTask {
 
  private:
   bool resize_tables();
+  bool compact_arena();
   std::size_t resize_table(Partition& partition, PartitionId id, bool is_ipv6);
 
   PartitionStore& store_;
@@ -38,6 +40,9 @@ class TableResizer final : public BackgroundTask {
   /// The lowest entry count since the number of live copies changed.
   std::uint64_t base_entry_count_ = 0;
   PartitionId next_partition_ = 0;
+  /// Growing tables take new memory although other tables or gaps have enough to spare.
+  bool is_wasting_memory_ = false;
+  const std::byte* compaction_address_ = nullptr;
   TimePoint next_step_time_ = TimePoint::min();
 };
 

@@ -39,8 +39,8 @@ struct EntryCursor {
 
 /// This card's entries of one partition.
 struct PartitionCopy {
-  PartitionCopy(TableContext& context, RingVersion created_version)
-      : tables{RecordTable(context, false), RecordTable(context, true)},
+  PartitionCopy(TableContext& context, RingVersion created_version, PartitionId id = 0)
+      : tables{RecordTable(context, false, id), RecordTable(context, true, id)},
         created_version(created_version),
         covers_from(created_version) {}
 
@@ -124,7 +124,7 @@ using RemoteCopies = boost::container::static_vector<RemoteCopy, 2>;
 class alignas(kCacheLineSize) Partition {
  public:
   Partition(PartitionId id, TableContext& context, RingVersion created_version)
-      : copy_(context, created_version), id_(id) {}
+      : copy_(context, created_version, id), id_(id) {}
 
   PartitionId get_id() const { return id_; }
   RingVersion get_term() const { return term_; }

@@ -30,6 +30,9 @@ inline constexpr CpuShare kEarlyExpiry{20, 5};
 /// Replaces kExpiry after a timeout is lowered, when each deletion takes two writes.
 inline constexpr CpuShare kMassExpiry{100, 40};
 inline constexpr CpuShare kResizing{20, 5};
+/// Replaces kResizing while tables grow into new memory that others could give up. A card never
+/// returns that memory.
+inline constexpr CpuShare kReclaiming{100, 40};
 inline constexpr CpuShare kScan{5, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};

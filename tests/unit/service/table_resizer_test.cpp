@@ -4,8 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
-
 namespace flowring {
 namespace {
 
@@ -37,10 +35,14 @@ class TableResizerTest : public testing::Test {
       packet.source_port = static_cast<std::uint16_t>(++key_index_);
       packet.destination_port = static_cast<std::uint16_t>(key_index_ >> 16U);
       const FlowId id = context_.get_hasher().make_request(packet).id;
-      const KeyRemainder remainder{};
+      const KeyRemainder remainder{{static_cast<std::uint8_t>(key_index_)}, {}};
       if (Partition* partition = store_.find_partition(store_.to_partition(id))) {
-        store_.store_entry(*partition, kIsIpv6<Address>, store_.find_slot(id, kIsIpv6<Address>), id,
-                           &remainder, RecordValue{{}, 0, RecordState::kReplied, 0, 0, 0, 0});
+        const Slot& slot = store_.store_entry(
+            *partition, kIsIpv6<Address>, store_.find_slot(id, kIsIpv6<Address>), id, &remainder,
+            RecordValue{{key_index_}, 0, RecordState::kReplied, 0, 0, 0, 0});
+        if (has_devices_) {
+          partition->get_table(kIsIpv6<Address>).set_device_path_id(slot, 1 + key_index_ % 100);
+        }
         advance_time(std::chrono::microseconds(10));
       }
     }
@@ -80,6 +82,7 @@ class TableResizerTest : public testing::Test {
   const TableContext& context_ = store_.get_table_context();
   TableResizer resizer_{store_, 1};
   std::uint32_t key_index_ = 0;
+  bool has_devices_ = false;
   TimePoint now_;
 };
 
@@ -145,9 +148,36 @@ TEST_F(ArenaResizerTest, change_of_the_mix_takes_at_most_a_quarter_more_memory) 
   // The reserve for a failover is resident too.
   const std::size_t resident_size =
       dynamic_cast<Arena&>(context_.get_memory()).get_used_size() * 13 / 12;
-  EXPECT_LE(resident_size / kRecordLimit, 135);
-  EXPECT_KNOWN_ISSUE(EXPECT_LE(resident_size / kRecordLimit, (0.05 * 48 + 0.95 * 84) * 1.25));
+  EXPECT_LE(resident_size / kRecordLimit, (0.05 * 48 + 0.95 * 84) * 1.25);
   RecordProperty("bytes_per_record", static_cast<int>(resident_size / kRecordLimit));
+}
+
+TEST_F(ArenaResizerTest, compaction_keeps_every_record_and_ends_beside_retired_copies) {
+  has_devices_ = true;
+  create_partitions(kSmallCopyCount);
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  for (PartitionId id = 0; id < kSmallCopyCount; id += 8) {
+    store_.remove_partition(*store_.find_partition(id), /*is_retired=*/true);
+  }
+  add_records<Ipv6Address>(kRecordLimit * 3 / 10);
+  finish_resizing();
+  EXPECT_LE(context_.get_arena()->get_used_size(), context_.get_allocated_bytes() * 5 / 4);
+
+  std::uint64_t record_count = 0;
+  for (PartitionId id = 0; id < kSmallCopyCount; ++id) {
+    const Partition* partition = store_.find_partition(id);
+    const PartitionCopy& copy =
+        partition != nullptr ? partition->get_copy() : *store_.find_retired_copy(id, 1);
+    copy.visit_entries([&](const RecordTable& table, const Slot& slot) {
+      const std::uint32_t key_index = slot.value.max_ack[0];
+      record_count +=
+          (partition == nullptr || &store_.find_slot(slot.id, table.is_ipv6()) == &slot) &&
+          table.get_device_path_id(slot) == 1 + key_index % 100 &&
+          (!table.is_ipv6() ||
+           table.get_view().get_remainder(slot)->high_address_prefix[0] == key_index % 256);
+    });
+  }
+  EXPECT_EQ(record_count, kRecordLimit * 4 / 10);
 }
 
 }  // namespace
