@@ -17,3 +17,6 @@
 **Second case, found by reading the code.** The backfill did not mark a record that had expired within `max_hold_ms`, because its packet could still wait. That record returned if the new copy took over.
 The backfill now sends the time of the expiry as a deadline, and a waiting packet that keeps the record is a write
 (`raised_timeout_revives_no_record_that_expired_just_before_a_backfill`, `packet_that_waits_through_a_raise_and_a_backfill_keeps_its_record`).
+
+**On the last reachable card.** An independent test of the core found that 300 of 300 expired records returned five minutes after the raise. That card deletes no connection, but forgot the earlier timeouts like any other.
+Its sweep now marks such records as expired (`raised_timeout_revives_no_record_of_the_last_reachable_card`).

@@ -132,7 +132,7 @@ bool ExpirySweeper::continue_visit(Visit& visit, Budget& budget, TimePoint now) 
   }
   const RecordTable& table = partition->get_table(visit.table_index % 2 != 0);
   if (!is_swept(partition)) {
-    erase_expired_fragments(*partition, table, budget, now);
+    sweep_without_replica(*partition, table, budget, now);
     return true;
   }
   const auto repeat_later = [&](const Visit& unfinished) {
@@ -156,17 +156,29 @@ bool ExpirySweeper::continue_visit(Visit& visit, Budget& budget, TimePoint now) 
 }
 
 /// The last reachable card creates fragment records, and so must reclaim them. They need no
-/// tombstone: any other copy has an older value, whose timer no repair restarts.
-void ExpirySweeper::erase_expired_fragments(Partition& partition, const RecordTable& table,
-                                            Budget& budget, TimePoint now) {
-  if (partition.get_copy().counts.fragment_count == 0) {
+/// tombstone: any other copy has an older value, whose timer no repair restarts. It keeps the
+/// records of connections, and marks those that earlier timeouts have ended before it forgets them.
+void ExpirySweeper::sweep_without_replica(Partition& partition, const RecordTable& table,
+                                          Budget& budget, TimePoint now) {
+  const bool marks_records =
+      !rules_.timeout_history->is_empty() && executor_.acquire_authority(partition, now);
+  if (!marks_records && partition.get_copy().counts.fragment_count == 0) {
     return;
   }
   budget.slot_count -= std::ssize(table.get_slots());
+  const std::uint32_t time_ms = to_tick_ms(now - state_.get_settings().max_hold);
   for (Slot& slot : table.get_slots()) {
     while (slot.value.state == RecordState::kFragment &&
            is_expired(FlowKey<Ipv4Address>{}, slot.value, *rules_.timeouts, to_tick_ms(now))) {
       store_.erase_entry(partition, table.is_ipv6(), slot);
+    }
+    if (marks_records && is_connection(slot.value.state) &&
+        visit_timeout_key(table, slot, rules_, [&](const auto& key) {
+          const RecordValue value = partition.get_current_value(slot.value, now);
+          return is_expired(key, apply_timeout_history(partition, key, value, rules_, time_ms),
+                            *rules_.timeouts, time_ms);
+        })) {
+      slot.value.mark_expired(to_tick_ms(now));
     }
   }
 }

@@ -70,8 +70,8 @@ class ExpirySweeper final : public BackgroundTask {
 
   void repeat_visits(Budget& budget, TimePoint now);
   bool continue_visit(Visit& visit, Budget& budget, TimePoint now);
-  void erase_expired_fragments(Partition& partition, const RecordTable& table, Budget& budget,
-                               TimePoint now);
+  void sweep_without_replica(Partition& partition, const RecordTable& table, Budget& budget,
+                             TimePoint now);
   void write_slot(Partition& partition, const RecordTable& table, Slot& slot,
                   const RecordValue& value, TimePoint now);
   void schedule_step(std::int64_t scanned_slot_count, TimePoint now);

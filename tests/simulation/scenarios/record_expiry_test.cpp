@@ -213,6 +213,15 @@ TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_that_expired_just_befo
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
+TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_of_the_last_reachable_card) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  environment_.run_for(kIdleTimeout + 100ms);
+  set_idle_timeout(1h);
+  environment_.run_for(310s);  // The card then has forgotten the earlier timeouts.
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
 TEST_F(RecordExpiryTest, packet_that_waits_through_a_raise_and_a_backfill_keeps_its_record) {
   open_almost_expired_connection();
   const auto cut = cut_data(interface_, a_);
