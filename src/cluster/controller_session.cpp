@@ -39,6 +39,13 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
   } else if (message.has_probe()) {
     proto::ControlMessage reply;
     reply.mutable_probe_reply()->set_id(message.probe().id());
+    stopping_nodes_.insert(message.probe().stopping_nodes().begin(),
+                           message.probe().stopping_nodes().end());
+    std::erase_if(stopping_nodes_, [&](NodeId node) { return state_.is_confirmed_dead(node); });
+    if (message.ring_version() == 0) {  // No controller needs them.
+      reply.mutable_probe_reply()->mutable_stopping_nodes()->Add(stopping_nodes_.begin(),
+                                                                 stopping_nodes_.end());
+    }
     if (message.probe().requests_statistics()) {
       const CardStatistics statistics = collect_statistics(true);
       *reply.mutable_probe_reply()->mutable_statistics() = encode_statistics(statistics);

@@ -77,6 +77,8 @@ class ControllerSession {
   std::map<NodeId, TimePoint> overdue_report_times_;
   /// Reported with every heartbeat until the log confirms their death.
   std::set<NodeId> exited_nodes_;
+  /// Members that `down` stops without a log entry. Only another host's `down` reads them.
+  std::set<NodeId> stopping_nodes_;
   RuleHitEncoder rule_hit_encoder_;
 };
 

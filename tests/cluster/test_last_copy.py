@@ -105,6 +105,17 @@ def test_hosts_stop_in_turn_after_the_only_controller(start_hosts):
         assert host.get_pids() == {}
 
 
+def test_down_does_not_count_the_copies_of_a_crashed_host(start_hosts):
+    first_host, second_host = start_hosts(2, 2)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in first_host.get_pids().values():
+            os.kill(pid, signal_number)
+    assert "last complete copy" in second_host.run_failing("down")
+    first_host.run("restart", "--crashed")
+    first_host.wait_until_balanced()
+    check_records(first_host)
+
+
 def test_down_stops_a_single_host_without_its_controller(cluster):
     os.kill(cluster.get_leader()["pid"], signal.SIGKILL)
     assert cluster.run("down").stderr == ""

@@ -112,6 +112,21 @@ class CopyInspection {
     return nodes;
   }
 
+  /// Returns whether the card's own `down` has drained it, or has called announce_stop().
+  bool is_stop_announced(const Member& card) const {
+    return card.state == MemberState::kDraining || prober_.is_stop_announced(card.node_id);
+  }
+
+  /// Tells the other cards that the inspected ones stop, since the log will not.
+  void announce_stop(const ClusterDirectory& directory, const HostState& host) const {
+    std::vector<NodeAddress> addresses;
+    for (const Member& card : other_cards_) {
+      if (card.state != MemberState::kDraining) addresses.push_back(card.address);
+    }
+    // A new prober gets no late reply to an earlier probe.
+    NodeProber(load_cluster_key(directory.get_key_path()), host).probe_nodes(addresses, nodes_);
+  }
+
   /// Returns nothing if `surviving_nodes` have a complete copy of each of the cards' partitions.
   std::optional<std::string> describe_loss(const std::set<NodeId>& surviving_nodes) const {
     if (!is_known_) return "the service cards do not answer, and may hold the last copy of records";
@@ -129,17 +144,18 @@ class CopyInspection {
   std::vector<Member> other_cards_;
 };
 
-/// Returns, by host, the other service cards with which the cluster would go on. Silence shows that
-/// a card has stopped only if its drain had announced that.
+/// Returns, for each host with which the cluster would go on, the service cards that certainly keep
+/// their copies. Silence shows that a card has stopped for good only if that was announced.
 std::map<std::string, std::set<NodeId>> list_remaining_nodes(CopyInspection& inspection) {
-  const auto is_draining = [](const Member& card) { return card.state == MemberState::kDraining; };
-  const std::set<NodeId> running_nodes = inspection.list_answering_nodes(is_draining);
+  const std::set<NodeId> running_nodes =
+      inspection.list_answering_nodes([](const Member& /*card*/) { return true; });
   std::map<std::string, std::set<NodeId>> nodes_by_host;
   for (const Member& card : inspection.get_other_cards()) {
-    if (!is_draining(card)) {
+    const bool is_running = running_nodes.contains(card.node_id);
+    if (is_running && card.state != MemberState::kDraining) {
       nodes_by_host[card.address.host].insert(card.node_id);
-    } else if (running_nodes.contains(card.node_id)) {
-      nodes_by_host.try_emplace(card.address.host);  // It goes on, but keeps no copy.
+    } else if (is_running || !inspection.is_stop_announced(card)) {
+      nodes_by_host.try_emplace(card.address.host);
     }
   }
   return nodes_by_host;
@@ -236,6 +252,7 @@ void drain_local_cards(const ClusterDirectory& directory, const HostState& state
     if (!loss && (timer.get_idle_duration() >= kOptionalDrainTimeout || timer.has_expired())) {
       std::fprintf(stderr, "warning: stopping without a drain, which leaves one copy: %s\n",
                    failure.c_str());
+      inspection.announce_stop(directory, state);
       return;
     }
     if (loss && timer.has_expired()) {

@@ -17,7 +17,10 @@ NodeProber::NodeProber(const ClusterKey& key, const HostState& state)
                   .uses_shared_memory = state.transport == "auto",
                   .mtu = state.mtu}) {}
 
-std::map<NodeId, RingVersion> NodeProber::probe_nodes(const std::vector<NodeAddress>& addresses) {
+std::map<NodeId, RingVersion> NodeProber::probe_nodes(const std::vector<NodeAddress>& addresses,
+                                                      const std::set<NodeId>& stopping_nodes) {
+  probe_.mutable_probe()->mutable_stopping_nodes()->Assign(stopping_nodes.begin(),
+                                                           stopping_nodes.end());
   std::map<NodeId, RingVersion> versions;
   TimePoint discovery_time = Clock::now();
   const TimePoint deadline = discovery_time + kReplyTimeout;
@@ -28,6 +31,8 @@ std::map<NodeId, RingVersion> NodeProber::probe_nodes(const std::vector<NodeAddr
     }
     run_cycle(discovery_time, [&](NodeId sender, const proto::ControlMessage& message) {
       versions[sender] = message.ring_version();
+      const auto& nodes = message.probe_reply().stopping_nodes();
+      announced_nodes_.insert(nodes.begin(), nodes.end());
     });
   }
   return versions;
@@ -57,10 +62,7 @@ void NodeProber::run_cycle(TimePoint deadline, const MessageHandler& handle_mess
     }
   }
   for (const PeerEvent& event : input.events) {
-    if (event.kind != PeerEvent::Kind::kDiscovered) continue;
-    proto::ControlMessage probe;
-    probe.mutable_probe();
-    channel_.send_message(event.peer, probe);
+    if (event.kind == PeerEvent::Kind::kDiscovered) channel_.send_message(event.peer, probe_);
   }
   const TimePoint retry_time = channel_.process_timeouts(Clock::now());
   transport_.transmit_output(Clock::now());
