@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <filesystem>
 #include <mutex>
 
 #include "store/metadata_store.h"
@@ -18,6 +19,8 @@ constexpr int kBusyTimeoutMs = 5000;
 constexpr std::size_t kSnapshotChunkBytes = std::size_t{128} << 10U;
 /// The database file grows in steps of this size, so most checkpoints need no new disk space.
 constexpr int kFileGrowthBytes = 4 << 20;
+/// A disk with less space counts as full.
+constexpr std::uintmax_t kMinFreeBytes = 16 << 20;
 
 constexpr const char* kVersion1Schema = R"(
   CREATE TABLE entries (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
@@ -79,6 +82,15 @@ class SqliteStore final : public MetadataStore {
     sqlite3_int64 min_file_size = kFileGrowthBytes;
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_CHUNK_SIZE, &growth_bytes);
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_SIZE_HINT, &min_file_size);
+  }
+
+  // Closing deletes the write-ahead log, and a full disk would not return its blocks. Otherwise it
+  // must go, because it would corrupt a database file that is restored from a backup.
+  ~SqliteStore() override {
+    std::error_code error;
+    int keeps_log =
+        std::filesystem::space(database_.getFilename(), error).available < kMinFreeBytes ? 1 : 0;
+    sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_PERSIST_WAL, &keeps_log);
   }
 
   AppendResult append_entry(LogIndex index, std::string_view bytes) override {

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from cluster import Cluster, finish_traffic, wait_until
+from cluster import Cluster, finish_traffic, is_process_running, wait_until
 
 
 @pytest.fixture
@@ -61,3 +61,16 @@ def test_processes_restart_on_a_full_disk(small_disk_cluster):
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: pids.isdisjoint(member["pid"] for member in cluster.get_members()))
     cluster.wait_until_balanced()
+
+
+def test_controller_restarts_on_a_disk_that_another_program_keeps_full(small_disk_cluster):
+    cluster = small_disk_cluster
+    cluster.run_up()
+    fill_disk(cluster)
+    pid = cluster.get_leader()["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(pid))
+    subprocess.run([*cluster.command_prefix, "dd", "if=/dev/zero", f"of={cluster.directory}/log",
+                    "bs=4k"], capture_output=True)
+    cluster.run("restart", "--crashed")
+    cluster.run("settings", "set", "unconfirmed_quota_percent=21")
