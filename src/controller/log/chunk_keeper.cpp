@@ -151,6 +151,7 @@ bool ChunkKeeper::start_next_request(std::set<SetChunkId>& stored_ids, Role role
 void ChunkKeeper::start_request(Kind kind, const SetChunkId& id, std::string bytes) {
   requested_id_ = id;
   is_request_outdated_ = false;
+  store_.record_stored_bytes(bytes.size());
   listener_.start_store_request({.kind = kind,
                                  .version = state_.get_version(),
                                  .bytes = std::move(bytes),

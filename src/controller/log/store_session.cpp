@@ -12,6 +12,9 @@ namespace flowring {
 
 using Severity = ControllerEvent::Severity;
 
+/// Without it, 1,024 entries of policy loads could exceed etcd's quota of 2 GiB.
+constexpr std::size_t kSnapshotIntervalBytes = std::size_t{16} << 20U;
+
 bool StoreSession::is_available(TimePoint now) const {
   return !unanswered_time_ ||
          now - *unanswered_time_ < 3 * state_.get_settings().heartbeat_interval;
@@ -32,6 +35,7 @@ std::string StoreSession::describe_problem(TimePoint now) const {
 void StoreSession::append_entry(std::string entry_bytes, bool is_failover, TimePoint now) {
   FLOWRING_CHECK(is_ready());
   appended_entry_ = entry_bytes;
+  record_stored_bytes(entry_bytes.size());
   start_request({StoreRequest::Kind::kAppend, 0, std::move(entry_bytes), is_failover}, now);
 }
 
@@ -59,6 +63,7 @@ void StoreSession::save_snapshot(TimePoint now) {
   }
   is_saving_snapshot_ = true;
   snapshot_version_ = state_.get_version();
+  uncompacted_byte_count_ = 0;
   earliest_snapshot_time_ = now + state_.get_settings().heartbeat_interval;
   listener_.start_store_request({StoreRequest::Kind::kSaveSnapshot, snapshot_version_,
                                  state_.serialize_snapshot() + event_history_.serialize_events()});
@@ -143,6 +148,7 @@ void StoreSession::apply_read_result(const StoreResult& result, RingVersion requ
   for (const std::string& entry : result.entries) {
     if (++version > state_.get_version()) {
       replicator_.apply_entry(entry, now);
+      record_stored_bytes(entry.size());
     }
   }
   has_read_store_ = true;
@@ -181,7 +187,9 @@ TimePoint StoreSession::process_timeouts(TimePoint now) {
   const bool needs_snapshot =
       is_store_corrupt_
           ? state_.find_member(config_.member.node_id) != nullptr
-          : is_leader() && state_.get_version() - snapshot_version_ >= config_.snapshot_interval;
+          : is_leader() && (state_.get_version() - snapshot_version_ >= config_.snapshot_interval ||
+                            (uncompacted_byte_count_ >= kSnapshotIntervalBytes && is_ready() &&
+                             state_.get_version() > snapshot_version_));
   if (needs_snapshot && !is_store_behind_) {
     save_snapshot(now);
   }

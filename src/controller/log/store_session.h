@@ -43,6 +43,8 @@ class StoreSession {
   void append_entry(std::string entry_bytes, bool is_failover, TimePoint now);
   /// Saves the state, unless a save is outstanding or recent. This restores a store that is behind.
   void save_snapshot(TimePoint now);
+  /// Counts a value that the store keeps until the next snapshot, even if it is deleted before.
+  void record_stored_bytes(std::size_t byte_count) { uncompacted_byte_count_ += byte_count; }
 
   /// Makes sure that a read or append follows, and returns its number.
   std::uint64_t request_confirmation() {
@@ -98,6 +100,8 @@ class StoreSession {
 
   bool is_saving_snapshot_ = false;
   RingVersion snapshot_version_ = 0;
+  /// Of the entries and chunks since the last snapshot, as far as this controller has seen them.
+  std::size_t uncompacted_byte_count_ = 0;
   TimePoint earliest_snapshot_time_ = TimePoint::min();
 };
 

@@ -50,5 +50,18 @@ TEST_F(StoreFaultTest, slow_store_finishes_a_repair_under_one_leader) {
   EXPECT_EQ(get_state().get_leader(), leader);
 }
 
+TEST_F(StoreFaultTest, large_entries_are_compacted_before_the_entry_count_is_reached) {
+  start_cluster(3);
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    run_command(LoadPolicyCommand{std::string(1'000'000, letter)});
+  }
+  ASSERT_LT(get_state().get_version(), config_.snapshot_interval);
+  std::size_t byte_count = 0;
+  for (const std::string& entry : store_.entries) {
+    byte_count += entry.size();
+  }
+  EXPECT_LT(byte_count, 18'000'000);
+}
+
 }  // namespace
 }  // namespace flowring::test
