@@ -92,3 +92,13 @@ def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, t
     assert "too little memory" in Cluster(cluster.directory, prefix).run_failing("card", "add")
     path.write_text("MemAvailable: 1400000 kB\n")
     Cluster(cluster.directory, prefix).run("card", "add")
+
+
+def test_join_succeeds_if_the_timeouts_cannot_be_raised(start_cluster, create_cluster):
+    first_host = start_cluster("--host=host1", "--capacity=100k")
+    first_host.run("settings", "set", "max_hold_ms=1000", "suspicion_timeout_ms=100",
+                   "lease_duration_ms=50", "fragment_timeout_ms=500", "dns_timeout_ms=1100")
+    second_host = create_cluster(("taskset", "-c", min(os.sched_getaffinity(0))))
+    result = second_host.run(*first_host.get_join_arguments(), "--host=host2",
+                             "--service-cards=8", "--interface-cards=0")
+    assert "cannot raise the timeouts" in result.stderr

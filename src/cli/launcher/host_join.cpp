@@ -111,6 +111,11 @@ bool raise_timeouts(AdminClient& client, const SettingValues& timeouts, const La
     try {
       client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
     } catch (const HttpError& error) {
+      if (error.get_status() == kHttpConflict) {
+        // As at a start, values that conflict with the operator's settings keep no host out.
+        fmt::print(stderr, "warning: cannot raise the timeouts for this host: {}\n", error.what());
+        return true;
+      }
       if (error.get_status() != kHttpTimeout) throw;
       is_raised = false;
     }
