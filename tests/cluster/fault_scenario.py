@@ -39,7 +39,7 @@ def print_logs(directory):
 
 
 @contextlib.contextmanager
-def start_idle_cluster(directory, settings=None, **plan_fields):
+def start_idle_cluster(directory, settings=None, executable=EXECUTABLE, **plan_fields):
     values = SETTINGS | (settings or {})
     plan = DeploymentPlan(**plan_fields)
     plan = replace(plan, up_arguments=[
@@ -48,7 +48,7 @@ def start_idle_cluster(directory, settings=None, **plan_fields):
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(print_logs, directory)
         try:
-            deployment = cleanup.enter_context(start_deployment(EXECUTABLE, directory, plan))
+            deployment = cleanup.enter_context(start_deployment(executable, directory, plan))
         except PermissionError:
             if not plan.host_count:
                 raise
