@@ -6,13 +6,16 @@
 
 **Cause.** `ExitProber` took any ICMP "port unreachable" as proof. Nothing else in the product infers an exit from ICMP.
 
-**Fix.** The error must come from the member's own address, which excludes a firewall on the path or on the controller's host. That address must then answer a TCP SYN to the same port,
-which excludes a host firewall that rejects everything.
+**Fix.** The error must come from the member's own address, which excludes a firewall on the path or on the controller's host. That address must then reset a TCP SYN to the same port.
+A running service card listens on that port, and the kernel answers for a paused one, so a firewall that passes, drops or ICMP-rejects TCP imitates no exit.
 
 **Test.** `test_firewall_rejection_is_no_exit`.
 
-**Cost.** Where TCP to the cards' ports is blocked, or a NAT rewrites the error's source, `up` waits for the other hosts' `join` or forced removal.
+**Cost.** One TCP socket per service card, which is never read. Where TCP to the cards' ports is blocked, or a NAT rewrites the error's source, `up` waits for the other hosts' `join` or forced removal.
 
-**Open.** A firewall on the card's host that rejects UDP alone, while the cards' heartbeats are blocked too, sends the same bytes as a host whose cards have exited. No probe can tell them apart, so that case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](bug-isolated-host-starts-a-second-cluster.md).
+**Failed attempt.** At first, cards did not listen, and any answer to the SYN counted. A firewall that rejected only UDP passed for an exit.
 
-**Rejected.** Without ICMP, a host that has stopped after the first one leaves no proof. `up` followed by `join`, one after another, would then hang after every full stop.
+**What cannot be fixed.** A firewall on every other host that rejects UDP with ICMP and TCP with an RST, while the cards' heartbeats are blocked too, sends the same bytes as hosts that have run `down`.
+If the first host stopped before them, no record of their stop exists either. That case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](bug-isolated-host-starts-a-second-cluster.md).
+
+**Rejected.** Accepting only a statement of the host's own `join`. `up` followed by `join`, one after another, would then hang after every full stop, which needs no fault.

@@ -19,4 +19,9 @@ An independent test then interrupted the command, and the supervisor used the ol
 That caused a regression, which an independent test found: while a controller could not hear the running cluster, one crashed card got a running card's id and replaced that process, which lost connections.
 A host with a running member now keeps its ids, a new id is never that of another local daemon, and no start replaces a running process (`test_crashed_card_keeps_its_id_while_its_cluster_runs`).
 
-**Limit.** A repeated `up` that names more cards than before takes the ids of a waiting host. If too few cards then remain for the start, that host needs `down` and `join` (`test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host` is expected to fail).
+**A repeated `up` with more cards** still took a waiting host's ids, because the first host's ids always began at 1. `allocated-card-ids` now has the lowest id too. The controllers keep their ids,
+and cards that do not fit below those get allocated ones (`test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host`). If the first host also loses its disk during the wait, the waiting host needs `down` and `join`.
+
+**After the new start,** the supervisor took a card whose id another host had for a removed one. An independent test of the operator's tools found a host that had been cut off during the start and stayed without cards;
+a killed `restart --crashed` had the same result. The supervisor now renumbers then too, except for the cards whose removal it has seen
+(`test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start`, `test_supervisor_finishes_a_killed_restart_after_the_new_start`).

@@ -74,6 +74,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   annotation_ = decode_annotation(entry.annotation());
   if (is_start) {
     start_cluster(entry.start().generation(), entry.start().partition_count());
+    earlier_starts_ = decode_earlier_starts(entry.start().earlier_starts());
   }
   StateChange change;
   change.has_member_change = !updated_members.empty() || !entry.removed_members().empty();

@@ -40,6 +40,14 @@ struct EntryAnnotation {
   RebalanceProgress rebalance;
 };
 
+/// What the log had of a start generation when the next one replaced it.
+struct EarlierStart {
+  std::uint64_t generation = 0;
+  RingVersion last_version = 0;
+  /// The cards of other hosts that held a copy, and may only have seemed to have exited.
+  std::vector<NodeId> presumed_exits;
+};
+
 /// What one log entry or snapshot changed.
 struct StateChange {
   /// The ranges may overlap, and may include unchanged partitions.
@@ -74,6 +82,8 @@ class ClusterState {
   std::uint64_t get_history_hash() const { return history_hash_; }
   /// See ControllerConfig::start_generation.
   std::uint64_t get_start_generation() const { return start_generation_; }
+  /// The latest ones, oldest first.
+  const std::vector<EarlierStart>& get_earlier_starts() const { return earlier_starts_; }
 
   /// 0 before the first entry, and constant afterwards.
   std::uint32_t get_partition_count() const { return assignments_.get_partition_count(); }
@@ -143,6 +153,7 @@ class ClusterState {
   std::uint64_t cluster_id_ = 0;
   std::uint64_t history_hash_ = 0;
   std::uint64_t start_generation_ = 0;
+  std::vector<EarlierStart> earlier_starts_;
   std::uint64_t lost_partition_count_ = 0;
   NodeId leader_ = kNoNode;
   EntryAnnotation annotation_;

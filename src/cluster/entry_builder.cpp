@@ -15,8 +15,18 @@ bool EntryBuilder::is_empty() const {
          highest_reserved_card_id_ == 0;
 }
 
-void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
+void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count,
+                                 std::vector<NodeId> presumed_exits) {
+  constexpr std::size_t kMaxEarlierStartCount = 32;
   FLOWRING_CHECK(is_empty());
+  if (state_.get_version() != 0) {
+    earlier_starts_ = state_.get_earlier_starts();
+    earlier_starts_.push_back(
+        {state_.get_start_generation(), state_.get_version(), std::move(presumed_exits)});
+    if (earlier_starts_.size() > kMaxEarlierStartCount) {
+      earlier_starts_.erase(earlier_starts_.begin());
+    }
+  }
   start_generation_ = generation;
   partition_count_ = partition_count;
   members_.emplace();
@@ -122,6 +132,7 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   if (start_generation_) {
     entry.mutable_start()->set_generation(*start_generation_);
     entry.mutable_start()->set_partition_count(partition_count_);
+    *entry.mutable_start()->mutable_earlier_starts() = encode_earlier_starts(earlier_starts_);
     old_tokens = {};
   }
   for (const NodeId node : updated_nodes_) {

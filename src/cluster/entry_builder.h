@@ -25,8 +25,10 @@ class EntryBuilder {
   bool has_step(PartitionId partition) const { return !has_step_.empty() && has_step_[partition]; }
   bool is_empty() const;
 
-  /// Discards all members, tokens and assignments. Must be the first change.
-  void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
+  /// Discards all members, tokens and assignments. Must be the first change. `presumed_exits`
+  /// becomes part of the EarlierStart of the current generation.
+  void start_cluster(std::uint64_t generation, std::uint32_t partition_count,
+                     std::vector<NodeId> presumed_exits = {});
   /// Adds or replaces a member. A new incarnation confirms that its predecessor is dead.
   void update_member(Member member);
   /// Requires that no assignment names `node_id`.
@@ -58,6 +60,7 @@ class EntryBuilder {
   const ClusterState& state_;
   NodeId author_;
   std::optional<std::uint64_t> start_generation_;
+  std::vector<EarlierStart> earlier_starts_;
   std::uint32_t partition_count_ = state_.get_partition_count();
   std::optional<MemberTable> members_;
   std::vector<NodeId> updated_nodes_;

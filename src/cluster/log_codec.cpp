@@ -136,6 +136,27 @@ CommandRecord decode_command_record(const proto::CommandRecord& message) {
           static_cast<CommandRecord::State>(message.state())};
 }
 
+EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts) {
+  EarlierStartMessages messages;
+  for (const EarlierStart& start : starts) {
+    proto::EarlierStart& message = *messages.Add();
+    message.set_generation(start.generation);
+    message.set_last_version(start.last_version);
+    message.mutable_presumed_exits()->Add(start.presumed_exits.begin(), start.presumed_exits.end());
+  }
+  return messages;
+}
+
+std::vector<EarlierStart> decode_earlier_starts(const EarlierStartMessages& messages) {
+  std::vector<EarlierStart> starts;
+  for (const proto::EarlierStart& message : messages) {
+    starts.push_back({message.generation(),
+                      message.last_version(),
+                      {message.presumed_exits().begin(), message.presumed_exits().end()}});
+  }
+  return starts;
+}
+
 proto::DevicePath encode_device_path(const DevicePath& path) {
   const auto get_name = [](const Device& device) {
     return std::string(device.name.begin(), std::ranges::find(device.name, 0));

@@ -36,6 +36,10 @@ CommandRecord decode_command_record(const proto::CommandRecord& message);
 proto::DevicePath encode_device_path(const DevicePath& path);
 DevicePath decode_device_path(const proto::DevicePath& message);
 
+using EarlierStartMessages = google::protobuf::RepeatedPtrField<proto::EarlierStart>;
+EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts);
+std::vector<EarlierStart> decode_earlier_starts(const EarlierStartMessages& messages);
+
 using SettingMessages = google::protobuf::RepeatedPtrField<proto::Setting>;
 SettingMessages encode_settings(const Settings& settings);
 Settings decode_settings(const SettingMessages& messages);

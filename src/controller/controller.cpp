@@ -375,8 +375,7 @@ class Controller::Implementation {
     bool is_failover = false;
     if (!context_.is_started()) {
       if (start_guard_.allows_start(now)) {
-        add_cluster_start(config_, start_guard_.count_required_cards(), state_, peers_,
-                          ring_manager_, builder, now);
+        add_cluster_start(config_, start_guard_, state_, peers_, ring_manager_, builder, now);
       }
     } else if (!is_leader()) {
       add_takeover(builder, now);

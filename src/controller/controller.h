@@ -36,10 +36,6 @@ struct ControllerConfig {
   /// The generation of a second cluster that this host has given up, or 0. A process that still has
   /// its log, such as an embedded card, is told to exit, and restores no store.
   std::uint64_t abandoned_generation = 0;
-  /// An earlier generation of this log whose table outlived a later start, or 0. The function keeps
-  /// it for the next process, which no longer has the evidence.
-  std::uint64_t overlooked_generation = 0;
-  std::function<void(std::uint64_t)> record_overlooked_generation = [](std::uint64_t) {};
   /// How long to listen for a process that has a log before starting the cluster. It protects a
   /// controller that has lost `has_cluster_started` together with its store.
   Duration start_delay{};

@@ -133,13 +133,6 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.has_cluster_started = has_start_record(options.data_directory, options.start_generation);
     std::ifstream(std::filesystem::path(options.data_directory) / kAbandonedRecordFileName) >>
         config.abandoned_generation;
-    const auto overlooked_path =
-        std::filesystem::path(options.data_directory) / kOverlookedRecordFileName;
-    std::ifstream(overlooked_path) >> config.overlooked_generation;
-    // Unchecked, because the controller must keep running on a full disk.
-    config.record_overlooked_generation = [overlooked_path](std::uint64_t generation) {
-      std::ofstream(overlooked_path) << generation << '\n';
-    };
     config.rejoins_running_cluster = options.rejoin_running_cluster;
     config.poll_exit = [this](const Member& member) {
       return member.address.host == config_.controller.stopped_host ||

@@ -51,14 +51,13 @@ bool receive_port_unreachable(const FileDescriptor& socket, const Endpoint& endp
   }
 }
 
-/// Returns whether the SYN of `socket` got a SYN-ACK or an RST, and not an ICMP error.
-bool is_syn_answered(const FileDescriptor& socket) {
+/// Returns whether the SYN of `socket` got an RST, and not a SYN-ACK or an ICMP error.
+bool is_syn_reset(const FileDescriptor& socket) {
   int error = 0;
   socklen_t size = sizeof error;
   ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   msghdr message{};
-  return (error == 0 || error == ECONNREFUSED) &&
-         ::recvmsg(socket.get(), &message, MSG_ERRQUEUE) < 0;
+  return error == ECONNREFUSED && ::recvmsg(socket.get(), &message, MSG_ERRQUEUE) < 0;
 }
 
 bool is_connect_finished(const FileDescriptor& socket) {
@@ -67,6 +66,22 @@ bool is_connect_finished(const FileDescriptor& socket) {
 }
 
 }  // namespace
+
+// The kernel answers also while the card is paused. Once the accept queue is full, it drops each
+// SYN, which proves no exit either.
+FileDescriptor listen_for_exit_probes(const NodeAddress& address) {
+  boost::system::error_code error;
+  const Endpoint endpoint(boost::asio::ip::make_address(address.ip_address, error), address.port);
+  FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int is_enabled = 1;
+  if (error ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
+      ::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
+      ::listen(socket.get(), 1) != 0) {
+    return {};
+  }
+  return socket;
+}
 
 bool ExitProber::poll_exit(const Member& member, TimePoint now) {
   if (member.address.host == local_host_ && ::kill(static_cast<pid_t>(member.pid), 0) != 0 &&
@@ -80,7 +95,7 @@ bool ExitProber::poll_exit(const Member& member, TimePoint now) {
   if (error || probe.step == Step::kConfirmed) return probe.step == Step::kConfirmed;
   if (probe.step == Step::kStream) {
     const bool is_finished = is_connect_finished(probe.socket);
-    if (is_finished && is_syn_answered(probe.socket)) {
+    if (is_finished && is_syn_reset(probe.socket)) {
       probe = {.step = Step::kConfirmed};
     } else if (is_finished || now >= probe.send_time + kConnectTimeout) {
       probe = {.send_time = now};

@@ -10,25 +10,44 @@
 #include "daemon/start_record.h"
 
 namespace flowring {
+namespace {
+
+constexpr const char* kAllocationFileName = "allocated-card-ids";
+
+CardIdAllocation read_allocation(const std::filesystem::path& data_directory) {
+  CardIdAllocation allocation;
+  // The file of an earlier release has no `lowest_id`.
+  std::ifstream(data_directory / kAllocationFileName) >> allocation.start_generation >>
+      allocation.highest_id >> allocation.lowest_id;
+  return allocation;
+}
+
+}  // namespace
+
+std::optional<CardIdAllocation> find_pending_allocation(
+    const std::filesystem::path& data_directory) {
+  const CardIdAllocation allocation = read_allocation(data_directory);
+  if (allocation.start_generation <= read_start_record(data_directory)) return std::nullopt;
+  return allocation;
+}
 
 InitialCardIds::InitialCardIds(const ControllerOptions& options)
-    : path_(std::filesystem::path(options.data_directory) / "allocated-card-ids"),
-      start_generation_(options.start_generation),
-      highest_id_(options.first_allocated_id - 1) {
-  std::uint64_t stored_generation = 0;
-  CardId stored_id = 0;
-  std::ifstream(path_) >> stored_generation >> stored_id;
-  // The cards of a start that never happened may still be waiting, with their ids.
-  if (stored_generation == start_generation_ ||
-      !has_start_record(options.data_directory, stored_generation)) {
-    highest_id_ = std::max(highest_id_, stored_id);
+    : path_(std::filesystem::path(options.data_directory) / kAllocationFileName),
+      allocation_{options.start_generation, options.first_allocated_id - 1,
+                  options.first_allocated_id} {
+  const CardIdAllocation stored = read_allocation(options.data_directory);
+  if (stored.start_generation == options.start_generation ||
+      find_pending_allocation(options.data_directory)) {
+    allocation_.highest_id = std::max(allocation_.highest_id, stored.highest_id);
+    allocation_.lowest_id = std::min(allocation_.lowest_id, stored.lowest_id);
   }
 }
 
 CardId InitialCardIds::allocate_ids(std::uint32_t count) {
-  write_text_file(path_, fmt::format("{} {}\n", start_generation_, highest_id_ + count));
+  write_text_file(path_, fmt::format("{} {} {}\n", allocation_.start_generation,
+                                     allocation_.highest_id + count, allocation_.lowest_id));
   sync_directory(path_.parent_path());
-  return std::exchange(highest_id_, highest_id_ + count) + 1;
+  return std::exchange(allocation_.highest_id, allocation_.highest_id + count) + 1;
 }
 
 }  // namespace flowring

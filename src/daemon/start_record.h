@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 #include "base/text_file.h"
@@ -14,13 +15,17 @@ inline constexpr const char* kStartRecordFileName = "started-generation";
 /// Has ControllerConfig::abandoned_generation.
 inline constexpr const char* kAbandonedRecordFileName = "abandoned-generation";
 
-/// Has ControllerConfig::overlooked_generation.
-inline constexpr const char* kOverlookedRecordFileName = "overlooked-generation";
-
 inline bool has_start_record(const std::filesystem::path& data_directory,
                              std::uint64_t generation) {
   const std::filesystem::path path = data_directory / kStartRecordFileName;
   return std::filesystem::exists(path) && read_text_file(path) == std::to_string(generation) + "\n";
+}
+
+/// Returns 0 without a record.
+inline std::uint64_t read_start_record(const std::filesystem::path& data_directory) {
+  std::uint64_t generation = 0;
+  std::ifstream(data_directory / kStartRecordFileName) >> generation;
+  return generation;
 }
 
 inline void write_start_record(const std::filesystem::path& data_directory,

@@ -32,13 +32,14 @@ def cut_all_power(deployment):
         host.cut_power()
 
 
-@pytest.mark.parametrize("hook, first_index, protocols", [
-    ("input", 1, "tcp, udp"),
-    ("output", 0, "udp"),
-    pytest.param("input", 1, "udp", marks=mark_known_issue(
+@pytest.mark.parametrize("hook, first_index, protocols, resets_tcp", [
+    ("input", 1, "tcp, udp", False),
+    ("output", 0, "udp", False),
+    ("input", 1, "udp", False),
+    pytest.param("input", 1, "tcp, udp", True, marks=mark_known_issue(
         "such a host answers exactly like one whose cards have exited")),
 ])
-def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols):
+def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols, resets_tcp):
     start_without_total_card_count(deployment)
     first_host = deployment.hosts[0]
     create_connections(first_host, range(1000, 1005))
@@ -50,7 +51,7 @@ def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols)
         faults.enter_context(deployment.network.drop_packets(
             ["iifname eth0 ip daddr 192.0.2.1 ip protocol udp"]))
         for host in firewall_hosts:
-            faults.enter_context(host.reject_packets(hook, match))
+            faults.enter_context(host.reject_packets(hook, match, resets_tcp))
         command = first_host.start_unit()
         time.sleep(8)  # The listening time, and several rounds of probes.
         is_waiting = command.poll() is None
@@ -235,29 +236,65 @@ def test_crashed_card_keeps_its_id_while_its_cluster_runs(deployment):
     wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 4])
 
 
-@mark_known_issue("only the process that made the start knows which exits it presumed")
-def test_old_table_survives_a_controller_restart_behind_a_rejecting_firewall(deployment):
-    start_without_total_card_count(deployment)
-    first_host, *other_hosts = deployment.hosts
-    first_host.cut_power()
+@contextlib.contextmanager
+def imitate_exits(deployment, firewall_hosts):
+    """Makes the running cards of `firewall_hosts` look to the first host like exited ones."""
     with contextlib.ExitStack() as faults:
         faults.enter_context(deployment.network.drop_packets(
-            ["iifname eth0 ip daddr 192.0.2.1 ip protocol udp"]))
-        for host in other_hosts:
-            faults.enter_context(host.reject_packets("input", "ip protocol udp ip saddr 192.0.2.1"))
+            [f"iifname eth0 ip saddr {host.ip_address} ip daddr 192.0.2.1 ip protocol udp"
+             for host in firewall_hosts]))
+        for host in firewall_hosts:
+            faults.enter_context(host.reject_packets("input", "ip saddr 192.0.2.1", True))
+        yield
+
+
+def has_card_exited(hosts):
+    return any("no longer a member" in host.read_logs("service-card") for host in hosts)
+
+
+@pytest.mark.parametrize("repeats_up", [False, True])
+def test_old_table_survives_a_controller_restart_behind_a_rejecting_firewall(
+        deployment, repeats_up):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    create_connections(first_host, range(1000, 1020))
+    first_host.cut_power()
+    with imitate_exits(deployment, other_hosts):
         start_units([first_host])
+        if repeats_up:
+            first_host.run("down")
+            start_units([first_host])
         first_host.run("card", "restart", first_host.get_leader()["id"])
+    wait_until(lambda: has_card_exited(other_hosts)
+               or list(first_host.directory.glob("abandoned-store-*")))
+    assert not has_card_exited(other_hosts)
+    wait_until_rejoined(deployment)
+    assert count_connections(first_host) == 20
 
-    def has_card_exited():
-        return any("no longer a member" in host.read_logs("service-card") for host in other_hosts)
 
-    wait_until(lambda: has_card_exited() or list(first_host.directory.glob("abandoned-store-*")))
-    check_promise(not has_card_exited(), "the cards of the old table were told to exit")
+def test_old_table_survives_a_second_cluster_of_several_hosts(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    new_host = deployment.create_host("host4")
+    create_connections(first_host, range(1000, 1020))
+    first_host.cut_power()
+    with imitate_exits(deployment, other_hosts):
+        start_units([first_host])
+        start_units([new_host])
+    wait_until(lambda: has_card_exited(other_hosts) or {"host2", "host3"} == {
+        problem["labels"]["host"] for problem in first_host.get_status()["health"]["problems"]
+        if problem["kind"] == "second_cluster"})
+    assert not has_card_exited(other_hosts)
+    new_host.run("down")
+    first_host.run("down")
+    start_units([first_host])
+    wait_until_rejoined(deployment)
+    assert count_connections(first_host) == 20
 
 
-@mark_known_issue("the first host's cards always get the ids from 1")
+@pytest.mark.parametrize("deployment", ["sqlite", "etcd"], indirect=True)
 def test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host(deployment):
-    first_host, second_host, _ = deployment.hosts
+    first_host, second_host, third_host = deployment.hosts
     finish_commands([first_host.start_unit("--no-wait")])
     finish_commands([second_host.start_unit("--no-wait")])
     first_host.run("down", "--no-wait")
@@ -267,4 +304,58 @@ def test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host(deployment):
         {name.rpartition("-")[2] for name in host.get_pids()
          if "card" in name or "controller" in name}
         for host in (first_host, second_host))
-    check_promise(not first_ids & second_ids, f"both hosts have ids={first_ids & second_ids}")
+    assert not first_ids & second_ids
+    start_units([third_host])
+    wait_until(lambda: count_cards_by_host(deployment) == [5, 3, 3])
+
+
+def test_supervisor_finishes_a_killed_restart_after_the_new_start(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_without_total_card_count(deployment)
+    # The third host will get the ids that the second had.
+    if "service-card-6" in third_host.get_pids():
+        second_host, third_host = third_host, second_host
+    cut_all_power(deployment)
+    start_units([first_host])
+    start_units([third_host])
+    with deployment.isolate_host(second_host):
+        command = second_host.start("restart", "--crashed")
+        assert any("supervisor-guard" in line for line in command.stderr)  # After the supervisor.
+        command.kill()
+        command.wait()
+    wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 4])
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start(deployment, is_removed):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    # The other host will get the ids that the cut-off one has.
+    other_host, cut_host = sorted(other_hosts, key=lambda host: "service-card-6" in host.get_pids())
+    if is_removed:
+        first_host.run("card", "remove", "--host", cut_host.name)
+        time.sleep(5)  # The supervisor examines a card a second after its exit.
+    with deployment.isolate_host(cut_host):
+        wait_until(lambda: sum(count_cards_by_host(deployment)) == 8)
+        other_host.run("down", "--no-wait")
+        first_host.run("down", "--no-wait")
+        start_units([first_host])
+        start_units([other_host])
+    if is_removed:
+        time.sleep(10)
+    wait_until(lambda: sum(count_cards_by_host(deployment)) == (8 if is_removed else 12))
+
+
+def test_store_changes_only_after_a_full_stop(deployment):
+    start_without_total_card_count(deployment)
+    first_host = deployment.hosts[0]
+    create_connections(first_host, [1000])
+    first_host.run("down")
+    command = first_host.start_unit("--metadata-store=etcd")
+    assert "still running" in command.communicate()[1]
+    assert command.returncode == 1
+    start_units([first_host])
+    assert count_connections(first_host) == 1
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    finish_commands([first_host.start_unit("--metadata-store=etcd")])

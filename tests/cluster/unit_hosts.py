@@ -43,11 +43,12 @@ class UnitHost(Cluster):
             os.close(descriptor)
 
     @contextlib.contextmanager
-    def reject_packets(self, hook, match):
+    def reject_packets(self, hook, match, resets_tcp=False):
         """Answers what the nftables expression matches with ICMP "port unreachable"."""
         command = [*map(str, self.command_prefix), "nft"]
+        reset_rule = f"{match} meta l4proto tcp reject with tcp reset;" if resets_tcp else ""
         subprocess.run([*command, f"table ip firewall {{ chain filter {{ type filter hook {hook} "
-                        f"priority 0; {match} reject; }}; }}"], check=True)
+                        f"priority 0; {reset_rule} {match} reject; }}; }}"], check=True)
         try:
             yield
         finally:

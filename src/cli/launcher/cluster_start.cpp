@@ -7,6 +7,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_rejoin.h"
+#include "daemon/initial_card_ids.h"
 #include "daemon/start_record.h"
 
 namespace flowring {
@@ -37,6 +38,24 @@ bool should_use_etcd(const ClusterOptions& options, const HostState& previous_st
     fmt::print(stderr, "warning: the last policy and settings stay in the other metadata store\n");
   }
   return uses_etcd;
+}
+
+/// The other store lists no host to wait for, and its layout has other ports and controller ids, so
+/// a controller could neither hear nor continue a running cluster.
+void check_store_change(const HostState& previous_state, const HostState& state) {
+  if (previous_state.controllers.empty() || state.uses_etcd == previous_state.uses_etcd) return;
+  std::vector<std::uint16_t> ports{previous_state.controllers.front().port};
+  for (std::uint32_t index = 0; index < count_local_relays(previous_state); ++index) {
+    ports.push_back(get_relay_address(previous_state, index).port);
+  }
+  const std::string sender = wait_for_remote_sender(
+      state.address.ip_address, ports, std::chrono::milliseconds(kNetworkStartDelayMs));
+  if (!sender.empty()) {
+    throw std::runtime_error(fmt::format(
+        "processes of the cluster are still running at address={}: rejoin them with "
+        "--metadata-store {}, or run `down --no-wait` on every host before changing the store",
+        sender, previous_state.uses_etcd ? "etcd" : "sqlite"));
+  }
 }
 
 void place_controllers(const ClusterOptions& options, const HostState& previous_state,
@@ -206,12 +225,28 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   return plan;
 }
 
-/// In a new cluster, cards get the ids from 1, and the controllers the next ones. Returns true if
-/// the processes join a running cluster instead.
+struct InitialIds {
+  CardId first_controller_id = 0;
+  /// False if the cards need allocated ids instead.
+  bool do_cards_start_at_1 = true;
+};
+
+/// Cards get the ids from 1, and the controllers the next ones, unless other hosts may still be
+/// waiting with the ids of an earlier `up`. The controllers then keep theirs, as waiting peers do.
+InitialIds choose_initial_ids(const ClusterDirectory& directory, const ClusterPlan& plan) {
+  const std::optional<CardIdAllocation> pending = find_pending_allocation(directory.get_path());
+  if (!pending) return {plan.counts.get_total() + 1};
+  const auto controller_count = static_cast<CardId>(plan.state.controllers.size());
+  if (pending->lowest_id <= controller_count) return {pending->highest_id + 1, false};
+  const CardId first_controller_id = pending->lowest_id - controller_count;
+  return {first_controller_id, plan.counts.get_total() < first_controller_id};
+}
+
+/// Returns true if the processes join a running cluster, and not a new one.
 bool start_processes(const ClusterDirectory& directory, const ClusterOptions& options,
                      const ClusterPlan& plan, bool is_new_key, Launch& launch) {
   const HostState& state = plan.state;
-  const CardId first_controller_id = plan.counts.get_total() + 1;
+  const auto [first_controller_id, do_cards_start_at_1] = choose_initial_ids(directory, plan);
   ControllerOptions controller = make_store_options(state);
   if (is_new_key) {
     controller.start_delay_ms = 0;  // No running card can have the key.
@@ -238,7 +273,10 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   AdminClient client({state.controllers.front()}, load_cluster_key(directory.get_key_path()));
   if (is_new_key || !is_cluster_running(client, launch)) {
     if (!is_new_key) write_text_file(directory.get_provisional_marker_path(), "");
-    launch.start_cards(plan.counts, 1, 1);
+    const CardId first_id = do_cards_start_at_1 || plan.counts.get_total() == 0
+                                ? 1
+                                : allocate_card_ids(client, plan.counts.get_total(), launch);
+    launch.start_cards(plan.counts, first_id, 1);
     return false;
   }
   restore_controller_ids(directory, state, launch.fetch_members(client), launch);
@@ -266,6 +304,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   HostState& state = plan.state;
   state.stopped_host = find_stopped_host(directory, previous_state, state.address);
   FileDescriptor lock = claim_directory(directory);
+  if (read_start_record(directory.get_path()) != 0) check_store_change(previous_state, state);
   state.start_generation = choose_start_generation(previous_state);
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "transport/file_descriptor.h"
 #include "wire/node.h"
 
@@ -23,6 +24,11 @@ std::string find_source_address(const NodeAddress& peer);
 
 /// `address` must be one of this host.
 bool is_udp_port_free(const NodeAddress& address);
+
+/// Listens for `duration` at those `ports` of `ip_address` that are free. Returns the address of
+/// the first other host that sends a datagram, or "".
+std::string wait_for_remote_sender(const std::string& ip_address,
+                                   const std::vector<std::uint16_t>& ports, Duration duration);
 
 /// Chooses ports for processes that bind them later. Until it is destroyed, no other launcher on
 /// this machine chooses the same ports. Methods throw std::runtime_error.

@@ -136,7 +136,6 @@ void abandon_store(const ClusterDirectory& directory, const HostState& state,
   for (const std::string& name : store_names) {
     if (fs::exists(path / name)) fs::rename(path / name, backup_path / name);
   }
-  fs::remove(path / kOverlookedRecordFileName);
   sync_directory(path);
   for (const std::string& name : process_names) launch.restart_process(name);
 }

@@ -38,6 +38,14 @@ bool is_card(const std::string& process_name) {
          has_role(process_name, MemberRole::kInterfaceCard);
 }
 
+/// As is_card_removed(), but false if another card has the id.
+bool has_left(const nlohmann::json& membership, const DaemonConfig& card) {
+  const nlohmann::json member = find_member(membership.at("members"), card.id);
+  return is_card_removed(membership, card) &&
+         (member.empty() || (member.at("host") == card.address.host &&
+                             member.at("role").get<std::string>() == to_string(card.role)));
+}
+
 class Supervisor {
  public:
   Supervisor(const ClusterDirectory& directory, std::string own_name)
@@ -63,6 +71,8 @@ class Supervisor {
     TimePoint start_time;
     TimePoint restart_time = TimePoint::max();
     RestartBackoff backoff;
+    /// The log has shown the card's removal. It forgets that when a later start reuses the id.
+    bool was_removed = false;
     std::jthread watchdog;
   };
 
@@ -88,6 +98,7 @@ class Supervisor {
     process.start_time = Clock::now();
     process.restart_time = TimePoint::max();
     process.exit_descriptor = open_exit_descriptor(read_pid_file(directory_.get_pid_path(name)));
+    process.was_removed &= !process.exit_descriptor.is_open();
     return process.exit_descriptor.is_open();
   }
 
@@ -112,7 +123,7 @@ class Supervisor {
     const nlohmann::json membership = query_membership();
     const bool allows_restart = !membership.is_null() &&
                                 !directory_.are_card_restarts_suspended() &&
-                                ensure_current_ids(card_names);
+                                ensure_current_ids(card_names, membership);
     for (const std::string& name : card_names) {
       if (!allows_restart) {
         processes_.at(name).restart_time = Clock::now() + kMinCardRestartDelay;
@@ -122,24 +133,33 @@ class Supervisor {
     }
   }
 
-  /// Returns whether the cards may restart with their ids. A controller that waits to start the
-  /// cluster allocates those again, so the cards then start with new ones instead.
-  bool ensure_current_ids(const std::vector<std::string>& card_names) {
+  /// Returns whether the cards may restart with their ids. A new start of the cluster allocates
+  /// those again, so the cards of an earlier start get new ones instead.
+  bool ensure_current_ids(const std::vector<std::string>& card_names,
+                          const nlohmann::json& membership) {
+    std::string phase;
     try {
-      const std::string phase =
-          client_.call_any_controller("/v1/leader", {}, kMemberQueryTimeout).at("start_phase");
-      if (phase != "waiting") return phase == "started";
+      const nlohmann::json leadership =
+          client_.call_any_controller("/v1/leader", {}, kMemberQueryTimeout);
+      phase = leadership.at("start_phase");
       std::vector<DaemonConfig> cards = directory_.load_daemon_configs();
       std::erase_if(cards, [&](const DaemonConfig& card) {
-        return std::ranges::count(card_names, get_process_name(card)) == 0;
+        const std::string name = get_process_name(card);
+        return std::ranges::count(card_names, name) == 0 ||
+               !std::filesystem::exists(directory_.get_pid_path(name)) ||
+               (processes_.at(name).was_removed |= has_left(membership, card));
       });
-      Launch launch(directory_, state_, kRenumberingTimeoutSeconds);
-      launch.commit();
-      renumber_cards_of_earlier_start(directory_, state_, cards, client_, launch);
+      const bool is_later_start =
+          phase == "started" && leadership.at("start_generation") > state_.start_generation;
+      if (!cards.empty() && (phase == "waiting" || is_later_start)) {
+        Launch launch(directory_, state_, kRenumberingTimeoutSeconds);
+        launch.commit();
+        renumber_cards_of_earlier_start(directory_, state_, cards, client_, launch);
+      }
     } catch (const std::exception& error) {
       spdlog::error("cannot check the ids of the exited cards: {}", error.what());
     }
-    return false;
+    return phase == "started";
   }
 
   /// Returns null while no controller knows the members. No card could join then.

@@ -55,6 +55,20 @@ std::set<NodeId> list_holders(const ClusterState& state) {
   return holders;
 }
 
+/// Returns whether a message from an earlier generation shows that the generation's table has
+/// survived. A card that was failed over before the start also has records, but they are stale.
+bool disproves_start(const ClusterState& state, NodeId sender,
+                     const proto::ControlMessage& message) {
+  const std::vector<EarlierStart>& starts = state.get_earlier_starts();
+  if (starts.empty() || message.start_generation() < starts.front().generation) {
+    return message.ring_version() > state.get_version();
+  }
+  const auto start =
+      std::ranges::find(starts, message.start_generation(), &EarlierStart::generation);
+  return start == starts.end() || message.ring_version() > start->last_version ||
+         std::ranges::count(start->presumed_exits, sender) != 0;
+}
+
 }  // namespace
 
 void StartGuard::handle_cluster_start() {
@@ -119,8 +133,6 @@ bool StartGuard::allows_start(TimePoint now) {
         "certainly off, run `flowring card remove --force --host NAME`",
         fmt::join(hosts, ", ")));
   }
-  previous_holders_ = list_holders(state_);
-  previous_version_ = state_.get_version();
   return decides_start() && hosts.empty() && !is_needed_by_foreign_cards(now);
 }
 
@@ -142,24 +154,15 @@ void StartGuard::record_foreign_card(const std::string& host, TimePoint now) {
 // imitated exits. A reply would tell the cards to exit, and their log must not replace this one.
 bool StartGuard::intercept_earlier_start(NodeId sender, const proto::ControlMessage& message,
                                          TimePoint now) {
-  const auto is_remote_service_card = [&](const Member& member) {
-    return member.role == MemberRole::kServiceCard &&
-           member.address.host != config_.member.address.host;
-  };
   if (message.ring_version() == 0 || message.start_generation() >= state_.get_start_generation() ||
       !config_.rejoins_running_cluster || removed_nodes_.contains(sender) ||
-      std::ranges::any_of(state_.get_members(), is_remote_service_card)) {
+      state_.find_member(sender) != nullptr) {
     return false;
   }
-  // A card that was failed over before the start also has records, but they and its log are stale.
-  const bool disproves_start =
-      previous_holders_.contains(sender) ||
-      message.ring_version() > previous_version_.value_or(state_.get_version());
-  if (disproves_start && overlooked_generation_ < message.start_generation()) {
-    overlooked_generation_ = message.start_generation();
-    config_.record_overlooked_generation(overlooked_generation_);
+  if (disproves_start(state_, sender, message)) {
+    surviving_generations_.insert(message.start_generation());
   }
-  if (disproves_start || message.start_generation() == overlooked_generation_) {
+  if (surviving_generations_.contains(message.start_generation())) {
     record_foreign_card(message.heartbeat().service_card_host(), now);
   }
   if (std::exchange(last_earlier_message_time_, now) < now - kForeignCardTimeout) {
@@ -208,7 +211,7 @@ bool StartGuard::is_superseded(TimePoint now) const {
          });
 }
 
-std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
+std::vector<const Member*> StartGuard::list_unreplaced_holders(TimePoint now) const {
   const std::set<NodeId> holders = list_holders(state_);
   // Only one process can listen on a port.
   std::set<std::pair<std::string, std::uint16_t>> reused_endpoints{
@@ -217,16 +220,35 @@ std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
     const NodeAddress& address = joiner->join_request->address;
     reused_endpoints.emplace(address.ip_address, address.port);
   }
-  std::set<std::string> hosts;
+  std::vector<const Member*> members;
   for (const Member& member : state_.get_members()) {
     if (holders.contains(member.node_id) && member.state != MemberState::kDead &&
         !removed_nodes_.contains(member.node_id) &&
-        !reused_endpoints.contains({member.address.ip_address, member.address.port}) &&
-        !config_.poll_exit(member)) {
-      hosts.insert(member.address.host);
+        !reused_endpoints.contains({member.address.ip_address, member.address.port})) {
+      members.push_back(&member);
+    }
+  }
+  return members;
+}
+
+std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
+  std::set<std::string> hosts;
+  for (const Member* member : list_unreplaced_holders(now)) {
+    if (!config_.poll_exit(*member)) {
+      hosts.insert(member->address.host);
     }
   }
   return hosts;
+}
+
+std::vector<NodeId> StartGuard::list_presumed_exits(TimePoint now) const {
+  std::vector<NodeId> nodes;
+  for (const Member* member : list_unreplaced_holders(now)) {
+    if (config_.rejoins_running_cluster && member->address.host != config_.member.address.host) {
+      nodes.push_back(member->node_id);
+    }
+  }
+  return nodes;
 }
 
 void StartGuard::report_refusal(const std::string& message) {
@@ -239,7 +261,7 @@ const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterSt
   return config.policy_override ? config.policy_override->sets : state.get_active_policy().sets;
 }
 
-void add_cluster_start(const ControllerConfig& config, std::size_t required_card_count,
+void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
                        const ClusterState& state, const PeerRecordTable& peers,
                        RingManager& ring_manager, EntryBuilder& builder, TimePoint now) {
   const MemberTable members = collect_members(config, state, peers, now);
@@ -247,7 +269,7 @@ void add_cluster_start(const ControllerConfig& config, std::size_t required_card
   for (const Member& card : list_service_cards(members)) {
     cards.push_back(make_ring_card(card));
   }
-  if (cards.size() < required_card_count) {
+  if (cards.size() < guard.count_required_cards()) {
     return;
   }
   const bool is_first_start = state.get_version() == 0;
@@ -273,7 +295,7 @@ void add_cluster_start(const ControllerConfig& config, std::size_t required_card
     return;  // The planned cards are gone.
   }
 
-  builder.start_cluster(config.start_generation, partition_count);
+  builder.start_cluster(config.start_generation, partition_count, guard.list_presumed_exits(now));
   for (const Member& member : members.get_members()) {
     builder.update_member(member);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/entry_builder.h"
 #include "controller/controller.h"
@@ -38,6 +39,8 @@ class StartGuard {
   std::size_t count_required_cards() const;
   /// Call when neither the store nor a peer has the start. Reports a lasting refusal once.
   bool allows_start(TimePoint now);
+  /// Returns EarlierStart::presumed_exits for a start at `now`.
+  std::vector<NodeId> list_presumed_exits(TimePoint now) const;
   /// False on any host but the first, since it may still have the options of an earlier `up`.
   bool decides_start() const;
 
@@ -56,7 +59,10 @@ class StartGuard {
  private:
   /// Whether foreign cards are heard, and this host has every controller and so the whole store.
   bool is_needed_by_foreign_cards(TimePoint now) const;
-  /// Returns the hosts of the log's cards that hold a copy and may still be running.
+  /// Returns the log's cards that hold a copy, and whose exit only ControllerConfig::poll_exit
+  /// can show.
+  std::vector<const Member*> list_unreplaced_holders(TimePoint now) const;
+  /// Returns the hosts of those that may still be running.
   std::set<std::string> list_unconfirmed_hosts(TimePoint now) const;
   void report_refusal(const std::string& message);
 
@@ -71,10 +77,8 @@ class StartGuard {
   /// The first and the last message of an earlier start, since the last pause between them.
   TimePoint first_earlier_message_time_;
   TimePoint last_earlier_message_time_ = TimePoint::min();
-  /// Of the log before the start, if this process has made it.
-  std::set<NodeId> previous_holders_;
-  std::optional<RingVersion> previous_version_;
-  std::uint64_t overlooked_generation_ = config_.overlooked_generation;
+  /// The earlier generations whose tables have outlived a later start.
+  std::set<std::uint64_t> surviving_generations_;
   bool has_reported_refusal_ = false;
   TimePoint listening_end_time_ = TimePoint::max();
 };
@@ -85,7 +89,7 @@ const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterSt
 /// Builds the entry that starts the cluster: its members, tokens, assignments, settings and policy.
 /// Leaves `builder` empty until enough service cards ask to join and their ring is planned.
 /// Throws std::invalid_argument if `config.setting_overrides` is invalid.
-void add_cluster_start(const ControllerConfig& config, std::size_t required_card_count,
+void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
                        const ClusterState& state, const PeerRecordTable& peers,
                        RingManager& ring_manager, EntryBuilder& builder, TimePoint now);
 

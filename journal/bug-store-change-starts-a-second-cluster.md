@@ -1,0 +1,15 @@
+# A change of the store started a second cluster
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** After `down` on the first host, `up --metadata-store etcd` served an empty table under the example policy. The other hosts had no controller for good.
+
+**Cause.** The new store lists no host to wait for. Its members take the relays' ports, so the controller did not hear the running cards either.
+
+**Fix.** Before it changes the store, `up` listens at the earlier ports of the controller and the relays. If another host sends a datagram, it exits with 1.
+
+**Test.** `test_store_changes_only_after_a_full_stop`.
+
+**Cost.** Such an `up` takes 3 s longer. A host that is also cut off still starts a [second cluster](bug-isolated-host-starts-a-second-cluster.md), as with an empty disk, and does not hear the first one later if the relays' ports have changed.
+
+**Rejected.** Keeping the relays' ports. The original `up` would choose others on an empty disk, and the further controllers would have the ids of running cards.
