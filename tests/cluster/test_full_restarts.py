@@ -1,9 +1,11 @@
 """A new table starts after a stop of all hosts, and only then."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -359,3 +361,34 @@ def test_store_changes_only_after_a_full_stop(deployment):
     for host in deployment.hosts:
         host.run("down", "--no-wait")
     finish_commands([first_host.start_unit("--metadata-store=etcd")])
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_peer_gives_up_the_etcd_data_of_another_member_list(deployment):
+    first_host, second_host, _ = deployment.hosts
+    start_units(deployment.hosts)
+    cut_all_power(deployment)
+    first_host.replace_disk()
+    first_host.start_arguments[-1] = "--controller-peers=192.0.2.2,192.0.2.4"
+    start_units([first_host, second_host, deployment.create_host("host4")])
+    assert len(list(second_host.directory.glob("abandoned-store-*/etcd-2"))) == 1
+    wait_until(lambda: first_host.get_status()["health"]["state"] == "healthy")
+
+
+def test_rolling_restart_starts_nothing_after_down(deployment):
+    start_units(deployment.hosts)
+    host = deployment.hosts[1]
+    command = host.start("restart", "--rolling")
+    assert any("supervisor" in line for line in command.stderr)
+    # The command must not be paused while it has the lock.
+    lock = os.open(host.directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    wait_until(lambda: f"-> FLOCK  ADVISORY  WRITE {command.pid} "
+               in Path("/proc/locks").read_text())
+    command.send_signal(signal.SIGSTOP)
+    wait_until(lambda: f"WRITE {command.pid} " not in Path("/proc/locks").read_text())
+    os.close(lock)
+    host.run("down", "--no-wait")
+    command.send_signal(signal.SIGCONT)
+    assert command.wait(timeout=60) == 1
+    assert host.get_pids() == {}

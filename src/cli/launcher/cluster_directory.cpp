@@ -76,6 +76,14 @@ void ClusterDirectory::create_directories() const {
   }
 }
 
+fs::path ClusterDirectory::create_abandoned_store_directory() const {
+  const auto unix_time_ms =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  fs::path path = path_ / fmt::format("abandoned-store-{}", unix_time_ms);
+  fs::create_directory(path);
+  return path;
+}
+
 void ClusterDirectory::check_owner() const {
   if (!has_host_state()) return;
   struct stat status {};

@@ -35,6 +35,8 @@ class ClusterDirectory {
 
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;
+  /// Returns a new subdirectory for the files of a metadata store that this host gives up.
+  std::filesystem::path create_abandoned_store_directory() const;
   /// Throws if another user ran `up` or `join` here. That user could neither read the files nor
   /// stop the processes of this one.
   void check_owner() const;

@@ -31,6 +31,21 @@ std::optional<std::size_t> find_local_controller(const HostState& state) {
   return std::nullopt;
 }
 
+/// etcd derives its cluster id from the first member list. With the data of another list, a member
+/// keeps running, but never reaches its peers.
+void abandon_foreign_etcd_data(const ClusterDirectory& directory, const HostState& state,
+                               std::size_t index) {
+  const std::filesystem::path path = directory.get_path() / get_etcd_process_name(index);
+  if (!std::filesystem::exists(path) || !directory.has_host_state() ||
+      directory.load_host_state().etcd_members == state.etcd_members) {
+    return;
+  }
+  const std::filesystem::path backup_path = directory.create_abandoned_store_directory();
+  fmt::print(stderr, "warning: {} belongs to an etcd cluster with other members, and moves to {}\n",
+             path.string(), backup_path.string());
+  std::filesystem::rename(path, backup_path / path.filename());
+}
+
 void start_local_controller(const ClusterDirectory& directory, std::size_t index,
                             const DaemonConfig& source, HostState& state, Launch& launch) {
   state.uses_etcd = true;
@@ -50,6 +65,7 @@ void start_local_controller(const ClusterDirectory& directory, std::size_t index
   ControllerOptions options = source.controller;
   // The cluster may already run.
   options.start_delay_ms = std::max(options.start_delay_ms, ControllerOptions{}.start_delay_ms);
+  abandon_foreign_etcd_data(directory, state, index);
   start_etcd_members(directory, state, launch);
   start_controller(launch, state, index, source.id - source_index + index, options);
 }

@@ -102,6 +102,11 @@ ClientConfig make_client_config(const ClusterDirectory& directory, const HostSta
   return config;
 }
 
+bool is_host_up(const ClusterDirectory& directory) {
+  return std::filesystem::exists(directory.get_path() / kClientConfigFileName) ||
+         !directory.list_process_names().empty();
+}
+
 bool is_saved(const ClusterDirectory& directory, const ClientConfig& config) {
   try {
     return load_client_config(directory.get_path()) == config;
@@ -128,7 +133,8 @@ Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::u
     : directory_(directory),
       state_(state),
       timeout_s_(timeout_s),
-      ports_(state.address.ip_address, state.address.port) {
+      ports_(state.address.ip_address, state.address.port),
+      was_host_up_(is_host_up(directory)) {
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
   set_interrupt_handler([](int /*signal_number*/) { is_interrupted = 1; });
@@ -195,6 +201,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
 }
 
 void Launch::start_daemon(const DaemonConfig& config) {
+  check_host_is_up();
   if (directory_.is_process_running(get_process_name(config))) {
     throw std::runtime_error(fmt::format("cannot start {}: a process of that name is running",
                                          get_process_name(config)));
@@ -245,6 +252,7 @@ void Launch::start_cards(std::vector<DaemonConfig> cards) {
 }
 
 void Launch::restart_process(const std::string& name) {
+  check_host_is_up();
   if (const std::optional<DaemonConfig> config = directory_.find_daemon_config(name)) {
     restart_daemon(*config);
   } else if (const std::optional<std::uint32_t> index = find_relay_index(name)) {
@@ -339,8 +347,15 @@ void Launch::replace_process(const std::string& name, const std::string& program
                      directory_.get_pid_path(name), has_own_session, fork_server_.get()});
 }
 
+void Launch::check_host_is_up() const {
+  if ((was_host_up_ || is_committed_) && !is_host_up(directory_)) {
+    throw std::runtime_error("`down` has stopped the processes of this host");
+  }
+}
+
 void Launch::check_processes() const {
   if (is_interrupted != 0) throw std::runtime_error("interrupted by a signal");
+  check_host_is_up();
   for (const auto& [name, process] : processes_) {
     if (!is_running(process)) {
       const std::filesystem::path log_path = directory_.get_log_path(name);

@@ -85,6 +85,8 @@ class Launch {
   void replace_process(const std::string& name, const std::string& program,
                        std::vector<std::string> arguments, bool has_own_session);
   void check_processes() const;
+  /// Throws if `down` has stopped the host that this launch was to change.
+  void check_host_is_up() const;
 
   const ClusterDirectory& directory_;
   const HostState& state_;
@@ -96,6 +98,7 @@ class Launch {
   std::vector<DaemonConfig> started_daemons_;
   /// Only during start_cards().
   std::unique_ptr<ForkServer> fork_server_;
+  bool was_host_up_;
   bool is_committed_ = false;
 };
 

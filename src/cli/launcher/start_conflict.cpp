@@ -103,14 +103,11 @@ bool stop_admission_if_empty(const ClusterDirectory& directory, Launch& launch) 
 void abandon_store(const ClusterDirectory& directory, const HostState& state,
                    std::uint64_t abandoned_generation, Launch& launch) {
   const fs::path& path = directory.get_path();
-  const fs::path backup_path =
-      path / fmt::format("abandoned-store-{}", std::chrono::system_clock::now().time_since_epoch() /
-                                                   std::chrono::milliseconds(1));
+  const fs::path backup_path = directory.create_abandoned_store_directory();
   fmt::print(stderr,
              "warning: the cards of an earlier cluster are still running: rejoining it, with its "
              "policy and settings; this host's metadata store moves to {}\n",
              backup_path.string());
-  fs::create_directory(backup_path);
   write_text_file(directory.get_provisional_marker_path(), "");
   write_text_file(path / kAbandonedRecordFileName, fmt::format("{}\n", abandoned_generation));
   // With this record, an empty store starts no new table, also if the link fails again.
