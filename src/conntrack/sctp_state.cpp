@@ -161,16 +161,20 @@ class SctpTransition {
   /// An association that has restarted on another path has new tags. They are learned only if both
   /// sides use them: in a HEARTBEAT and then in its HEARTBEAT ACK.
   TransitionResult apply_heartbeat(PacketKind chunk) {
-    if (own_tag_ != 0 && own_tag_ != event_.sequence) {
+    // A tag that a load has left unknown may be new too, if the other one can be outdated.
+    const bool is_unknown = is_missing_after_load(own_tag_) && peer_tag_ != 0;
+    if (is_unknown || (own_tag_ != 0 && own_tag_ != event_.sequence)) {
+      own_tag_ = is_unknown ? event_.sequence : own_tag_;
       if (chunk == kSctpHeartbeatRequest) {
         value_.shared_flags =
             (value_.shared_flags & ~kHeartbeatMismatchPair) | get_own_bit(kHeartbeatMismatchPair);
-        return TransitionResult::kIgnored;
+        return is_unknown ? TransitionResult::kValid : TransitionResult::kIgnored;
       }
-      if (!has_peer_bit(kHeartbeatMismatchPair)) {
+      if (has_peer_bit(kHeartbeatMismatchPair)) {
+        peer_tag_ = 0;
+      } else if (!is_unknown) {
         return TransitionResult::kInvalid;
       }
-      peer_tag_ = 0;
     }
     // A tag that is only learned says nothing about an earlier mismatch.
     value_.shared_flags &= ~(own_tag_ != 0 ? kHeartbeatMismatchPair : 0);

@@ -127,8 +127,10 @@ class SetExtractor {
 
   PolicySource build_source() && {
     std::string text = editor_.build_text(true);
-    if (!appended_text_.empty() && !text.ends_with('\n')) {
-      text += '\n';
+    if (!appended_text_.empty()) {
+      text += text.ends_with('\n') ? "" : "\n";
+      // Only an empty line ends a statement whose last line has a backslash.
+      text += text.find('\\') == std::string::npos ? "" : "\n";
     }
     return {text + appended_text_, std::move(sets_)};
   }

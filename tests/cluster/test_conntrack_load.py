@@ -143,6 +143,18 @@ def test_policy_sees_the_devices_of_a_loaded_record(start_cluster, tmp_path):
     assert len(list_records(cluster)) == 10
 
 
+def test_listing_restores_the_zone_of_each_record(cluster):
+    for zone in (0, 5, 65535):
+        cluster.run("conntrack", "-I", "-t", 100, "-w", zone, *ADDRESSES.split(), "-p", "udp",
+                    "--sport", 1, "--dport", 443)
+    for options in ((), ("-o", "save")):
+        listing = cluster.run("conntrack", "-L", *options).stdout
+        cluster.run("conntrack", "-F")
+        assert load_content(cluster, listing.encode()).returncode == 0
+        for zone in (0, 5, 65535):
+            assert len(cluster.run("conntrack", "-L", "-w", zone).stdout.splitlines()) == 1
+
+
 def test_full_table_rejects_the_remaining_records(start_cluster):
     cluster = start_cluster("--capacity", "10k")
     result = load_content(cluster, build_listing(50_000).encode())

@@ -395,6 +395,20 @@ TEST_F(RecordLifetimeTest, successor_of_a_closing_association_has_its_own_direct
   }
 }
 
+TEST_F(RecordLifetimeTest, heartbeats_replace_the_only_tag_that_a_loaded_record_has_learned) {
+  flow_.protocol = ip_protocol::kSctp;
+  for (const bool knows_client_tag : {true, false}) {
+    ++flow_.zone;
+    load_record(make_record_state(SctpState::kEstablished), 100);
+    send_packet(make_packet(knows_client_tag, kSctpPayload, 99));
+    EXPECT_EQ(send_from_client(kSctpHeartbeatRequest, 11), "accept established");
+    EXPECT_EQ(send_from_server(kSctpHeartbeatAck, 22), "accept established");
+    EXPECT_EQ(send_from_client(kSctpPayload, 11), "accept established");
+    EXPECT_EQ(send_from_server(kSctpPayload, 22), "accept established");
+    EXPECT_EQ(send_packet(make_packet(knows_client_tag, kSctpPayload, 99)), "drop invalid");
+  }
+}
+
 TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
   load_record(kEstablished, 300);
   select_input_device("inside");

@@ -97,6 +97,15 @@ TEST(PolicySourceTest, elements_are_added_and_deleted_in_a_set_of_any_size) {
   }
 }
 
+TEST(PolicySourceTest, elements_are_added_to_a_text_that_ends_with_a_continuation) {
+  for (const std::size_t prefix_count : {2, 100'000}) {
+    const PolicySource source =
+        check_policy(make_block_list_text(prefix_count) + "\ndefine port = 22 \\\n").source;
+    EXPECT_FALSE(
+        accepts_source(change_set_elements(source, "blocked", kAdd, "9.0.0.1"), {9, 0, 0, 1}));
+  }
+}
+
 TEST(PolicySourceTest, invalid_element_or_set_name_is_refused) {
   const PolicySource source{
       make_block_list_text(1) +
