@@ -25,10 +25,13 @@ and `FragmentChecksumTest`.
 ## Open: a corrupt datagram that is late, or spread over clients
 
 Its first fragment can still create or close a record. `corrupt_datagram_with_a_late_fragment_creates_no_record` is expected to fail.
-A longer wait at one client does not remove this: a client cannot tell a late fragment from one at another client, so it must either
-decide unverified in the end, or lose every new connection whose fragments take two paths. A fix is possible, and was not built. The shares
-would have to travel backwards through the cluster, in replies that now hold one byte, and one lost fragment would stall its connection's
-later packets for the fragment timeout.
+Linux holds every fragment until the end, so it creates none. It also loses each datagram that is spread over firewalls, and lets the connection's later packets overtake an incomplete one. Flowring promises the opposite of both.
+
+**Failed attempt.** The first fragment waited for 250 ms in place of 2. The corrupt datagram then created no record, but valid fragments got wrong verdicts
+(`last_fragment_does_not_complete_an_older_datagram`, `remembered_first_fragment_does_not_orphan_the_next_datagram`): the next datagram with the identifier joined the waiting one.
+
+No wait removes the bug. A client cannot tell a late fragment from a lost one, or from one at another client, so it must decide unverified in the end or lose the datagram. If the connection has
+another packet meanwhile, it must decide, reorder, or stall that connection for each lost fragment. Passing the checksum's shares backwards through the cluster would cover only the spread datagrams, and was not built.
 
 ## Open: a stray fragment that no checksum identifies
 
