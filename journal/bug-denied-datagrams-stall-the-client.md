@@ -16,5 +16,6 @@ of `suspicion_timeout_ms`, and took the client's slow path.
 **Cost.** If a policy load then permits the flow while its datagrams stay in flight, a re-sent first one can get `established` for `new`.
 That is an open bug: `first_datagram_keeps_its_verdict_after_its_flow_was_denied` is expected to fail.
 
-**Still open.** An independent test of this fix found the same lag for SCTP data without a record, and for datagrams of which one direction is refused.
-Only `drop policy` counts as a denial. No fix was tried. `unknown_chunks_of_both_directions_take_few_round_trips` is expected to fail.
+**Other verdicts.** An independent test of this fix found the same lag for SCTP data without a record, and for datagrams of which one direction is refused.
+Only `drop policy` counted as a denial. Now every verdict does that shows that no record was created: all but `new` and `timeout`.
+See `unknown_chunks_of_both_directions_take_few_round_trips` and `refused_datagrams_of_both_directions_take_few_round_trips`.

@@ -45,8 +45,9 @@ bool ConnectionSequencer::enqueue_packet(Access access, std::uint64_t id,
 void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& connection,
                                              Verdict verdict) {
   const std::uint8_t packet_class = connection.packet_class;
-  const bool is_denied = verdict == make_verdict(Action::kDrop, Reason::kPolicy);
-  // Neither direction can then create a record that would change the other's verdict.
+  const bool is_denied =
+      get_reason(verdict) != Reason::kNew && get_action(verdict) != Action::kTimeout;
+  // Neither direction has then created a record that would change the other's verdict.
   const bool are_both_denied = is_denied && connection.follows_denial;
   if (is_payload_class(packet_class) &&
       (verdict == make_verdict(Action::kAccept, Reason::kEstablished) || are_both_denied)) {

@@ -140,11 +140,11 @@ class ConnectionSequencer {
     std::uint8_t packet_class = 0;
     /// By direction.
     std::array<std::uint8_t, 2> ingress_masks{};
-    /// A payload's verdict has shown that the record is replied, or both directions were denied, or
-    /// a payload was overdue.
+    /// A payload's verdict has shown that the record is replied, or neither direction has created
+    /// one, or a payload was overdue.
     bool mixes_directions : 1 = false;
     bool has_queue : 1 = false;
-    /// The previous payloads were denied, and had the opposite direction of `packet_class`.
+    /// The previous payloads created no record, and had the opposite direction of `packet_class`.
     bool follows_denial : 1 = false;
   };
 

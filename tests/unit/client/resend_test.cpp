@@ -540,7 +540,21 @@ TEST_F(ResendTest, unknown_chunks_of_both_directions_take_few_round_trips) {
   }
   const int round_count = decide_packets(false);
   ASSERT_EQ(results, expected_results_);
-  EXPECT_KNOWN_ISSUE(EXPECT_LE(round_count, 3));
+  EXPECT_LE(round_count, 3);
+}
+
+TEST_F(ResendTest, refused_datagrams_of_both_directions_take_few_round_trips) {
+  protocol_ = ip_protocol::kUdp;
+  for (int index = 0; index < 1000; ++index) {
+    submit_frame(kData, index % 2 != 0, 0);
+  }
+  for (int round = 0; round < 3; ++round) {
+    for (const NodeId card : {kCardA, kCardB}) {
+      answer_packets(card, receive_packets(card),
+                     make_verdict(Action::kRefused, Reason::kTableFull));
+    }
+  }
+  EXPECT_EQ(results.size(), 1000);
 }
 
 TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
