@@ -14,7 +14,7 @@ of `suspicion_timeout_ms`, and took the client's slow path.
 **Test.** `denied_datagrams_of_both_directions_take_few_round_trips`. On a busy machine at 6 M datagrams a second, the lag fell from 112 to 174 ms to 6, 8 and 61 ms.
 
 **Cost.** If a policy load then permits the flow while its datagrams stay in flight, a re-sent first one can get `established` for `new`.
-That is an open bug: `first_datagram_keeps_its_verdict_after_its_flow_was_denied` is expected to fail.
+[Write results](bug-resent-packet-changes-its-result.md) have since fixed that.
 
 **Other verdicts.** An independent test of this fix found the same lag for SCTP data without a record, and for datagrams of which one direction is refused.
 Only `drop policy` counted as a denial. Now every verdict does that shows that no record was created: all but `new` and `timeout`.

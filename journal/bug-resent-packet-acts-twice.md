@@ -21,7 +21,7 @@ the tracker's guess right. A record in `LAST_ACK` notes a challenge ACK, whose s
 
 | Design | Result |
 |---|---|
-| The owner remembers each attempt's verdict | Not built. Reads that precede a write would have to be replicated too, and copied in every move. A client may re-send after any pause, so no bounded memory is enough |
+| The owner remembers each attempt's verdict | Built [later](bug-resent-packet-changes-its-result.md), for writes only. Reads that precede a write would have to be replicated too, and copied in every move. A client may re-send after any pause, so no bounded memory is enough |
 | `timeout` for an overtaken packet | Not built. It fails saved packets in an ordinary failover |
 | One class in flight | Chosen |
 
@@ -51,7 +51,7 @@ Rule 17 orders only one client's packets. If another client opened the tuple's n
 attempt aborted it: 50 of 50 connections on a real cluster whose interface card was killed with unread verdicts. A re-sent FIN half-closed
 the successor, a re-sent INIT replaced its tag, and a HEARTBEAT cleared an earlier mismatch.
 
-**Fix.** The lookup became a preparation (`conntrack/preparation.cpp`), which SCTP control chunks have too. It sets one replicated bit, and the
+**Fix, since [replaced](bug-resent-packet-changes-its-result.md).** The lookup became a preparation (`conntrack/preparation.cpp`), which SCTP control chunks have too. It sets one replicated bit, and the
 packet's write clears it. A second attempt changes the state only while the bit is set. Whatever deletes or replaces a record therefore disarms
 the packet, after any time and any number of connections. `kTcpFinLookup`, `kTcpRepeatedFin` and the tracker's guesses are gone.
 
@@ -74,23 +74,6 @@ An independent test of this fix found two regressions:
 | A re-sent INIT that a policy load had denied got `accept new`, and no record ever existed | It kept the verdict of a preparation that had found no record. Such a chunk is now decided anew | `lost_init_is_not_accepted_after_a_policy_load_denies_it` |
 | An interface card did not refuse an INIT flood before saved packets | It did not take the INIT's preparation for an opening packet. It now also counts a preparation that fails | `growing_queue_refuses_and_counts_the_preparations_of_an_init_flood` |
 | After a refused INIT, the last reachable card dropped the rest of the handshake as invalid | It did not take a preparation for its chunk. An earlier reproducer found this third one | `preparation_of_a_cookie_echo_on_a_closed_record_is_a_handshake_step` |
-
-## What is left
-
-`ResendKnownIssueTest` has an expected failure for each. None needs less than a failure, and none has been seen to end a connection.
-
-- Two clients share a direction's bit. If both have a FIN or an RST pending, the re-sent one can find the other's bit, or none. An exact
-  answer needs the packet's identity in the record, which has no room for it.
-- If the first reply arrives between an RST's preparation and its first attempt, the second attempt reports `new` for `established`.
-- If a reply makes a prepared RST stale, and its record is then deleted, the second attempt keeps the preparation's `accept`, and changes nothing.
-  The checker does not excuse this, so seed 9001319 fails. Deciding it anew would change the verdict of every RST that did act before a deletion.
-- A flow's first datagrams, if both directions were pending on different ingresses, or for that quarter before the failure. Preparing
-  each datagram would double the requests of all UDP traffic.
-- A re-sent duplicate of a challenge ACK counts as its second attempt, so the record stays in `LAST_ACK`, with the same timeout. The two
-  packets are equal, so only a preparation of each data segment could tell them apart.
-
-SYNs, SYN-ACKs and data have no preparation. Their second attempt equals a duplicate on the wire, so after another change of
-the record it can get another verdict (`resent_syn_keeps_its_reason_after_another_clients_reply`).
 
 ## Tests
 

@@ -65,8 +65,8 @@ struct DeviceIdentity {
 /// thread-safe: use one Client per thread, and call poll() or wait() while packets are pending.
 ///
 /// Every packet that submit() takes gets exactly one result, in any order. Packets of one
-/// connection that use the same ingress are decided in submission order. When an interface card
-/// fails or leaves, its packets move to another one.
+/// connection that use the same ingress are decided in submission order, except for later
+/// fragments. When an interface card fails or leaves, its packets move to another one.
 class Client {
  public:
   /// Connects to the cluster whose `client.toml` and `cluster.key` are in `cluster_directory`.

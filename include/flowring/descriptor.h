@@ -26,7 +26,7 @@ enum class PacketKind : std::uint8_t {
   kInvalid,        ///< Decided by the policy as `ct state invalid`.
   kUntracked,      ///< Decided by the policy as `ct state untracked`.
   /// Not a packet: deletes the tuple's record. The verdict is (accept, established), or `drop` if
-  /// there was none. (accept, unknown) means that the attempt after a failover found none.
+  /// there was none.
   kDeleteRecord,
   kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
   kSctpInit,       ///< May create a record. `sequence` is the initiate tag.

@@ -11,6 +11,8 @@ namespace flowring {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+/// After the last card has exited, packets wait for the discovery of its successor.
+constexpr Duration kFirstDiscoveryInterval = std::chrono::milliseconds(2);
 
 /// A packet can wait for `max_hold` on its way to the interface card, again on its way to the
 /// service card, and again there. The fourth covers the drift of the clocks.
@@ -48,7 +50,8 @@ CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, std::strin
     : seed_addresses_(std::move(seed_addresses)),
       preferred_host_(std::move(preferred_host)),
       sink_(sink),
-      listener_(listener) {}
+      listener_(listener),
+      discovery_interval_(kRetryInterval) {}
 
 TimePoint CardDirectory::send_session_requests(TimePoint now) {
   if (std::exchange(needs_hello_, false)) {
@@ -60,7 +63,8 @@ TimePoint CardDirectory::send_session_requests(TimePoint now) {
     return needs_hello_ ? now + kRetryInterval : TimePoint::max();
   }
   if (now >= next_discovery_time_) {
-    next_discovery_time_ = now + kRetryInterval;
+    next_discovery_time_ = now + discovery_interval_;
+    discovery_interval_ = std::min(discovery_interval_ * 5 / 4, kRetryInterval);
     for (const NodeAddress& address : seed_addresses_) {
       sink_.discover_peer(address);
     }
@@ -314,6 +318,10 @@ void CardDirectory::update_routes() {
   }
   if (routes_.empty()) {
     routes_.push_back(get_substitute());
+  }
+  if (std::exchange(has_open_session_, !substitutes.empty()) && substitutes.empty()) {
+    next_discovery_time_ = TimePoint::min();
+    discovery_interval_ = kFirstDiscoveryInterval;
   }
   needs_discovery_ = substitutes.empty() || !substitutes.front()->is_usable();
 }

@@ -123,6 +123,8 @@ class CardDirectory {
   bool needs_hello_ = false;
   bool needs_discovery_ = true;
   TimePoint next_discovery_time_ = TimePoint::min();
+  Duration discovery_interval_;
+  bool has_open_session_ = false;
   std::vector<DevicePathEntry> device_paths_{{kUnnamedDevicePath, DevicePathStatus::kRegistered}};
   TimePoint next_path_request_time_ = TimePoint::max();
 };

@@ -43,18 +43,14 @@ bool CardSession::send_hello() {
       batch_count = index;
       break;
     }
-    headers_[index] = {.header = {.type = MessageType::kClientPackets},
-                       .session_id = state_.session_id,
-                       .batch_sequence = state_.next_batch_sequence + index,
-                       .deadline_ns = deadline_ns,
-                       .count = batch.count,
-                       .device_path_id = *device_path_id,
-                       .batch_id = batch_indexes[index]};
-    headers_[index].header.flags = batch.get_header_flags();
-    headers_[index].set_queueing_delay(polling_time - batch.submission_time);
+    ClientHeader& header = headers_[index];
+    header = batch.make_header(batch_indexes[index], *device_path_id, now);
+    header.session_id = state_.session_id;
+    header.batch_sequence = state_.next_batch_sequence + index;
+    header.deadline_ns = deadline_ns;
+    header.set_queueing_delay(polling_time - batch.queueing_start_time);
     if (clock_.has_reading(now)) {
-      headers_[index].submission_ns = clock_.estimate_time_ns(
-          now - (polling_time - batch.submission_time) - batch.earlier_wait);
+      header.submission_ns = clock_.estimate_time_ns(batch.submission_time);
     }
   }
   const auto get_part = [&](std::size_t part_index) {

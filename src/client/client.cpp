@@ -213,12 +213,12 @@ void Client::select_device_path(std::size_t path_index) {
 
 std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                            std::uint64_t first_packet_id) {
-  return implementation_->core.submit(ingress_index, descriptors, first_packet_id);
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id, Clock::now());
 }
 
 std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                            std::uint64_t first_packet_id) {
-  return implementation_->core.submit(ingress_index, descriptors, first_packet_id);
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id, Clock::now());
 }
 
 bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id) {
@@ -238,7 +238,7 @@ bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint6
 
 bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
                     std::uint64_t packet_id) {
-  return implementation_->core.submit(ingress_index, packet, packet_id);
+  return implementation_->core.submit(ingress_index, packet, packet_id, Clock::now());
 }
 
 std::optional<std::uint64_t> Client::get_preceding_fragment_id() const {

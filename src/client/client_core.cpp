@@ -18,10 +18,17 @@ bool is_session_message(ByteSpan bytes) {
          header->type < MessageType::kRequests;
 }
 
+/// Multiples of the golden ratio lie far apart, also for consecutive arguments.
+std::uint32_t get_first_packet_number(std::uint64_t seed, std::size_t ingress_index) {
+  constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  return (seed * ClientCore::kMaxIngressCount + ingress_index) * kGoldenRatio >> 32U;
+}
+
 }  // namespace
 
 ClientCore::ClientCore(const ClientCoreConfig& config, MessageSink& sink)
     : sink_(sink),
+      nonce_seed_(config.nonce_seed),
       max_pending_count_(config.max_pending_packet_count),
       hasher_(std::bit_cast<HashKey>(std::array{config.nonce_seed, config.nonce_seed})),
       directory_(config.seed_addresses, config.preferred_host, sink, *this),
@@ -57,11 +64,14 @@ inline std::uint32_t ClientCore::allocate_batch(BatchAttributes attributes, bool
     packet_keys_.emplace_back();
   }
   PacketBatch& batch = pool_.get_batch(batch_index);
-  batch.submission_time = ++polling_time_;
+  batch.queueing_start_time = ++polling_time_;
+  batch.submission_time = attributes.submission_time;
   batch.ingress_index = static_cast<std::uint16_t>(attributes.ingress_index % kMaxIngressCount);
   batch.device_path_index = attributes.device_path_index;
   batch.is_single_attempt = attributes.is_single_attempt;
-  batch.earlier_wait = attributes.earlier_wait;
+  batch.numbers.first =
+      get_first_packet_number(nonce_seed_, batch.ingress_index) +
+      ingresses_[batch.ingress_index].numbered_batch_count++ * PacketBatch::kCapacity;
   batch.packet_size = is_ipv6 ? sizeof(Ipv6Descriptor) : sizeof(Ipv4Descriptor);
   return batch_index;
 }
@@ -77,7 +87,8 @@ inline std::size_t ClientCore::append_descriptors(BatchAttributes attributes,
   if (batch_index == kNoBatch || pool_.get_batch(batch_index).count == PacketBatch::kCapacity ||
       pool_.get_batch(batch_index).device_path_index != attributes.device_path_index ||
       pool_.get_batch(batch_index).is_single_attempt != attributes.is_single_attempt ||
-      pool_.get_batch(batch_index).earlier_wait != attributes.earlier_wait) {
+      std::chrono::abs(pool_.get_batch(batch_index).submission_time - attributes.submission_time) >=
+          std::chrono::milliseconds(1)) {
     batch_index = open_batch(attributes, kIsIpv6<Address>);
   }
 
@@ -107,7 +118,7 @@ inline std::size_t ClientCore::route_descriptors(std::size_t ingress_index,
     return 0;
   }
   const std::uint32_t batch_index =
-      allocate_batch({ingress_index, selected_path_index_}, kIsIpv6<Address>);
+      allocate_batch({ingress_index, selected_path_index_, now_}, kIsIpv6<Address>);
   PacketBatch& batch = pool_.get_batch(batch_index);
   batch.has_descriptors = false;
   batch.append_packets(first_packet_id,
@@ -139,8 +150,8 @@ inline void ClientCore::submit_descriptors(std::size_t ingress_index,
       const std::size_t routed_count =
           can_route ? route_descriptors(ingress_index, run, &keys[begin], packet_id) : 0;
       begin += routed_count != 0 ? routed_count
-                                 : append_descriptors({ingress_index, selected_path_index_}, run,
-                                                      &keys[begin], packet_id, false);
+                                 : append_descriptors({ingress_index, selected_path_index_, now_},
+                                                      run, &keys[begin], packet_id, false);
     }
   };
   for (std::size_t offset = 0; offset < descriptors.size(); ++offset) {
@@ -148,13 +159,12 @@ inline void ClientCore::submit_descriptors(std::size_t ingress_index,
     const ConnectionSequencer::Access access = ConnectionSequencer::classify_request(
         requests[offset], descriptor.protocol, ingress_index, is_pickup_enabled());
     keys[offset] = access.key;
-    if (needs_preparation(descriptor.kind, descriptor.protocol) ||
-        !sequencer_.try_start_packet(access)) [[unlikely]] {
+    if (!sequencer_.try_start_packet(access)) [[unlikely]] {
       add_to_batches(offset);
       ++begin;
       start_steps({PacketSteps<Address>(descriptor),
                    first_packet_id + offset,
-                   {ingress_index, selected_path_index_}},
+                   {ingress_index, selected_path_index_, now_}},
                   access);
     }
   }
@@ -164,7 +174,8 @@ inline void ClientCore::submit_descriptors(std::size_t ingress_index,
 template <typename Address>
 std::size_t ClientCore::submit(std::size_t ingress_index,
                                std::span<const Descriptor<Address>> descriptors,
-                               std::uint64_t first_packet_id) {
+                               std::uint64_t first_packet_id, TimePoint now) {
+  now_ = now;
   const std::size_t count = std::min(descriptors.size(), max_pending_count_ - pending_count_);
   std::size_t offset = 0;
   while (offset < count && has_room()) {
@@ -177,10 +188,10 @@ std::size_t ClientCore::submit(std::size_t ingress_index,
   return offset;
 }
 
-template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv4Descriptor>,
-                                        std::uint64_t);
-template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv6Descriptor>,
-                                        std::uint64_t);
+template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv4Descriptor>, std::uint64_t,
+                                        TimePoint);
+template std::size_t ClientCore::submit(std::size_t, std::span<const Ipv6Descriptor>, std::uint64_t,
+                                        TimePoint);
 
 template <typename Address>
 void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
@@ -190,17 +201,14 @@ void ClientCore::submit_steps(std::size_t ingress_index, const PacketSteps<Addre
     fragments_.add_fragment({ingress_index, selected_path_index_, input_group}, steps, packet_id);
   } else if (steps.has_follow_up()) [[unlikely]] {
     fragments_.submit_deferred_fragments(std::span(&steps.get_descriptor(), 1));
-    start_steps({steps, packet_id, {ingress_index, selected_path_index_}});
+    start_steps({steps, packet_id, {ingress_index, selected_path_index_, now_}});
   } else {
     submit_descriptors(ingress_index, std::span(&steps.get_descriptor(), 1), packet_id, false);
   }
 }
 
 void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& packet) {
-  BatchAttributes attributes = packet.attributes;
-  attributes.earlier_wait = std::chrono::floor<std::chrono::milliseconds>(
-      std::max(polling_time_ - packet.submission_time,
-               poll_time_ - std::min(poll_time_, packet.first_poll_time)));
+  const BatchAttributes& attributes = packet.attributes;
   const auto append_descriptor = [&]<typename Address>(const PacketSteps<Address>& steps) {
     append_descriptors(attributes, std::span(&steps.get_descriptor(), 1), &step_key,
                        packet.packet_id, true);
@@ -216,7 +224,7 @@ void ClientCore::append_step(std::uint64_t step_key, const MultiStepPacket& pack
 
 void ClientCore::submit_fragment_request(const FragmentTracker::Origin& origin,
                                          const AnyPacketSteps& steps, std::uint64_t request_id) {
-  start_steps({steps, request_id, {origin.ingress_index, origin.device_path_index}, true});
+  start_steps({steps, request_id, {origin.ingress_index, origin.device_path_index, now_}, true});
 }
 
 void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
@@ -224,10 +232,11 @@ void ClientCore::add_fragment_result(std::uint64_t packet_id, Verdict verdict) {
 }
 
 [[gnu::flatten]] bool ClientCore::submit(std::size_t ingress_index, const ParsedPacket& packet,
-                                         std::uint64_t packet_id) {
+                                         std::uint64_t packet_id, TimePoint now) {
   if (!has_room()) {
     return false;
   }
+  now_ = now;
   ++pending_count_;
   if (const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(&packet)) {
     submit_steps(ingress_index, *ipv4_steps, packet_id);
@@ -255,7 +264,7 @@ void ClientCore::enqueue_batch(std::uint32_t batch_index) {
 }
 
 TimePoint ClientCore::process_timeouts(TimePoint now) {
-  record_poll_time(now);
+  now_ = now;
   previous_poll_time_ = now;
   if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
     process_tick(now);
@@ -307,7 +316,7 @@ IngressSession* ClientCore::get_route(std::size_t ingress_index) const {
 }
 
 void ClientCore::send_queued_packets(TimePoint now) {
-  record_poll_time(now);
+  now_ = now;
   send_queued_batches(now);
   if (is_steering_) {
     embedded_card_->advance_clock(now);
@@ -345,7 +354,7 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
 }
 
 void ClientCore::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
-  record_poll_time(now);
+  now_ = now;
   if (embedded_card_ != nullptr) {
     embedded_card_->advance_clock(now);
   }
@@ -448,7 +457,7 @@ void ClientCore::add_results(std::uint32_t batch_index, std::uint64_t packet_mas
 }
 
 void ClientCore::handle_peer_event(const PeerEvent& event, TimePoint now) {
-  record_poll_time(now);
+  now_ = now;
   if (embedded_card_ != nullptr) {
     embedded_card_->handle_peer_event(event, now);
     if (event.kind == PeerEvent::Kind::kDiscovered &&

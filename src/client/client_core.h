@@ -29,7 +29,8 @@ struct ClientCoreConfig {
   std::string preferred_host{};
   /// If set, the client steers its own packets whenever it can.
   std::optional<EmbeddedCardConfig> embedded_card{};
-  /// See FragmentTracker. It also seeds the hash of connections.
+  /// See FragmentTracker. It also seeds the hash of connections and the PacketNumbers, so each
+  /// client needs its own.
   std::uint64_t nonce_seed = 0;
 };
 
@@ -70,8 +71,9 @@ class ClientCore final : public StateMachine,
   /// Submitted packets are sent by the next process_timeouts().
   template <typename Address>
   std::size_t submit(std::size_t ingress_index, std::span<const Descriptor<Address>> descriptors,
-                     std::uint64_t first_packet_id);
-  bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
+                     std::uint64_t first_packet_id, TimePoint now);
+  bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id,
+              TimePoint now);
 
   const FragmentTracker& get_fragment_tracker() const { return fragments_; }
   bool has_queued_packets() const { return !active_indexes_.empty() || has_routed_packets_; }
@@ -104,6 +106,7 @@ class ClientCore final : public StateMachine,
     /// The session that was last sent a batch; nullptr if the next batch may go to any.
     const IngressSession* session = nullptr;
     std::size_t sent_batch_count = 0;
+    std::uint32_t numbered_batch_count = 0;
     bool is_active = false;
   };
 
@@ -111,9 +114,9 @@ class ClientCore final : public StateMachine,
   struct BatchAttributes {
     std::size_t ingress_index;
     std::uint16_t device_path_index;
+    /// See PacketBatch::submission_time.
+    TimePoint submission_time;
     bool is_single_attempt = false;
-    /// See PacketBatch::earlier_wait.
-    std::chrono::milliseconds earlier_wait{};
   };
 
   /// Also a packet that waits in `sequencer_`.
@@ -124,10 +127,6 @@ class ClientCore final : public StateMachine,
     /// `packet_id` is a request id of `fragments_`.
     bool is_fragment_request = false;
     ConnectionSequencer::ConnectionKey connection_key = ConnectionSequencer::kNoConnection;
-    /// On the polling clock, which lags within a tick and omits long gaps.
-    Duration submission_time{};
-    /// Of the first poll after its submission, because submit() reads no clock.
-    TimePoint first_poll_time = TimePoint::max();
   };
 
   /// By offset: for a step, its key of `multi_step_packets_`, and otherwise the ConnectionKey.
@@ -175,10 +174,7 @@ class ClientCore final : public StateMachine,
   // client_core_steps.cpp: packets that wait for their connection, or take several steps.
   void start_steps(const MultiStepPacket& packet);
   void start_steps(const MultiStepPacket& packet, ConnectionSequencer::Access access);
-  void append_first_step(std::uint64_t step_key, MultiStepPacket& packet);
   void finish_steps(std::uint64_t step_key, Verdict verdict);
-  /// Sets `poll_time_`, and the `first_poll_time` of the new multi-step packets.
-  void record_poll_time(TimePoint now);
   void expire_waiting_packets();
   /// Must follow add_results() before the next submit().
   void advance_steps();
@@ -197,6 +193,7 @@ class ClientCore final : public StateMachine,
   void release_ingresses();
 
   MessageSink& sink_;
+  std::uint64_t nonce_seed_;
   std::size_t max_pending_count_;
   std::size_t pending_count_ = 0;
   std::uint16_t selected_path_index_ = 0;
@@ -224,9 +221,8 @@ class ClientCore final : public StateMachine,
 
   boost::unordered_flat_map<std::uint64_t, MultiStepPacket> multi_step_packets_;
   std::uint64_t next_step_key_ = 0;
-  /// The first key whose packet has no `first_poll_time`.
-  std::uint64_t undated_step_key_ = 0;
-  TimePoint poll_time_;
+  /// Of the running submit() or poll.
+  TimePoint now_;
   /// Verdicts of steps, by key of `multi_step_packets_`, until advance_steps().
   std::vector<PacketResult> step_results_;
   FragmentTracker fragments_;

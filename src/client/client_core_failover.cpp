@@ -112,7 +112,7 @@ void ClientCore::restore_queue_order() {
   for (const std::size_t ingress_index : active_indexes_) {
     const auto batch_indexes = ingresses_[ingress_index].queued_batches.get_values();
     std::sort(batch_indexes.begin(), batch_indexes.end(), [&](auto left, auto right) {
-      return pool_.get_batch(left).submission_time < pool_.get_batch(right).submission_time;
+      return pool_.get_batch(left).queueing_start_time < pool_.get_batch(right).queueing_start_time;
     });
   }
 }
@@ -139,7 +139,7 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
   while (!ingress.queued_batches.is_empty()) {
     const std::uint32_t batch_index = ingress.queued_batches.get_values().front();
     const PacketBatch& batch = pool_.get_batch(batch_index);
-    if (polling_time_ - batch.submission_time < directory_.get_view().max_hold) {
+    if (polling_time_ - batch.queueing_start_time < directory_.get_view().max_hold) {
       return;
     }
     add_results(batch_index, batch.pending_mask,

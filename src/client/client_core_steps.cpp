@@ -20,21 +20,13 @@ namespace flowring {
   const std::uint64_t step_key = next_step_key_++;
   MultiStepPacket& stored_packet = multi_step_packets_.try_emplace(step_key, packet).first->second;
   stored_packet.connection_key = access.key;
-  stored_packet.submission_time = polling_time_;
   if (sequencer_.try_start_packet(access)) {
-    append_first_step(step_key, stored_packet);
+    append_step(step_key, stored_packet);
   } else if (!sequencer_.enqueue_packet(access, step_key, polling_time_)) {
     // The caller may be `fragments_`, which is not reentrant.
     stored_packet.connection_key = ConnectionSequencer::kNoConnection;
     step_results_.push_back({step_key, make_verdict(Action::kRefused, Reason::kOverload)});
   }
-}
-
-void ClientCore::append_first_step(std::uint64_t step_key, MultiStepPacket& packet) {
-  if (!packet.attributes.is_single_attempt) {
-    std::visit([](auto& steps) { steps.enable_preparation(); }, packet.steps);
-  }
-  append_step(step_key, packet);
 }
 
 void ClientCore::finish_steps(std::uint64_t step_key, Verdict verdict) {
@@ -46,16 +38,6 @@ void ClientCore::finish_steps(std::uint64_t step_key, Verdict verdict) {
     fragments_.handle_verdict(packet_id, verdict);
   } else {
     add_result_group({packet_id, 1, verdict});
-  }
-}
-
-void ClientCore::record_poll_time(TimePoint now) {
-  poll_time_ = now;
-  for (; undated_step_key_ != next_step_key_; ++undated_step_key_) {
-    if (const auto found = multi_step_packets_.find(undated_step_key_);
-        found != multi_step_packets_.end()) {
-      found->second.first_poll_time = now;
-    }
   }
 }
 
@@ -86,10 +68,9 @@ void ClientCore::advance_steps() {
     packet.attributes.is_single_attempt = is_single_attempt;
     // Packets with different waits share no batch, and this wait cannot expire the record.
     if (follows_payload) {
-      packet.submission_time = polling_time_;
-      packet.first_poll_time = poll_time_;
+      packet.attributes.submission_time = now_;
     }
-    append_first_step(step_key, packet);
+    append_step(step_key, packet);
   }
 }
 

@@ -25,7 +25,7 @@ class ConnectionSequencer {
   using ConnectionKey = std::uint64_t;
   /// The key of a packet that reads and changes no connection's record.
   static constexpr ConnectionKey kNoConnection = 0;
-  /// Each run of one class takes a round trip, or two. If a connection has more runs waiting, they
+  /// Each run of one class takes a round trip. If a connection has more runs waiting, they
   /// are released together, so that a flood on one tuple cannot fill the client's buffer.
   static constexpr std::size_t kMaxWaitingRunCount = 32;
 
@@ -116,8 +116,7 @@ class ConnectionSequencer {
   static constexpr std::uint8_t kBarrierClass = 0xFF;
 
   static bool is_payload_class(std::uint8_t packet_class) {
-    const auto kind = static_cast<PacketKind>(packet_class & FlowKey<Ipv4Address>::kKindMask);
-    return kind == PacketKind::kData || kind == PacketKind::kSctpPayload;
+    return is_payload_kind(static_cast<PacketKind>(packet_class & FlowKey<Ipv4Address>::kKindMask));
   }
 
   /// Exists while the connection has a packet in flight.

@@ -60,7 +60,7 @@ std::optional<DevicePathId> EmbeddedCard::resolve_device_path(std::size_t path_i
 }
 
 std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_indexes,
-                                       std::span<PacketBatch> batches, Duration polling_time,
+                                       std::span<PacketBatch> batches, Duration /*polling_time*/,
                                        TimePoint /*now*/) {
   PacketBatch& batch = batches[batch_indexes.front()];
   if (!find_device_path_id(batch.device_path_index)) {
@@ -68,13 +68,10 @@ std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_inde
     return 0;
   }
   const void* descriptors = batch.storage.get();
-  const Duration delay = polling_time - batch.submission_time;
   if (batch.is_ipv6()) {
-    route_batch(batch_indexes.front(), batch, static_cast<const Ipv6Descriptor*>(descriptors),
-                delay);
+    route_batch(batch_indexes.front(), batch, static_cast<const Ipv6Descriptor*>(descriptors));
   } else {
-    route_batch(batch_indexes.front(), batch, static_cast<const Ipv4Descriptor*>(descriptors),
-                delay);
+    route_batch(batch_indexes.front(), batch, static_cast<const Ipv4Descriptor*>(descriptors));
   }
   return 1;
 }
@@ -108,7 +105,7 @@ void EmbeddedCard::add_fence(SessionFence fence, TimePoint now) {
 void EmbeddedCard::advance_clock(TimePoint now) {
   const Settings& settings = agent_->get_state().get_settings();
   const Duration gap = now - std::exchange(cycle_time_, now);
-  // submit() reads no clock, so its packets have the time of the previous cycle.
+  // The packets of submit() have the arrival time of the previous cycle.
   router_.omit_time(std::exchange(was_idle_, false)
                         ? gap
                         : std::max(gap - settings.suspicion_timeout, Duration::zero()));

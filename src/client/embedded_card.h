@@ -57,17 +57,12 @@ class EmbeddedCard final : public IngressSession,
   /// its device path has an id.
   template <typename Address>
   void route_batch(std::uint32_t batch_index, PacketBatch& batch,
-                   const Descriptor<Address>* descriptors, Duration queueing_delay = {}) {
+                   const Descriptor<Address>* descriptors) {
     batch.session = this;
     ++batch_count_;
-    ClientHeader header;
-    header.header.flags = batch.get_header_flags();
-    header.device_path_id = *device_path_ids_[batch.device_path_index];
-    header.batch_id = batch_index;
-    header.set_queueing_delay(queueing_delay);
-    if (batch.earlier_wait.count() != 0) [[unlikely]] {
-      header.submission_ns = to_clock_ns(get_router_time() - queueing_delay - batch.earlier_wait);
-    }
+    // Within submit(), `cycle_time_` precedes the submission, so the wait is negative.
+    const ClientHeader header =
+        batch.make_header(batch_index, *device_path_ids_[batch.device_path_index], cycle_time_);
     router_.route_packets(std::span(descriptors, batch.count), 0, header, get_router_time());
   }
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,

@@ -26,6 +26,7 @@ void PacketBatch::prepare_resend() {
   list_pending_ids();
   pack_pending_packets(storage.get());
   count = static_cast<std::uint16_t>(packet_ids.size());
+  numbers.keep_packets(pending_mask);
   step_mask = _pext_u64(step_mask, pending_mask);
   pending_mask = stored_mask = make_prefix_mask(count);
   is_resent = true;

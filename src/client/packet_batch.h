@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -40,16 +41,27 @@ struct alignas(64) PacketBatch : StoredBatch {
     pending_mask = make_prefix_mask(count);
   }
 
-  /// Renumbers the pending packets from 0, drops the others, and marks them re-sent.
+  /// Moves the pending packets to the offsets from 0, drops the others, and marks them re-sent.
   void prepare_resend();
 
   /// Sets `packet_ids` to the ids of the pending packets.
   void list_pending_ids();
 
-  /// Returns the `flags` of its ClientHeader.
-  std::uint8_t get_header_flags() const {
-    return (is_ipv6() ? ClientHeader::kIpv6Flag : 0) |
-           (is_single_attempt ? ClientHeader::kSingleAttemptFlag : 0);
+  /// Returns the fields of its ClientHeader that every kind of card reads.
+  ClientHeader make_header(std::uint32_t batch_index, DevicePathId device_path_id,
+                           TimePoint now) const {
+    const std::uint8_t flags = (is_ipv6() ? ClientHeader::kIpv6Flag : 0) |
+                               (is_single_attempt ? ClientHeader::kSingleAttemptFlag : 0);
+    const std::int64_t wait_ms =
+        std::chrono::floor<std::chrono::milliseconds>(now - submission_time).count();
+    return {.header = {.type = MessageType::kClientPackets, .flags = flags},
+            .count = count,
+            .device_path_id = device_path_id,
+            .batch_id = batch_index,
+            .wait_ms =
+                static_cast<std::int32_t>(std::clamp<std::int64_t>(wait_ms, INT32_MIN, INT32_MAX)),
+            .first_number = numbers.first,
+            .number_mask = numbers.mask};
   }
 
   bool is_resent = false;
@@ -66,10 +78,10 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// By offset. Empty while the ids are consecutive from `first_packet_id`.
   std::vector<std::uint64_t> packet_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
-  Duration submission_time{};
-  /// From the submission of its packets until `submission_time`, which they spent behind other
-  /// packets of their connections or in earlier steps. It is no idle time of a record either.
-  std::chrono::milliseconds earlier_wait{};
+  Duration queueing_start_time{};
+  /// When the application submitted its packets, within 1 ms. No record is idle for them since.
+  TimePoint submission_time;
+  PacketNumbers numbers;
   std::uint32_t batch_sequence = 0;
   std::uint16_t ingress_index = 0;
   /// See CardDirectory::add_device_path().

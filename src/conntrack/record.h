@@ -87,9 +87,7 @@ struct RecordValue {
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
   RecordState state : 5;  ///< Replicated.
-  /// Bit Request::is_reversed(): a packet of this direction is prepared to change the state, and
-  /// has not done so yet (rule 17). Replicated.
-  std::uint8_t prepared_mask : 3;
+  std::uint8_t reserved : 3;
   std::uint8_t shared_flags;       ///< Replicated.
   std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.

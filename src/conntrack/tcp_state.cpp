@@ -147,13 +147,11 @@ RecordState get_state_after_data(const RecordValue& value, const PacketEvent& ev
   }
 }
 
-/// In kLastAck, the answer to an ignored SYN is a challenge ACK (RFC 5961), not the last ACK. So is
-/// its second attempt.
-bool is_challenge_ack(const RecordValue& value, const PacketEvent& event, bool has_advanced) {
-  const bool is_answered = (value.local_flags & tcp_flags::kLastWasChallengeAck) != 0;
+/// In kLastAck, the answer to an ignored SYN is a challenge ACK (RFC 5961), not the last ACK.
+bool is_challenge_ack(const RecordValue& value, const PacketEvent& event) {
   return value.state == RecordState::kLastAck && is_reply(value, event) &&
          has_shared_flag(value, tcp_flags::kLastWasIgnoredSyn) &&
-         (!is_answered || (event.is_resent && !has_advanced));
+         (value.local_flags & tcp_flags::kLastWasChallengeAck) == 0;
 }
 
 TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
@@ -162,9 +160,8 @@ TransitionResult apply_data(RecordValue& value, const PacketEvent& event) {
     return is_reply(value, event) ? finish_transition(value) : TransitionResult::kInvalid;
   }
   undo_provisional_reset(value);
-  const auto previous_acks = value.max_ack;
   record_acknowledgement(value, event);
-  if (is_challenge_ack(value, event, value.max_ack != previous_acks)) {
+  if (is_challenge_ack(value, event)) {
     // It may be a late ACK instead, so a SYN-ACK still restarts the connection.
     value.local_flags |= tcp_flags::kLastWasChallengeAck;
     return TransitionResult::kValid;

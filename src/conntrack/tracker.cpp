@@ -177,9 +177,6 @@ class PacketDecider {
       case PacketKind::kDeleteRecord:
         if (load_record(existing)) {
           decision_.verdict = kFoundVerdict;
-        } else if (event_.is_resent) {
-          // No copy keeps an acknowledged tombstone, so an earlier attempt's result is lost.
-          decision_.verdict = make_verdict(Action::kAccept, Reason::kUnknown);
         }
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
@@ -551,16 +548,6 @@ class PacketDecider {
            std::min(listed_ms, get_state_timeout_ms(key_, value, *rules_.timeouts));
   }
 
-  /// Returns true if the load is re-sent, and the record is as an earlier attempt would have left
-  /// it.
-  bool matches_earlier_attempt(const RecordValue& loaded, std::uint32_t listed_ms) const {
-    constexpr std::int64_t kToleranceMs = 1000;  // The resolution of a listing.
-    const RecordValue& value = decision_.value;
-    const std::int64_t age_ms = compute_extension_ms(listed_ms);
-    return event_.is_resent && !has_state_change(loaded, value) && age_ms > -kToleranceMs &&
-           age_ms < now_ms_ - submission_ms_ + kToleranceMs;
-  }
-
   /// Creates a record, or replaces or prolongs the existing one.
   void store_loaded_record(const RecordValue* existing) {
     const auto record = std::bit_cast<LoadedRecord>(event_.sequence);
@@ -576,7 +563,6 @@ class PacketDecider {
     const bool may_update = record.is_exclusive == 0;
     const bool has_record = load_record(existing);
     const bool is_new = !has_record || (may_update && supersedes_record(*loaded, value));
-    const bool is_repeated = has_record && matches_earlier_attempt(*loaded, listed_ms);
     if (is_new) {
       // A packet of the original direction has the real devices, and a listing has none.
       const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
@@ -611,8 +597,7 @@ class PacketDecider {
             RecordChange::kWrite;  // A load also revives a connection that has ended.
       }
     }
-    decision_.verdict =
-        is_new || is_repeated ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
+    decision_.verdict = is_new ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
   }
 
   /// A fragment record holds only for the device paths that have its input group, and that the
@@ -712,9 +697,7 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
 
 bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordValue& after) {
   if (!has_state_change(before, after)) {
-    // A chunk whose preparation finds it invalid has no other step with the record.
-    return is_handshake_packet(is_preparation(kind) ? to_prepared_kind(kind) : kind) &&
-           get_phase(before) == ConnectionPhase::kClosed;
+    return is_handshake_packet(kind) && get_phase(before) == ConnectionPhase::kClosed;
   }
   // Heartbeats with new tags open a path of an association that has restarted on another.
   const bool replaces_tags =
@@ -725,9 +708,11 @@ bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordV
 }
 
 template <typename Address>
-[[gnu::flatten, gnu::noinline]] Decision decide_attempt(
-    const Request<Address>& request, const RecordValue* existing, const TrackerRules& rules,
-    std::uint32_t now_ms, DevicePathIds path_ids, std::uint32_t wait_ms) {
+[[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
+                                                       const RecordValue* existing,
+                                                       const TrackerRules& rules,
+                                                       std::uint32_t now_ms, DevicePathIds path_ids,
+                                                       std::uint32_t wait_ms) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
   PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision, wait_ms)
       .decide_packet(existing);
@@ -793,10 +778,10 @@ std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRule
 
 template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);
 template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const TrackerRules&);
-template Decision decide_attempt(const Ipv4Request&, const RecordValue*, const TrackerRules&,
-                                 std::uint32_t, DevicePathIds, std::uint32_t);
-template Decision decide_attempt(const Ipv6Request&, const RecordValue*, const TrackerRules&,
-                                 std::uint32_t, DevicePathIds, std::uint32_t);
+template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
+                                std::uint32_t, DevicePathIds, std::uint32_t);
+template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
+                                std::uint32_t, DevicePathIds, std::uint32_t);
 template Decision decide_without_record(const Ipv4Request&, const TrackerRules&, std::uint32_t,
                                         DevicePathId);
 template Decision decide_without_record(const Ipv6Request&, const TrackerRules&, std::uint32_t,

@@ -95,12 +95,6 @@ Decision decide_packet(const Request<Address>& request, const RecordValue* exist
                        const TrackerRules& rules, std::uint32_t now_ms, DevicePathIds path_ids = {},
                        std::uint32_t wait_ms = 0);
 
-/// As decide_packet(), but ignores RecordValue::prepared_mask, and takes no preparation.
-template <typename Address>
-Decision decide_attempt(const Request<Address>& request, const RecordValue* existing,
-                        const TrackerRules& rules, std::uint32_t now_ms, DevicePathIds path_ids,
-                        std::uint32_t wait_ms);
-
 /// As decide_packet(), with an `existing` of nullptr.
 template <typename Address>
 Decision decide_without_record(const Request<Address>& request, const TrackerRules& rules,

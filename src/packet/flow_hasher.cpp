@@ -120,16 +120,6 @@ template <typename Address>
   }
 }
 
-/// The kind of a preparation has the bit of kFragmentFlag, but its id is that of its connection.
-template <typename Address>
-[[gnu::noinline]] void hash_preparation(const Aes128& cipher, Descriptor<Address> descriptor,
-                                        StoredRequest<Address>& request) {
-  descriptor.kind = to_prepared_kind(request.get_kind());
-  StoredRequest<Address> prepared_request;
-  convert_descriptors<0>(cipher, &descriptor, &prepared_request);
-  request.id = prepared_request.id;
-}
-
 }  // namespace
 
 FlowHasher::FlowHasher(const HashKey& key)
@@ -149,9 +139,6 @@ void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
   for (index = 0; index < descriptors.size(); ++index) {
     if (descriptors[index].protocol == ip_protocol::kIcmpOf<Address>) [[unlikely]] {
       separate_opposite_queries(cipher, descriptors[index], output[index]);
-    } else if (is_valid_preparation(output[index].get_kind(), descriptors[index].protocol))
-        [[unlikely]] {
-      hash_preparation(cipher, descriptors[index], output[index]);
     }
   }
 }

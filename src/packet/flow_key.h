@@ -16,7 +16,6 @@ template <typename Address>
 struct FlowKey {
   static constexpr std::uint8_t kKindMask = 0x3F;
   /// The one bit of `flags` that belongs to the key: it separates fragment records from flows.
-  /// The kind of a preparation has it too, but FlowHasher omits it from the id.
   static constexpr std::uint8_t kFragmentFlag = 0x20;
   /// An earlier attempt of this packet may have been applied.
   static constexpr std::uint8_t kResentFlag = 0x40;

@@ -23,9 +23,6 @@ namespace flowring {
 ///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
 ///   first fragment          the steps of its datagram
 ///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
-///
-/// After enable_preparation(), a step that needs_preparation() follows its preparation, or is
-/// replaced by kInvalid or kUnrelated if the preparation shows that it fits no record.
 template <typename Address>
 class PacketSteps {
  public:
@@ -49,12 +46,6 @@ class PacketSteps {
     descriptors_.at(step_count_++) = descriptor;
   }
 
-  /// For a packet that may be re-sent. Requires that no step has been submitted.
-  void enable_preparation() {
-    is_preparation_enabled_ = true;
-    start_preparation();
-  }
-
   /// Skips to the last step, which has the packet's own tuple, and makes it kInvalid.
   void mark_invalid() {
     step_index_ = step_count_ - 1;
@@ -74,25 +65,14 @@ class PacketSteps {
 
   /// Takes the current step's verdict. Returns the packet's, or nullopt if another step follows.
   std::optional<Verdict> apply_verdict(Verdict verdict) {
-    if (verdict == kAsPreparedVerdict) {
-      return prepared_verdict_;
-    }
     const Action action = get_action(verdict);
-    const Reason reason = get_reason(verdict);
-    if (action > Action::kDrop || (step_index_ + 1 == step_count_ && !is_preparing_)) {
+    if (action > Action::kDrop || step_index_ + 1 == step_count_) {
       return verdict;
     }
-    bool fits_record = action == Action::kAccept;
-    if (std::exchange(is_preparing_, false)) {
-      get_descriptor().kind = to_prepared_kind(get_descriptor().kind);
-      prepared_verdict_ = verdict;
-      fits_record = reason != Reason::kInvalid && reason != Reason::kUnknown;
-    } else if (++step_index_; fits_record) {
-      start_preparation();
-    }
-    if (!fits_record) {
+    ++step_index_;
+    if (action != Action::kAccept) {
       get_descriptor().kind =
-          reason == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
+          get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
     }
     return std::nullopt;
   }
@@ -104,19 +84,9 @@ class PacketSteps {
   FragmentHeader fragment;
 
  private:
-  void start_preparation() {
-    Descriptor<Address>& step = get_descriptor();
-    is_preparing_ = is_preparation_enabled_ && needs_preparation(step.kind, step.protocol);
-    step.kind = is_preparing_ ? to_preparation_kind(step.kind) : step.kind;
-  }
-
   std::array<Descriptor<Address>, 2> descriptors_;
   std::uint8_t step_count_ = 1;
   std::uint8_t step_index_ = 0;
-  bool is_preparation_enabled_ = false;
-  /// The current descriptor has the kind of its preparation.
-  bool is_preparing_ = false;
-  Verdict prepared_verdict_ = make_verdict(Action::kTimeout, Reason::kUnavailable);
 };
 
 using Ipv4PacketSteps = PacketSteps<Ipv4Address>;

@@ -75,6 +75,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
 
   void handle_state_change(const StateChange& change, TimePoint now) override {
     store_.set_partition_count(state_.get_partition_count());
+    store_.get_result_log().set_retention_ms(2 * state_.get_settings().max_hold /
+                                             std::chrono::milliseconds(1));
     policy_.handle_state_change(now);
     policy_.poll_pickup(now);
     replica_validator_.handle_state_change();

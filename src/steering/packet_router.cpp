@@ -64,7 +64,7 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   }
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
-  context_.client_waits.record_batch(first_packet, header, last_arrival_time_);
+  context_.origins.record_batch(first_packet, header, now + context_.omitted_time);
   backlog_detector_.record_packets(packet_count);
   const std::span requests(reinterpret_cast<StoredRequest<Address>*>(batch.storage.get()),
                            packet_count);
@@ -144,8 +144,7 @@ bool PacketRouter::has_room_for_batch() const {
 }
 
 bool PacketRouter::admit_packet(PartitionId partition, PacketKind kind) {
-  const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit ||
-                          kind == to_preparation_kind(PacketKind::kSctpInit);
+  const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
   const std::size_t limit =
       context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
   if (steering_table_.get_link(partition) == kNoLink) {

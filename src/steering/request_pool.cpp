@@ -38,29 +38,23 @@ PendingPacket RequestPool::allocate_batch(std::size_t packet_count, bool is_ipv6
   return first_packet;
 }
 
-std::uint64_t RequestPool::find_counted_packets(PendingPacket packet, std::uint64_t packet_mask,
-                                                Verdict verdict) const {
-  // A preparation that is refused or times out is its packet's last step.
-  const bool counts_preparations =
-      get_action(verdict) == Action::kRefused || get_action(verdict) == Action::kTimeout;
+std::uint64_t RequestPool::find_counted_packets(PendingPacket packet,
+                                                std::uint64_t packet_mask) const {
   const PendingPacket first_packet(packet.get_batch_index(), packet.is_ipv6());
   std::uint64_t counted_mask = 0;
   for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
     const std::uint32_t offset = std::countr_zero(packet_mask);
     const PacketKind kind = get_request(first_packet.select_packet(offset, 0)).get_kind();
-    const bool is_counted =
-        is_counted_packet(kind) || (counts_preparations && is_preparation(kind));
-    counted_mask |= static_cast<std::uint64_t>(is_counted) << offset;
+    counted_mask |= static_cast<std::uint64_t>(is_counted_packet(kind)) << offset;
   }
   return counted_mask;
 }
 
 void RequestPool::flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict) {
   RequestBatch& batch = get_batch(packet);
-  sessions_.add_verdicts(batch.session_index, batch.batch_id, packet_mask, verdict,
-                         batch.may_have_uncounted_packets
-                             ? find_counted_packets(packet, packet_mask, verdict)
-                             : packet_mask);
+  sessions_.add_verdicts(
+      batch.session_index, batch.batch_id, packet_mask, verdict,
+      batch.may_have_uncounted_packets ? find_counted_packets(packet, packet_mask) : packet_mask);
   batch.pending_mask &= ~packet_mask;
   batch.decided_mask &= ~packet_mask;
   batch.other_mask &= ~packet_mask;

@@ -99,8 +99,7 @@ class RequestPool {
   void mark_resent(PendingPacket packet) { get_request(packet).mark_resent(); }
 
  private:
-  std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask,
-                                     Verdict verdict) const;
+  std::uint64_t find_counted_packets(PendingPacket packet, std::uint64_t packet_mask) const;
   /// These act on the batch of `packet`.
   void flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict);
   void flush_batch(PendingPacket packet);

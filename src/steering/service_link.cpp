@@ -1,6 +1,7 @@
 #include "steering/service_link.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/check.h"
@@ -8,9 +9,8 @@
 namespace flowring {
 namespace {
 
-// The last term covers the padding.
-static_assert(sizeof(RequestsHeader) +
-                  kMaxRequestsPerMessage * (kMaxRequestSize + sizeof(DevicePathId)) + 16 <=
+// The last term covers the padding. A batch is split if its further columns do not fit.
+static_assert(sizeof(RequestsHeader) + kMaxRequestsPerMessage * kMaxRequestSize + 16 <=
               kMaxMessageSize);
 
 constexpr int kBatchesPerRoundTrip = 3;
@@ -76,10 +76,15 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const PacketSpan packets = get_unsent_packets().first(std::min(get_unsent_count(), max_count));
   const TimePoint oldest_arrival_time =
       find_oldest_arrival_time(packets, is_ordered_, context.pool);
-  const bool has_waits = now - oldest_arrival_time >= std::chrono::milliseconds(1) ||
-                         context.client_waits.has_waits_since(oldest_arrival_time);
   const std::size_t packet_count = packets.size();
   const TimePoint process_time = now + context.omitted_time;
+  const auto get_wait_ms = [&](PendingPacket packet) {
+    return to_saturated_ms(process_time - context.origins.get_submission_time(packet));
+  };
+  const bool has_waits = std::ranges::any_of(packets, [&](PendingPacket packet) {
+    return context.origins.get_submission_time(packet) <=
+           process_time - std::chrono::milliseconds(1);
+  });
   const TimePoint deadline =
       std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
@@ -97,20 +102,26 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);
-  if ((context.request_flags & RequestsHeader::kDevicePathsFlag) != 0) {
+  const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
+  const std::size_t added_size = sizeof(std::uint32_t) +
+                                 (has_device_paths ? sizeof(DevicePathId) : 0) +
+                                 (has_waits ? sizeof(std::uint16_t) : 0);
+  if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
+    return send_batch(context, packet_count / 2, now);
+  }
+  const auto write_column = [&](const auto& get_value) {
     for (const PendingPacket packet : packets) {
-      end = std::ranges::copy(to_bytes(context.pool.get_batch(packet).device_path_id), end).out;
+      const auto value = get_value(packet);
+      std::memcpy(std::exchange(end, end + sizeof value), &value, sizeof value);
     }
+  };
+  write_column([&](PendingPacket packet) { return context.origins.get_packet_number(packet); });
+  if (has_device_paths) {
+    write_column(
+        [&](PendingPacket packet) { return context.pool.get_batch(packet).device_path_id; });
   }
   if (has_waits) [[unlikely]] {
-    if (end - message.data() + packet_count * sizeof(std::uint16_t) > message.size()) {
-      return send_batch(context, packet_count / 2, now);
-    }
-    for (const PendingPacket packet : packets) {
-      const std::uint16_t wait_ms =
-          to_saturated_ms(now - context.client_waits.get_submission_time(packet, context.pool));
-      end = std::ranges::copy(to_bytes(wait_ms), end).out;
-    }
+    write_column(get_wait_ms);
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {

@@ -15,7 +15,7 @@ namespace flowring {
 class VerdictCounts {
  public:
   void count_packets(Verdict verdict, std::uint64_t packet_mask) {
-    counts_[static_cast<std::uint8_t>(to_counted_verdict(verdict))] += std::popcount(packet_mask);
+    counts_[static_cast<std::uint8_t>(verdict)] += std::popcount(packet_mask);
   }
 
   /// Call it for every heartbeat too.

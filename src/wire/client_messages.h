@@ -13,6 +13,7 @@
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
 #include "wire/message.h"
+#include "wire/packet_numbers.h"
 
 // Messages between a client and an interface card, all on Channel::kData.
 //
@@ -31,7 +32,8 @@ struct ClientHeader {
   static constexpr std::uint8_t kSingleAttemptFlag = 2;
   static constexpr std::uint32_t kMaxCount = 64;
 
-  /// How long the batch has waited in the client. It uses a field that batches do not need.
+  /// How long the batch has waited in the client while that polled. It uses a field that batches do
+  /// not need.
   Duration get_queueing_delay() const { return std::chrono::milliseconds(header.fence_number); }
   void set_queueing_delay(Duration delay) {
     header.fence_number = std::min<std::int64_t>(delay / std::chrono::milliseconds(1), UINT16_MAX);
@@ -50,6 +52,11 @@ struct ClientHeader {
   std::uint32_t batch_id = 0;
   /// When the batch was submitted, on the card's clock. Its wait since is no idle time of a record.
   std::int64_t submission_ns = INT64_MAX;
+  /// The time since then, on the client's clock.
+  std::int32_t wait_ms = 0;
+  /// See PacketNumbers.
+  std::uint32_t first_number = 0;
+  std::uint64_t number_mask = UINT64_MAX;
 };
 
 inline constexpr std::size_t kMaxClientBatchSize =
@@ -101,7 +108,7 @@ struct SessionHeader {
   std::uint32_t reserved = 0;
 };
 
-static_assert(sizeof(ClientHeader) == 40 && sizeof(SessionHeader) == 32);
+static_assert(sizeof(ClientHeader) == 56 && sizeof(SessionHeader) == 32);
 
 /// The common verdict of one or more packets of a batch.
 struct VerdictGroup {

@@ -23,11 +23,12 @@ inline constexpr Verdict kLateReply{0xF3};
 /// kRemainders: a MessageHeader and any number of SplitKey.
 inline constexpr Verdict kRemainderNeededReply{0xF4};
 
-/// kRequests. Followed by the columns of `count` requests (packet/request_columns.h).
+/// kRequests. Followed by the columns of `count` requests (packet/request_columns.h), and then
+/// by the number of each request's packet (PacketNumbers), 4 bytes without alignment.
 struct RequestsHeader {
   /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
   static constexpr std::uint8_t kBacklogFlag = 1;
-  /// A bit of `header.flags`: the DevicePathId of each request follows the requests. Otherwise all
+  /// A bit of `header.flags`: the DevicePathId of each request follows the numbers. Otherwise all
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
   /// A bit of `header.flags`: the message ends with a std::uint16_t for each request, the

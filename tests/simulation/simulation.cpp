@@ -114,6 +114,10 @@ void Simulation::check_result(const Flow& flow, const Operation& operation) {
       throw Violation("needless refusal or timeout: {}", format_operation(flow, operation));
     }
   }
+  if (operation.is_resent && !expectations.allows_resends &&
+      operation.packet.kind != PacketKind::kLaterFragment) {
+    throw Violation("sent again without a failure: {}", format_operation(flow, operation));
+  }
   // A later fragment's wait restarts at a new owner, and at a new interface card.
   const bool has_moved = monitor.get_partition_timeline(flow.partition)
                              .handoffs.has_overlap(operation.start_time, operation.end_time);
@@ -156,7 +160,7 @@ void Simulation::check_histories() {
   for (const Flow& flow : clients.get_flows()) {
     check_linearizability(
         flow, {settings.timeouts, settings.max_hold, monitor.get_partition_timeline(flow.partition),
-               monitor.get_policy_timeline(flow.port), settings.suspicion_timeout});
+               monitor.get_policy_timeline(flow.port)});
   }
 }
 

@@ -12,6 +12,8 @@ struct Expectations {
   bool allows_full_table = false;
   /// Promise 3. A later fragment may also wait for its first one.
   Duration max_delay = Duration::max();
+  /// Later fragments only read, and may always be sent again.
+  bool allows_resends = true;
 };
 
 /// A cluster with its clients and all checks. Each method throws Violation when one fails.

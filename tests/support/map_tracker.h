@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/check.h"
-#include "conntrack/tracker.h"
+#include "conntrack/resent_packet.h"
 #include "packet/flow_hasher.h"
 #include "policy/policy.h"
 
@@ -37,15 +37,30 @@ class MapTracker {
             .device_paths = &device_paths};
   }
 
+  /// A packet that may be re-sent needs a `packet_number`.
   template <typename Address>
-  Decision apply_descriptor(const Descriptor<Address>& descriptor) {
+  Decision apply_descriptor(const Descriptor<Address>& descriptor,
+                            std::optional<std::uint32_t> packet_number = {}) {
     const Request<Address> request = hasher.make_request(descriptor);
     const std::string key_bytes(reinterpret_cast<const char*>(&request.id), sizeof request.id);
     const auto iterator = records.find(key_bytes);
     const RecordValue* existing = iterator == records.end() ? nullptr : &iterator->second;
 
-    const Decision decision = decide_packet(request, existing, get_rules(), now_ms,
-                                            {device_path_id, record_path_ids_[key_bytes]});
+    const DevicePathIds path_ids{device_path_id, record_path_ids_[key_bytes]};
+    Decision decision = decide_packet(request, existing, get_rules(), now_ms, path_ids);
+    if (packet_number && has_write_result(request.get_kind())) {
+      const RecordValue value = existing != nullptr ? *existing : RecordValue{};
+      const std::uint32_t flow_tag = get_flow_tag(request.id);
+      if (request.is_resent()) {
+        // The log has a clock of its own, which stands still.
+        const EarlierAttempts attempts = log_.find_attempts(chain_, flow_tag, *packet_number, 0, 0);
+        revise_decision(request, attempts, value, get_rules(), now_ms, path_ids, decision);
+      }
+      if (decision.change > RecordChange::kLocal) {
+        log_.add_result(
+            chain_, {flow_tag, 0, make_write_result(*packet_number, value, decision.verdict)}, 0);
+      }
+    }
     if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {
       FLOWRING_CHECK((decision.change == RecordChange::kCreate) == (existing == nullptr));
       replicated_change_count += decision.change == RecordChange::kLocal ? 0 : 1;
@@ -60,6 +75,9 @@ class MapTracker {
     }
     return decision;
   }
+
+  /// Requires that no packet is sent again afterwards.
+  void clear_results() { chain_ = {}; }
 
   /// Replaces each record with that of a promoted replica.
   void fail_over() {
@@ -83,6 +101,8 @@ class MapTracker {
   int replicated_change_count = 0;
 
  private:
+  ResultLog log_{65536};
+  ResultChain chain_;
   std::map<std::string, RecordValue> written_values_;
   std::map<std::string, DevicePathId> record_path_ids_;
   std::shared_ptr<const Policy> policy_;

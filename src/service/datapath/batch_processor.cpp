@@ -1,6 +1,7 @@
 #include "service/datapath/batch_processor.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace flowring {
 namespace {
@@ -17,6 +18,12 @@ static_assert(kChunkSize + kMaxMessageSize / sizeof(FlowId) <= kMaxLookupCount);
   return std::ranges::any_of(store.get_view(id, false).tags, [&](PeerIndex peer) {
     return peers.may_lack_session_fence(peer, now);
   });
+}
+
+/// Returns true if a data packet of the steady record may have had another verdict in an earlier
+/// attempt (rule 18).
+bool may_have_been_new(const RecordValue& value, const TrackerRules& rules) {
+  return value.state != RecordState::kEstablished || rules.is_pickup_enabled;
 }
 
 /// The idle times below which no steady record has expired.
@@ -58,7 +65,8 @@ auto make_steady_visitor(const TrackerRules& rules, SteadyTimeouts timeouts,
         is_steady_sequence(value, is_reversed, sequence) &&
         idle_ms <
             (value.state == RecordState::kEstablished ? timeouts.tcp_ms : timeouts.other_ms) &&
-        !(lookup.is_resent() && may_lack_fence(store, peers, *lookup.id, now))) [[likely]] {
+        !(lookup.is_resent() && (may_have_been_new(value, rules) ||
+                                 may_lack_fence(store, peers, *lookup.id, now)))) [[likely]] {
       if (value.policy_generation != generation && !rules.is_validated(value)) [[unlikely]] {
         return false;
       }
@@ -102,6 +110,8 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
   if (!requests) {
     return false;
   }
+  const std::byte* packet_numbers =
+      reader.read_array<std::byte>(header->count * sizeof(std::uint32_t)).data();
   const DevicePathId* device_path_ids =
       (header->header.flags & RequestsHeader::kDevicePathsFlag) != 0
           ? reader.read_array<DevicePathId>(header->count).data()
@@ -127,6 +137,7 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
              now,
              0,
              to_tick_ms(compute_send_time(*header, settings_.max_hold, now))},
+            packet_numbers,
             device_path_ids,
             waits_ms};
   request_count_ += header->count;
@@ -350,6 +361,8 @@ template <typename Address>
     staged->origin = batch->origin;
     staged->origin.target.index = static_cast<std::uint16_t>(index);
     staged->origin.target.is_counted = is_counted_packet(staged->request.get_kind());
+    std::memcpy(&staged->origin.packet_number,
+                batch->packet_numbers + index * sizeof(std::uint32_t), sizeof(std::uint32_t));
     if (batch->device_path_ids != nullptr) {
       staged->origin.device_path_id = batch->device_path_ids[index];
     }

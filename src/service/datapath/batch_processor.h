@@ -52,6 +52,8 @@ class BatchProcessor {
     std::uint32_t end_index;
     /// That of its first request, if it is counted and names no devices.
     RequestOrigin origin;
+    /// By request, without alignment.
+    const std::byte* packet_numbers;
     /// By request, or nullptr.
     const DevicePathId* device_path_ids;
     /// nullptr without RequestsHeader::kWaitsFlag.

@@ -19,6 +19,8 @@ struct RequestOrigin {
   DevicePathId device_path_id = 0;
   /// to_tick_ms() of when a client submitted the packet.
   std::uint32_t submission_ms = 0;
+  /// See PacketNumbers.
+  std::uint32_t packet_number = 0;
 };
 
 struct HeldRequest {

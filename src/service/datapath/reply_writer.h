@@ -45,7 +45,7 @@ class ReplyWriter {
   }
 
   void count_verdict(Verdict verdict, std::uint64_t count = 1) {
-    verdict_counts_[static_cast<std::size_t>(to_counted_verdict(verdict))] += count;
+    verdict_counts_[static_cast<std::size_t>(verdict)] += count;
   }
 
   /// Answers one kRequests message. The caller counts these verdicts. Queued replies to earlier

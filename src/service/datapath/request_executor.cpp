@@ -3,6 +3,7 @@
 #include "base/prefetch.h"
 #include "conntrack/connection_phase.h"
 #include "conntrack/protocol_state.h"
+#include "conntrack/resent_packet.h"
 #include "packet/fragment_change.h"
 #include "service/partition/record_expiry.h"
 
@@ -216,11 +217,11 @@ Verdict RequestExecutor::commit_request(StagedRequest<Address>& staged, Decision
     if (const std::optional<Verdict> reply = authorize_request(staged, now)) {
       return *reply;
     }
-  } else if (staged.slot->is_empty()) {
+  } else if (staged.slot->is_empty() && !staged.request.is_resent()) {
     if (staged.decision.change == RecordChange::kCreate) {
       return create_record(staged, now);
     }
-    if (staged.decision.change == RecordChange::kNone && !staged.request.is_resent()) {
+    if (staged.decision.change == RecordChange::kNone) {
       policy_.count_rule_hits(staged.decision.rule_index);
       return staged.decision.verdict;
     }
@@ -241,6 +242,11 @@ template <typename Address>
         [[unlikely]] {
       ++collision_count_;
       return make_refusal(request, Reason::kTableFull);
+    }
+  }
+  if (request.is_resent() && has_write_result(request.get_kind())) [[unlikely]] {
+    if (const std::optional<Verdict> reply = apply_earlier_attempts(staged, now)) {
+      return *reply;
     }
   }
   if (decision.change == RecordChange::kAwaitFragment) [[unlikely]] {
@@ -298,7 +304,13 @@ template <typename Address>
     return make_refusal(request, Reason::kUnavailable);
   }
   if (decision.change == RecordChange::kNone || decision.change == RecordChange::kDelete) {
-    return decision.verdict;
+    // The last replica may have failed before it saved the write of an earlier attempt (rule 18).
+    const bool repeats_opening =
+        has_write_result(kind) && get_action(decision.verdict) == Action::kAccept &&
+        !is_lookup(kind) && (decision.verdict == kAdmitted || is_handshake_packet(kind));
+    return repeats_opening && slot.value.is_live() && !replicator_.was_saved(partition, slot)
+               ? make_refusal(request, Reason::kUnavailable)
+               : decision.verdict;
   }
   if (decision.value.state != RecordState::kFragment) {
     if (opens_unsaved_connection(kind, slot.value, replicator_.was_saved(partition, slot),
@@ -314,10 +326,43 @@ template <typename Address>
     }
     schedule_fragments(request.id.get_hash());
   }
+  if (decision.change == RecordChange::kWrite && has_write_result(kind)) {
+    store_.get_result_log().add_result(
+        partition.get_results(),
+        {get_flow_tag(request.id), partition.get_term(),
+         make_write_result(staged.origin.packet_number, slot.value, decision.verdict)},
+        to_tick_ms(now));
+  }
   const KeyRemainder remainder = get_remainder(request.key);
   replicator_.store_unreplicated_entry(partition, kIsIpv6<Address>, slot, request.id, &remainder,
                                        decision.value, decision.device_path_id, now);
   return decision.verdict;
+}
+
+/// Rule 18: replaces the decision of a re-sent packet that must not act. Returns the reply if the
+/// packet is held.
+template <typename Address>
+[[gnu::noinline]] std::optional<Verdict> RequestExecutor::apply_earlier_attempts(
+    StagedRequest<Address>& staged, TimePoint now) {
+  const Request<Address>& request = staged.request;
+  const RequestOrigin& origin = staged.origin;
+  Partition& partition = *staged.partition;
+  const Slot& slot = *staged.slot;
+  const std::uint32_t now_ms = to_tick_ms(now);
+  const EarlierAttempts attempts = store_.get_result_log().find_attempts(
+      partition.get_results(), get_flow_tag(request.id), origin.packet_number,
+      now_ms - origin.submission_ms, now_ms);
+  // A merge can still bring the result. Later payloads would overtake one that waited for it.
+  if (!attempts.verdict && !partition.is_complete() && !is_payload_kind(request.get_kind())) {
+    return hold_request(staged, HoldState::kAwaitingEntry);
+  }
+  const DevicePathIds path_ids{
+      origin.device_path_id, slot.is_empty()
+                                 ? DevicePathId{0}
+                                 : partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  revise_decision(request, attempts, slot.value, policy_.get_rules(), now_ms, path_ids,
+                  staged.decision);
+  return std::nullopt;
 }
 
 /// Applies a decision of RecordChange::kCreate in a partition that has a replica.
@@ -449,8 +494,15 @@ Verdict RequestExecutor::write_record(const StagedRequest<Address>& staged, Time
   const Decision& decision = staged.decision;
   Partition& partition = *staged.partition;
   const KeyRemainder remainder = get_remainder(staged.request.key);
+  const WriteResult result =
+      make_write_result(staged.origin.packet_number, staged.slot->value, decision.verdict);
+  // The write of rule 6 or 9 overrides a retired copy's effect of the packet, and so its result.
+  const bool has_result = (decision.change > RecordChange::kLocal || staged.request.is_resent()) &&
+                          get_action(decision.verdict) <= Action::kDrop &&
+                          has_write_result(staged.request.get_kind());
   replicator_.write_entry(partition, kIsIpv6<Address>, *staged.slot, staged.request.id, &remainder,
-                          decision.value, decision.device_path_id, now);
+                          decision.value, decision.device_path_id, now,
+                          has_result ? &result : nullptr);
   output_commit_.defer_written_verdict(partition, staged.origin.target, staged.origin.ring_version,
                                        decision.verdict);
   if (decision.value.state == RecordState::kFragment) [[unlikely]] {

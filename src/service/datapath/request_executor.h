@@ -105,6 +105,8 @@ class RequestExecutor {
   template <typename Address>
   Verdict answer_without_replica(StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
+  std::optional<Verdict> apply_earlier_attempts(StagedRequest<Address>& staged, TimePoint now);
+  template <typename Address>
   Verdict refuse_record(StagedRequest<Address>& staged, Verdict refusal, TimePoint now);
   template <typename Address>
   std::optional<Verdict> await_fragment(StagedRequest<Address>& staged, TimePoint now);

@@ -134,8 +134,13 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   const auto make_header = [&item = request.item](ItemType item_type, std::uint32_t argument) {
     return make_item_header(item_type, item.partition, item.term, item.copy_version, argument);
   };
+  std::uint32_t entry_count = 0;
   if (request.cursor.is_at_start()) {
     request.start_time = now;
+    const bool is_merge = type == ItemType::kMergeEntry;
+    entry_count = send_results(
+        peer, copy, make_header(is_merge ? ItemType::kMergeResults : ItemType::kBackfillResults, 0),
+        now);
     if (copy.get_entry_count() != 0) {
       peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
       peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables[1].get_entry_count()));
@@ -145,7 +150,30 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   const auto send_slot = [&](const RecordTable& table, const Slot& slot) {
     send_entry(peers_, peer, header, table, slot, get_value(table, slot), rules_, true, now);
   };
-  return copy.visit_next_entries(request.cursor, entry_limit, send_slot, /*reads_keys=*/true);
+  return entry_count +
+         copy.visit_next_entries(request.cursor, entry_limit, send_slot, /*reads_keys=*/true);
+}
+
+/// Rule 18. Returns the number of entries that would have the same size.
+std::uint32_t CopySender::send_results(ServicePeer& peer, const PartitionCopy& copy,
+                                       ItemHeader header, TimePoint now) {
+  constexpr std::size_t kMaxResultsPerItem = 64;
+  std::vector<LoggedResult> results;
+  const std::optional<std::uint32_t> gap_age_ms = store_.get_result_log().export_results(
+      copy.results, state_.get_settings().max_hold / std::chrono::milliseconds(1), to_tick_ms(now),
+      results);
+  for (std::size_t index = 0; index < results.size(); index += header.argument) {
+    header.argument = std::min(results.size() - index, kMaxResultsPerItem);
+    const std::size_t size = header.argument * sizeof(LoggedResult);
+    auto* item = ::new (peers_.allocate_item(peer, sizeof header + size)) ItemHeader(header);
+    std::memcpy(static_cast<void*>(item + 1), &results[index], size);
+  }
+  if (gap_age_ms) {
+    header.type = ItemType::kResultGap;
+    header.argument = *gap_age_ms;
+    peers_.send_item(peer, header);
+  }
+  return results.size() * sizeof(LoggedResult) / sizeof(EntryItem);
 }
 
 /// Returns false while the end marker is awaited.

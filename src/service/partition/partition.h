@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include <boost/container/static_vector.hpp>
 
 #include "base/clock.h"
 #include "cluster/assignment.h"
+#include "service/partition/merged_results.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
 
@@ -87,6 +89,7 @@ struct PartitionCopy {
   /// The copy has every write committed since this ring version.
   RingVersion covers_from;
   RecordCounts counts;
+  ResultChain results;
 };
 
 enum class PartitionRole : std::uint8_t {
@@ -142,6 +145,14 @@ class alignas(kCacheLineSize) Partition {
   const PartitionCopy& get_copy() const { return copy_; }
   bool is_complete() const { return copy_.is_complete(); }
   RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
+
+  ResultChain& get_results() { return copy_.results; }
+  MergedResults& get_merged_results() {
+    if (merged_results_ == nullptr) {
+      merged_results_ = std::make_unique<MergedResults>();
+    }
+    return *merged_results_;
+  }
 
   /// Calls `visit(const RemoteCopy&)` for each. The usual single copy needs no loop.
   template <typename Visitor>
@@ -303,6 +314,7 @@ class alignas(kCacheLineSize) Partition {
   RemoteCopies remote_copies_;
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources_;
+  std::unique_ptr<MergedResults> merged_results_;
   TimePoint term_start_time_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.

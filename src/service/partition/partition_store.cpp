@@ -17,11 +17,17 @@ std::pmr::memory_resource& select_index_memory(const TableContext& context) {
                                                       : *std::pmr::new_delete_resource();
 }
 
+/// A result takes about 29 bytes. The log grows only with the rate of writes.
+std::size_t compute_max_result_count(std::uint64_t record_limit) {
+  return std::clamp<std::size_t>(record_limit / 8, 1U << 19U, 1U << 23U);
+}
+
 }  // namespace
 
 PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena)
     : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
       context_(arena_.get(), hash_key, record_limit),
+      result_log_(compute_max_result_count(record_limit)),
       partitions_(select_index_memory(context_)),
       views_(&select_index_memory(context_)) {}
 

@@ -62,6 +62,9 @@ class PartitionStore {
     }
   }
 
+  /// Has the ResultChain of every copy.
+  ResultLog& get_result_log() { return result_log_; }
+
   /// Returns Partition::get_term() as of the last set_role(), without loading the partition.
   RingVersion get_term(PartitionId id) const { return terms_[id]; }
   void set_role(Partition& partition, PartitionRole role);
@@ -211,6 +214,7 @@ class PartitionStore {
 
   std::unique_ptr<Arena> arena_;
   TableContext context_;
+  ResultLog result_log_;
   std::uint32_t partition_count_ = 0;
   SparseArray<Partition> partitions_;
   std::pmr::vector<TableView> views_;

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "conntrack/record.h"
+#include "conntrack/result_log.h"
 #include "wire/message.h"
 
 // Messages between two service cards.
@@ -50,13 +51,18 @@ struct StreamHeader {
 };
 
 enum class ItemType : std::uint8_t {
-  // An EntryItem, and a KeyRemainder if `remainder_count` is 1. `argument` is the version of a
-  // policy that permits the record, or 0.
+  // An EntryItem, a KeyRemainder if `remainder_count` is 1, and a WriteResult if `result_count` is
+  // 1. `argument` is the version of a policy that permits the record, or 0.
   kWrite,       ///< Rules 4 and 7.
   kCreate,      ///< A kWrite that uses one CreateCredit.
   kMergeEntry,  ///< Rule 10.
 
+  // An ItemHeader, and `argument` times a LoggedResult. They precede the copy's entries (rule 18).
+  kBackfillResults,
+  kMergeResults,
+
   // An ItemHeader alone.
+  kResultGap,    ///< The copy lacks results that are `argument` milliseconds old, or older.
   kReserveIpv4,  ///< `argument` entries follow.
   kReserveIpv6,
   kBackfillRequest,
@@ -69,7 +75,8 @@ enum class ItemType : std::uint8_t {
 struct ItemHeader {
   ItemType type{};
   std::uint8_t is_ipv6 : 1 = 0;
-  std::uint8_t remainder_count : 7 = 0;
+  std::uint8_t remainder_count : 1 = 0;
+  std::uint8_t result_count : 6 = 0;
   std::uint16_t partition = 0;
   RingVersion term = 0;
   /// The `created_version` of the copy that receives, or requests, the data.
@@ -79,7 +86,7 @@ struct ItemHeader {
 
 constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, RingVersion term,
                                       RingVersion copy_version, std::uint32_t argument = 0) {
-  return {type, 0, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
+  return {type, 0, 0, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
 }
 
 /// The replicated part of an Entry. From `max_ack` on, it has the layout of a RecordValue.
@@ -89,7 +96,7 @@ struct EntryItem {
   std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
   RecordState state : 5 {};
-  std::uint8_t prepared_mask : 3 = 0;
+  std::uint8_t reserved : 3 = 0;
   std::uint8_t shared_flags = 0;
   /// Only RecordValue::kCarriedFlags.
   std::uint8_t local_flags = 0;

@@ -18,25 +18,32 @@ struct EntrySource {
   DevicePathId device_path_id;
   /// For an IPv6 entry that the copy may have to insert. Otherwise nullptr.
   const KeyRemainder* remainder;
+  /// Of the packet that writes the entry, or nullptr.
+  const WriteResult* result = nullptr;
 };
 
 /// Sends an entry as an item of the type, partition, term and copy of `header`.
 inline WriteNumber send_entry(PeerTable& peers, ServicePeer& peer, const ItemHeader& header,
                               const EntrySource& entry, const TrackerRules& rules, TimePoint now) {
   const bool has_remainder = entry.remainder != nullptr;
-  void* bytes =
-      peers.allocate_item(peer, sizeof(EntryItem) + (has_remainder ? sizeof(KeyRemainder) : 0));
+  const bool has_result = entry.result != nullptr;
+  const std::size_t result_offset = sizeof(EntryItem) + (has_remainder ? sizeof(KeyRemainder) : 0);
+  void* bytes = peers.allocate_item(peer, result_offset + (has_result ? sizeof(WriteResult) : 0));
   const WriteNumber write_number = peers.get_sent_item_count();
   auto* item = ::new (bytes)
       EntryItem{{header.type, static_cast<std::uint8_t>(entry.is_ipv6),
-                 static_cast<std::uint8_t>(has_remainder), header.partition, header.term,
-                 header.copy_version, rules.is_validated(entry.value) ? rules.policy_version : 0},
+                 static_cast<std::uint8_t>(has_remainder), static_cast<std::uint8_t>(has_result),
+                 header.partition, header.term, header.copy_version,
+                 rules.is_validated(entry.value) ? rules.policy_version : 0},
                 entry.id};
   item->store_value(entry.value, entry.device_path_id, to_tick_ms(now));
   if (has_remainder) {
     // A copy of the whole struct would stall on the stores of get_remainder().
     ::new (item + 1)
         KeyRemainder{entry.remainder->high_address_prefix, entry.remainder->low_address};
+  }
+  if (has_result) {
+    ::new (static_cast<std::byte*>(bytes) + result_offset) WriteResult(*entry.result);
   }
   return write_number;
 }
@@ -61,10 +68,11 @@ class Replicator {
 
   /// As PartitionStore::store_entry(), and also marks the entry as dirty and replicates it. A live
   /// `value` derives from Partition::get_current_value(), and is not that of a slot. An IPv6 entry
-  /// needs `remainder`.
+  /// needs `remainder`. Each copy logs `result` together with the entry (rule 18).
   void write_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
                    const KeyRemainder* remainder, const RecordValue& value,
-                   DevicePathId device_path_id, TimePoint now) {
+                   DevicePathId device_path_id, TimePoint now,
+                   const WriteResult* result = nullptr) {
     RecordTable& table = partition.get_table(is_ipv6);
     const bool is_creation = value.is_live() && !slot.value.is_live();
     Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
@@ -79,6 +87,12 @@ class Replicator {
       table.mark_entry(stored);
     }
 
+    if (result != nullptr) {
+      store_.get_result_log().add_result(partition.get_results(),
+                                         {get_flow_tag(id), partition.get_term(), *result},
+                                         to_tick_ms(now));
+    }
+
     const ItemType type = is_creation ? ItemType::kCreate : ItemType::kWrite;
     partition.visit_remote_copies([&](const RemoteCopy& remote) {
       ServicePeer& peer = peers_.get_peer(remote.peer);
@@ -87,8 +101,8 @@ class Replicator {
       partition.record_write(send_entry(
           peers_, peer,
           make_item_header(type, partition.get_id(), partition.get_term(), remote.created_version),
-          {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr}, rules_,
-          now));
+          {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr, result},
+          rules_, now));
     });
     last_write_numbers_[id.get_hash() % last_write_numbers_.size()] =
         partition.get_last_write_number();

@@ -22,10 +22,19 @@ std::size_t read_item_size(ByteSpan bytes) {
     return 0;
   }
   const auto& header = *reinterpret_cast<const ItemHeader*>(bytes.data());
-  const std::size_t size = header.type > ItemType::kMergeEntry
-                               ? sizeof(ItemHeader)
-                               : sizeof(EntryItem) + header.remainder_count * sizeof(KeyRemainder);
+  std::size_t size = sizeof(EntryItem) + header.remainder_count * sizeof(KeyRemainder) +
+                     header.result_count * sizeof(WriteResult);
+  if (header.type > ItemType::kMergeEntry) [[unlikely]] {
+    size = sizeof(ItemHeader) +
+           (header.type <= ItemType::kMergeResults ? header.argument * sizeof(LoggedResult) : 0);
+  }
   return size <= bytes.size() ? size : 0;
+}
+
+/// `size` is the result of read_item_size().
+bool starts_with_entry(ByteSpan bytes, std::size_t size) {
+  return size != 0 &&
+         reinterpret_cast<const ItemHeader*>(bytes.data())->type <= ItemType::kMergeEntry;
 }
 
 }  // namespace
@@ -37,7 +46,7 @@ std::size_t read_item_size(ByteSpan bytes) {
   const EntryItem** pending_end = pending_items_.extend_back(kGroupSize);
   for (std::size_t count = kGroupSize; count != 0; --count) {
     const std::size_t size = read_item_size(bytes);
-    if (size >= sizeof(EntryItem)) [[likely]] {
+    if (starts_with_entry(bytes, size)) [[likely]] {
       *pending_end++ = reinterpret_cast<const EntryItem*>(bytes.data());
     } else if (size == 0) {
       break;
@@ -78,14 +87,14 @@ std::size_t read_item_size(ByteSpan bytes) {
     }
     const std::size_t size = read_item_size(items);
     const auto* header = reinterpret_cast<const ItemHeader*>(items.data());
-    if (size >= sizeof(EntryItem)) [[likely]] {
+    if (starts_with_entry(items, size)) [[likely]] {
       const auto& item = *reinterpret_cast<const EntryItem*>(header);
       if (item.state == RecordState::kEmpty || store_.to_partition(item.id) != header->partition)
           [[unlikely]] {
         return false;
       }
       peer.received_create_count += static_cast<std::uint32_t>(header->type == ItemType::kCreate);
-      apply_entry(item, now_ms);
+      apply_entry(peer.node_id, item, now_ms);
     } else if (size != 0 && header->type <= ItemType::kRelease &&
                header->partition < store_.get_partition_count()) {
       apply_item(peer, *header, now);
@@ -114,17 +123,27 @@ bool StreamReceiver::is_current_write(const Partition& partition, const ItemHead
   return assignment.transfer_source != kNoNode && item.term == assignment.previous_term;
 }
 
-void StreamReceiver::apply_entry(const EntryItem& item, std::uint32_t now_ms) {
+void StreamReceiver::apply_entry(NodeId sender, const EntryItem& item, std::uint32_t now_ms) {
   const ItemHeader& header = item.header;
   Partition* partition = find_addressed_partition(header);
   if (partition != nullptr && header.type == ItemType::kMergeEntry) [[unlikely]] {
-    merge_entry(*partition, item, now_ms);
-  } else if (partition == nullptr || !is_current_write(*partition, header)) [[unlikely]] {
+    merge_entry(sender, *partition, item, now_ms);
+    return;
+  }
+  if (partition == nullptr || !is_current_write(*partition, header)) [[unlikely]] {
     ++discarded_write_count_;
-  } else if (Slot& slot = find_slot(item); item.state != RecordState::kTombstone) [[likely]] {
+    return;
+  }
+  if (Slot& slot = find_slot(item); item.state != RecordState::kTombstone) [[likely]] {
     store_record(*partition, slot, item, now_ms);
   } else {
     store_tombstone(*partition, slot, item);
+  }
+  if (header.result_count != 0) {
+    const auto* result = reinterpret_cast<const WriteResult*>(
+        reinterpret_cast<const KeyRemainder*>(&item + 1) + header.remainder_count);
+    store_.get_result_log().add_result(partition->get_results(),
+                                       {get_flow_tag(item.id), header.term, *result}, now_ms);
   }
 }
 
@@ -171,19 +190,44 @@ Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const Entry
 }
 
 /// Rule 10.
-[[gnu::noinline]] void StreamReceiver::merge_entry(Partition& partition, const EntryItem& item,
-                                                   std::uint32_t now_ms) {
+[[gnu::noinline]] void StreamReceiver::merge_entry(NodeId source, Partition& partition,
+                                                   const EntryItem& item, std::uint32_t now_ms) {
   if (!is_recovering(partition)) {
     ++discarded_write_count_;
     return;
   }
-  if (Slot& slot = find_slot(item); slot.is_empty()) {
+  Slot& slot = find_slot(item);
+  const bool is_merged = slot.is_empty();
+  // The owner's own entry came with the results of all its writes since `covers_from`. It may or
+  // may not have the effect of an older one.
+  const auto store_result = [&](LoggedResult& logged) {
+    logged.result.is_indeterminate |= !is_merged;
+    if (is_merged || logged.term < partition.get_copy().covers_from) {
+      store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+    }
+  };
+  partition.get_merged_results().take_results(source, get_flow_tag(item.id), get_flow_tag(item.id),
+                                              store_result);
+  if (is_merged) {
     Slot& stored = item.state == RecordState::kTombstone
                        ? *store_tombstone(partition, slot, item)
                        : store_record(partition, slot, item, now_ms);
     stored.value.local_flags |= RecordValue::kDirtyFlag;
   }
   executor_.handle_merge(partition);
+}
+
+/// Rule 18.
+void StreamReceiver::store_results(NodeId sender, Partition& partition, const ItemHeader& item,
+                                   std::uint32_t now_ms) {
+  for (const LoggedResult& logged :
+       std::span(reinterpret_cast<const LoggedResult*>(&item + 1), item.argument)) {
+    if (item.type == ItemType::kMergeResults && is_recovering(partition)) {
+      partition.get_merged_results().add_result(sender, logged);
+    } else if (item.type == ItemType::kBackfillResults && is_current_write(partition, item)) {
+      store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+    }
+  }
 }
 
 [[gnu::noinline]] void StreamReceiver::apply_item(ServicePeer& peer, const ItemHeader& item,
@@ -199,7 +243,11 @@ Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const Entry
   const auto reserve_entries = [&](auto& table) { table.reserve_entries(item.argument); };
   const bool is_current_term = item.term == partition->get_term();
 
-  if (item.type == ItemType::kReserveIpv4 && !partition->is_complete()) {
+  if (item.type <= ItemType::kMergeResults) {
+    store_results(peer.node_id, *partition, item, to_tick_ms(now));
+  } else if (item.type == ItemType::kResultGap) {
+    ResultLog::add_gap(partition->get_results(), item.argument, to_tick_ms(now));
+  } else if (item.type == ItemType::kReserveIpv4 && !partition->is_complete()) {
     store_.update_table(*partition, false, reserve_entries);
   } else if (item.type == ItemType::kReserveIpv6 && !partition->is_complete()) {
     store_.update_table(*partition, true, reserve_entries);
@@ -208,7 +256,7 @@ Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const Entry
     store_.erase_tombstones(*partition);
     requester_.handle_complete_copy(*partition);
   } else if (item.type == ItemType::kMergeEnd && is_recovering(*partition)) {
-    finish_merge(*partition, {peer.node_id, item.argument}, item.term);
+    finish_merge(*partition, {peer.node_id, item.argument}, item.term, to_tick_ms(now));
   } else if (item.type == ItemType::kRelease && is_current_term &&
              partition->get_role() == PartitionRole::kAwaitingRelease) {
     store_.set_role(*partition, PartitionRole::kOwner);
@@ -218,7 +266,12 @@ Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const Entry
 }
 
 void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
-                                  RingVersion source_covers_from) {
+                                  RingVersion source_covers_from, std::uint32_t now_ms) {
+  // The source has no entry of these flows, so all its replicas had acknowledged their deletion.
+  partition.get_merged_results().take_results(
+      source.holder, 0, UINT32_MAX, [&](const LoggedResult& logged) {
+        store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+      });
   if (!partition.record_merge(source, source_covers_from)) {
     return;
   }

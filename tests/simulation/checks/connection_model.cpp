@@ -41,9 +41,7 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
     case PacketKind::kDeleteRecord: {
-      const Verdict miss =
-          is_resent ? make_verdict(Action::kAccept, Reason::kUnknown) : kDropUnknown;
-      const Verdict verdict = has_record() ? kAcceptEstablished : miss;
+      const Verdict verdict = has_record() ? kAcceptEstablished : kDropUnknown;
       *this = {};
       return {verdict};
     }
@@ -62,7 +60,7 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     return {kDropInvalid};
   }
   if (type == FlowType::kTcp) {
-    advance_tcp_phase(packet, is_resent);
+    advance_tcp_phase(packet);
   }
   return accept_packet(packet);
 }
@@ -121,7 +119,7 @@ bool ConnectionModel::is_reopened_by(const Packet& packet) const {
           (phase_ == Phase::kReset && (follows_reset_ || has_fin_before_reset_)));
 }
 
-void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
+void ConnectionModel::advance_tcp_phase(const Packet& packet) {
   if (packet.is_reset()) {
     apply_reset(packet);
   } else if (packet.kind == PacketKind::kTcpSynAck) {
@@ -129,7 +127,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet, bool is_resent) {
   } else if (packet.kind == PacketKind::kTcpFin) {
     apply_fin(packet);
   } else if (packet.kind == PacketKind::kData && phase_ != Phase::kSynSent) {
-    apply_data(packet, is_resent);
+    apply_data(packet);
   }
   is_restarted_ = is_restarted_ && phase_ == Phase::kEstablished;
   has_initial_acks_ = has_initial_acks_ && phase_ == Phase::kEstablished && !is_restarted_;
@@ -187,15 +185,14 @@ void ConnectionModel::apply_fin(const Packet& packet) {
   has_sender_fin = has_fin() || phase_ != Phase::kReset || reset_certainty_ == Certainty::kNone;
 }
 
-void ConnectionModel::apply_data(const Packet& packet, bool is_resent) {
+void ConnectionModel::apply_data(const Packet& packet) {
   apply_acknowledgement(packet);
   is_restarted_ = is_restarted_ && packet.is_from_server;
   if (phase_ == Phase::kSynReceived && !packet.is_from_server) {
     phase_ = Phase::kEstablished;
     has_initial_acks_ = is_server_ack_current_;
   } else if (phase_ == Phase::kLastAck) {
-    has_challenge_ack_ =
-        packet.is_from_server && follows_ignored_syn_ && (is_resent || !has_challenge_ack_);
+    has_challenge_ack_ = packet.is_from_server && follows_ignored_syn_ && !has_challenge_ack_;
     phase_ = has_challenge_ack_ ? phase_ : Phase::kTimeWait;
   }
 }

@@ -54,13 +54,13 @@ class ConnectionModel {
   void apply_reset(const Packet& packet);
   void apply_syn_ack(const Packet& packet);
   void apply_fin(const Packet& packet);
-  void apply_data(const Packet& packet, bool is_resent);
+  void apply_data(const Packet& packet);
   void apply_acknowledgement(const Packet& packet);
   Outcome change_fragment_verdict(const Packet& packet, bool is_resent);
   Outcome open_connection(FlowType type, const Packet& packet);
   Outcome accept_packet(const Packet& packet);
   bool is_reopened_by(const Packet& packet) const;
-  void advance_tcp_phase(const Packet& packet, bool is_resent);
+  void advance_tcp_phase(const Packet& packet);
 
   Phase phase_ = Phase::kAbsent;
   Certainty reset_certainty_ = Certainty::kCertain;

@@ -8,7 +8,6 @@
 #include "base/partition.h"
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
-#include "packet/packet_kind.h"
 
 namespace flowring::simulation {
 
@@ -35,14 +34,6 @@ struct Packet {
 
   bool is_reset() const {
     return kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAtSegmentEnd;
-  }
-  bool is_prepared() const { return needs_preparation(kind, ip_protocol::kTcp); }
-  /// Returns true if a client may send a request of `step_kind` for this packet.
-  bool has_step(PacketKind step_kind) const {
-    using enum PacketKind;
-    return step_kind == kind ||
-           (is_prepared() && (step_kind == to_preparation_kind(kind) || step_kind == kInvalid ||
-                              step_kind == kUnrelated));
   }
 };
 

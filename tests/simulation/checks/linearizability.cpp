@@ -49,8 +49,6 @@ struct Step : Operation {
   /// A policy load has ended every connection that an earlier packet can have opened.
   bool follows_denial = false;
   bool may_act_repeatedly = false;
-  /// It may have its preparation's `new` in place of `established`, or the reverse: a known issue.
-  bool may_have_prepared_reason = false;
   std::uint64_t bit = 0;
 
   bool has_hidden_attempts() const { return is_resent || !is_decided(); }
@@ -70,10 +68,9 @@ class Checker {
       step.effect_end_time = compute_effect_end(step);
     }
     for (Step& step : steps_) {
-      step.may_act_repeatedly = !step.is_decided() || (step.is_resent && !is_isolated(step));
-      step.may_have_prepared_reason =
-          step.is_resent && step.packet.is_prepared() &&
-          std::ranges::any_of(steps_, [&](const Step& other) { return is_unordered(step, other); });
+      // Rule 18. Fragment records have their own rules.
+      step.may_act_repeatedly =
+          !step.is_decided() || (step.is_resent && flow_.type == FlowType::kFragment);
     }
     compute_activity_ends();
     insert_candidate(candidates_, {});
@@ -117,55 +114,6 @@ class Checker {
     return TimePoint::max();
   }
 
-  static bool is_concurrent(const Step& step, const Step& other) {
-    return other.packet.kind != PacketKind::kRelatedLookup && other.start_time <= step.end_time &&
-           other.effect_end_time >= step.start_time;
-  }
-
-  /// Returns true if `other` can act while `step` is pending, and no client orders the two.
-  static bool is_unordered(const Step& step, const Step& other) {
-    return is_concurrent(step, other) &&
-           (other.get_client_index() != step.get_client_index() || !other.is_decided());
-  }
-
-  /// Returns true if the client may have had datagrams of both directions in flight with `step`.
-  bool may_mix_directions(const Step& step) const {
-    return flow_.type == FlowType::kUdp && std::ranges::any_of(steps_, [&](const Step& other) {
-             return other.get_client_index() == step.get_client_index() &&
-                    other.start_time <= step.end_time &&
-                    (((other.verdict == kAcceptEstablished || other.verdict == kDropPolicy) &&
-                      other.end_time < step.end_time) ||
-                     other.end_time - other.start_time >= context_.suspicion_timeout / 8);
-           });
-  }
-
-  /// Returns true if rule 17 applies: each attempt finds the record as the previous one left it, or
-  /// as that one found it, or the packet has its direction's prepared bit to itself. Deletions and
-  /// fragment records have their own rules.
-  bool is_isolated(const Step& step) const {
-    if (step.packet.is_prepared()) {
-      return std::ranges::none_of(steps_, [&](const Step& other) {
-        return other.packet.is_prepared() &&
-               other.packet.is_from_server == step.packet.is_from_server &&
-               is_unordered(step, other);
-      });
-    }
-    const auto can_intervene = [&](const Step& other) {
-      return is_unordered(step, other) ||
-             (is_concurrent(step, other) &&
-              other.packet.is_from_server != step.packet.is_from_server &&
-              (may_mix_directions(step) ||
-               (flow_.type == FlowType::kUdp && other.ingress_id != step.ingress_id)));
-    };
-    const bool has_policy_change =
-        context_.policy.denials.has_overlap(step.start_time, step.end_time) &&
-        context_.policy.permissions.has_overlap(step.start_time, step.end_time);
-    return !has_policy_change && flow_.type != FlowType::kFragment &&
-           step.packet.kind != PacketKind::kDeleteRecord &&
-           step.end_time - step.start_time < context_.max_hold &&  // No record expires sooner.
-           std::ranges::none_of(steps_, can_intervene);
-  }
-
   void compute_activity_ends() {
     TimePoint activity_end;
     for (std::size_t index = 0; index < steps_.size(); ++index) {
@@ -200,7 +148,21 @@ class Checker {
     idle_start =
         std::min(idle_start + get_max_transit_time(idle_start, step.end_time),
                  std::max(step.activity_end_time, partition.handoffs.find_last_end(step.end_time)));
-    return idle_start < step.start_time - timeout - get_timer_tolerance(timeout);
+    return idle_start <
+           step.start_time - timeout - get_timer_tolerance(timeout) - get_max_dating_error(step);
+  }
+
+  /// A card dates a packet from a reading of its sender's clock. The two clocks have since drifted
+  /// by up to 1%, at most since the previous verdict on the same ingress.
+  Duration get_max_dating_error(const Step& step) const {
+    TimePoint reading_time;
+    for (const Step& other : steps_) {
+      if (other.ingress_id == step.ingress_id && other.is_decided() &&
+          other.end_time <= step.start_time) {
+        reading_time = std::max(reading_time, other.start_time);
+      }
+    }
+    return (step.start_time - reading_time) / 100;
   }
 
   /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.
@@ -325,9 +287,7 @@ class Checker {
   /// Adds the possible results of one attempt. The `is_final` one must yield the step's verdict.
   void apply_step(Candidate candidate, const Step& step, bool is_final) {
     const auto add_result = [&](const Candidate& result, Verdict verdict) {
-      if (!is_final || verdict == step.verdict ||
-          (step.may_have_prepared_reason && get_action(verdict) == Action::kAccept &&
-           get_action(*step.verdict) == Action::kAccept)) {
+      if (!is_final || verdict == step.verdict) {
         add_candidate(result);
       }
     };
@@ -337,10 +297,7 @@ class Checker {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);
-    // A re-sent duplicate of a challenge ACK counts as its second attempt, which is a known issue.
-    const bool may_count_as_applied =
-        step.may_act_repeatedly || step.packet.kind == PacketKind::kData;
-    const int attempt_count = step.is_resent && may_count_as_applied ? 2 : 1;
+    const int attempt_count = step.is_resent && flow_.type == FlowType::kFragment ? 2 : 1;
     for (int attempt_index = 0; attempt_index < attempt_count &&
                                 context_.policy.denials.has_overlap(step.start_time, end_time);
          ++attempt_index) {
@@ -359,9 +316,6 @@ class Checker {
         result.activity_time = std::max(result.activity_time, step.start_time);
       }
       add_result(result, outcome.verdict);
-      if (step.may_act_repeatedly && step.packet.is_prepared()) {
-        add_result(candidate, outcome.verdict);  // Another client's packet has cleared the bit.
-      }
     }
   }
 

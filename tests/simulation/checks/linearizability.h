@@ -12,7 +12,6 @@ struct FlowContext {
   const PartitionTimeline& partition;
   const PolicyTimeline& policy;
   /// A datagram waits for the opposite direction for two ticks, so for at least an eighth of it.
-  Duration suspicion_timeout;
 };
 
 /// Throws Violation unless one ConnectionModel explains all verdicts of `flow`, with each packet

@@ -152,10 +152,10 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
                           config.settings.lease_duration / 1ms, config.network.stream_capacity);
 
   Simulation simulation(environment, config);
-  simulation.expectations = {
-      .allows_unavailability = profile >= Profile::kFailoverRaces,
-      .allows_full_table = config.record_limits.size() > 1,
-      .max_delay = profile == Profile::kRebalancing ? 50ms : Duration::max()};
+  simulation.expectations = {.allows_unavailability = profile >= Profile::kFailoverRaces,
+                             .allows_full_table = config.record_limits.size() > 1,
+                             .max_delay = profile == Profile::kRebalancing ? 50ms : Duration::max(),
+                             .allows_resends = profile != Profile::kRebalancing};
   simulation.cluster.store.max_latency = random.draw_element(std::array{200us, 2000us, 8000us});
   const TimePoint idle_end_time =
       has_idle_connections ? open_idle_connections(simulation) : TimePoint();

@@ -19,7 +19,8 @@ class ClientProcess final : public Process {
       : Process(cluster.network, fmt::format("client {}", port), cluster.make_address(port)),
         is_embedded(cluster.make_embedded_config(*this).has_value()),
         core({.seed_addresses = seed_addresses,
-              .embedded_card = cluster.make_embedded_config(*this)},
+              .embedded_card = cluster.make_embedded_config(*this),
+              .nonce_seed = port},
              *this),
         handle_result_(std::move(handle_result)) {}
 
@@ -108,12 +109,13 @@ std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint
 
   ClientProcess& client = *processes_[ingress_id / kIngressesPerClient];
   const std::uint64_t packet_id = std::uint64_t{flow.index} << 32U | operation_index;
-  const auto submit_descriptor = [&client, ingress_id, packet_id](const auto& descriptor) {
-    FLOWRING_CHECK(client.core.submit(ingress_id % kIngressesPerClient, std::span(&descriptor, 1),
-                                      packet_id) == 1);
-  };
-  client.post_action([submit_descriptor, descriptor = make_descriptor(flow, packet)](TimePoint) {
-    std::visit(submit_descriptor, descriptor);
+  client.post_action([&client, ingress_id, packet_id,
+                      any_descriptor = make_descriptor(flow, packet)](TimePoint now) {
+    const auto submit_descriptor = [&](const auto& descriptor) {
+      FLOWRING_CHECK(client.core.submit(ingress_id % kIngressesPerClient, std::span(&descriptor, 1),
+                                        packet_id, now) == 1);
+    };
+    std::visit(submit_descriptor, any_descriptor);
   });
   return operation_index;
 }
@@ -175,7 +177,7 @@ void Clients::record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool 
   Flow& flow = flows_.at(flow_index);
   for (const std::uint32_t index : flow.pending_indexes) {
     Operation& operation = flow.operations[index];
-    if (operation.packet.has_step(static_cast<PacketKind>(flags & Key::kKindMask))) {
+    if (operation.packet.kind == static_cast<PacketKind>(flags & Key::kKindMask)) {
       operation.is_resent = true;
       operation.is_resent_by_client = operation.is_resent_by_client || is_from_client;
     }

@@ -130,12 +130,14 @@ MemberProcess& Cluster::start_member(CardId card_id) {
 void Cluster::restart_member(MemberProcess& card, Duration downtime) {
   const CardId card_id = card.get_config().card_id;
   const auto replace_process = [this, &card, card_id, downtime](const AdminResult& result) {
-    if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive()) {
-      card.crash_process(true);
+    if (result.outcome == AdminResult::Outcome::kSuccess && card.is_alive() &&
+        stopping_nodes_.insert(card.node_id).second) {
       ++pending_command_count_;
-      environment.schedule_event(downtime, [this, card_id] {
-        --pending_command_count_;
-        start_member(card_id);
+      card.stop_process([this, card_id, downtime] {
+        environment.schedule_event(downtime, [this, card_id] {
+          --pending_command_count_;
+          start_member(card_id);
+        });
       });
     }
   };

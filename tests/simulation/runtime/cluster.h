@@ -92,6 +92,8 @@ class Cluster {
   std::map<CardId, MemberProcess*> latest_members_;
   std::set<CardId> removed_card_ids_;
   std::size_t pending_command_count_ = 0;
+  /// The processes that a restart has stopped.
+  std::set<NodeId> stopping_nodes_;
 };
 
 }  // namespace flowring::simulation

@@ -16,7 +16,8 @@ ClientCoreConfig make_core_config(const Cluster& cluster, const Process& client,
   return {.seed_addresses = {cluster.make_address(kFirstInterfaceCardId)},
           .max_pending_packet_count = window,
           .preferred_host = client.address.host,
-          .embedded_card = cluster.make_embedded_config(client)};
+          .embedded_card = cluster.make_embedded_config(client),
+          .nonce_seed = client.address.port};
 }
 
 /// An embedded client steers as fast as a standalone interface card.
@@ -121,7 +122,7 @@ bool LoadClient::submit_packet(std::uint32_t connection_index, bool is_reply, Pu
   const std::uint64_t packet_id =
       2 * due_time.time_since_epoch().count() + static_cast<std::uint64_t>(purpose);
   return core_.submit((connection_index + (is_reply ? 1 : 0)) % core_.get_ingress_count(),
-                      std::span(&std::as_const(descriptor), 1), packet_id) == 1;
+                      std::span(&std::as_const(descriptor), 1), packet_id, read_clock()) == 1;
 }
 
 void LoadClient::finish_cycle() {

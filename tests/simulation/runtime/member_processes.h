@@ -27,6 +27,12 @@ class MemberProcess : public Process {
   /// Returns why the cluster told the process to exit, or an empty string.
   virtual std::string get_removal_reason() const { return {}; }
 
+  /// Exits as the daemon does at SIGTERM, and then calls `handle_exit`.
+  virtual void stop_process(const std::function<void()>& handle_exit) {
+    crash_process(true);
+    handle_exit();
+  }
+
  private:
   MemberConfig config_;
 };
@@ -62,7 +68,28 @@ class CardProcess final : public MemberProcess {
   const ClusterState& get_state() const override { return card_.get_agent().get_state(); }
   std::string get_removal_reason() const override { return card_.get_agent().get_removal_reason(); }
 
+  void stop_process(const std::function<void()>& handle_exit) override {
+    if constexpr (std::is_same_v<Card, InterfaceCard>) {
+      post_action([this](TimePoint) { card_.start_closing(); });
+      exit_when_closed(environment_.get_time() + get_state().get_settings().suspicion_timeout,
+                       handle_exit);
+    } else {
+      MemberProcess::stop_process(handle_exit);
+    }
+  }
+
  private:
+  void exit_when_closed(TimePoint deadline, const std::function<void()>& handle_exit) {
+    environment_.schedule_event(200us, [this, deadline, handle_exit] {
+      if (environment_.get_time() < deadline &&
+          (card_.has_busy_session() || has_undelivered_data())) {
+        exit_when_closed(deadline, handle_exit);
+      } else {
+        MemberProcess::stop_process(handle_exit);
+      }
+    });
+  }
+
   CardConfig make_card_config(const HashKey& hash_key,
                               [[maybe_unused]] std::uint32_t record_scale) {
     CardConfig config{get_config(), hash_key};

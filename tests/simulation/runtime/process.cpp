@@ -55,6 +55,13 @@ void Process::crash_process(bool is_observed) {
   }
 }
 
+bool Process::has_undelivered_data() const {
+  return !output_.empty() || std::ranges::any_of(links_, [&](const auto& item) {
+    const Stream& stream = item.second->get_stream(*this, Channel::kData);
+    return stream.receiver->is_alive() && !stream.in_flight.empty();
+  });
+}
+
 void Process::pause_process(bool is_inside_cycle) {
   environment_.write_trace("{} pauses, is_inside_cycle={}", name, is_inside_cycle);
   is_pause_deferred_ = pause_count_++ == 0 && is_inside_cycle;

@@ -28,6 +28,8 @@ class Process : public MessageSink {
   bool is_runnable() const {
     return is_alive_ && pause_count_ == stall_count_ && (is_busy_ || stall_count_ > 0);
   }
+  /// Returns whether a data message to a live peer is still on its way.
+  bool has_undelivered_data() const;
   /// Lengthens the current cycle, for work that CpuCosts does not derive from the messages.
   void charge_cpu_time(Duration duration) { cycle_cost_ += duration; }
   Duration get_cycle_time() const { return (cycle_cost_ + cpu_costs.cycle) * slowdown_factor; }
@@ -67,11 +69,11 @@ class Process : public MessageSink {
  protected:
   virtual StateMachine& get_state_machine() = 0;
   virtual void finish_cycle() {}
+  TimePoint read_clock() const;
 
   Environment& environment_;
 
  private:
-  TimePoint read_clock() const;
   void request_cycle();
   void set_timer(TimePoint local_deadline);
   void arm_timer();

@@ -17,8 +17,7 @@ class LinearizabilityTest : public testing::Test {
 
   bool is_accepted() const {
     try {
-      check_linearizability(flow_, {settings_.timeouts, settings_.max_hold, partition_, policy_,
-                                    settings_.suspicion_timeout});
+      check_linearizability(flow_, {settings_.timeouts, settings_.max_hold, partition_, policy_});
       return true;
     } catch (const Violation&) {
       return false;
@@ -109,7 +108,7 @@ TEST_F(LinearizabilityTest, no_attempt_may_follow_its_verdict) {
   EXPECT_FALSE(is_accepted());
 }
 
-TEST_F(LinearizabilityTest, resent_packet_does_not_act_after_a_later_one_of_its_client) {
+TEST_F(LinearizabilityTest, resent_packet_does_not_act_after_a_later_one_of_any_client) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kSynAck, kAcceptEstablished, 20ms);
   add_operation(kReset, kAcceptEstablished, 30ms, 20ms).is_resent = true;
@@ -118,7 +117,7 @@ TEST_F(LinearizabilityTest, resent_packet_does_not_act_after_a_later_one_of_its_
   flow_.operations[2].verdict = kAcceptNew;  // That of an RST which aborts the new connection.
   EXPECT_FALSE(is_accepted());
   flow_.operations[3].ingress_id = Operation::kIngressesPerClient;
-  EXPECT_TRUE(is_accepted());
+  EXPECT_FALSE(is_accepted());
 }
 
 TEST_F(LinearizabilityTest, resent_fin_counts_although_it_is_a_retransmission) {

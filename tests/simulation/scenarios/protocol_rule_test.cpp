@@ -66,7 +66,7 @@ TEST_F(ProtocolRuleTest, rule_4_incomplete_copy_keeps_a_tombstone) {
   b_.crash_process(false);
   commit_repair(b_, d_);
   // Its first attempt deleted the record.
-  EXPECT_EQ(wait_for_verdict(deletion), make_verdict(Action::kAccept, Reason::kUnknown));
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 

@@ -164,8 +164,7 @@ TEST_F(RecordExpiryTest, time_before_its_submission_is_no_wait_of_a_packet) {
   environment_.run_for(28ms);
   const auto data = submit_packet(kData);
   client.resume_process();
-  const Verdict verdict = wait_for_verdict(data);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kDropUnknown));
+  EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
 }
 
 TEST_F(RecordExpiryTest, late_packet_does_not_share_the_wait_of_an_earlier_one) {

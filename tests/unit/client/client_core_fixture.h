@@ -44,7 +44,7 @@ class ClientCoreTest : public testing::Test {
   void submit_packet(std::size_t ingress_index, std::uint32_t packet_id,
                      PacketKind kind = PacketKind::kData) {
     const Ipv4Descriptor descriptor = make_descriptor(packet_id, kind);
-    ASSERT_EQ(core.submit(ingress_index, std::span(&descriptor, 1), packet_id), 1);
+    ASSERT_EQ(core.submit(ingress_index, std::span(&descriptor, 1), packet_id, now), 1);
   }
 
   void run_for(Duration duration) {
@@ -97,6 +97,8 @@ class ClientCoreTest : public testing::Test {
           if (testing::Matches(IsAttempt(descriptor.sequence, true))(descriptor)) {
             EXPECT_TRUE(fenced_cards.contains(card));
           }
+          packet_numbers[position] =
+              PacketNumbers{batch->number_mask, batch->first_number}.get_number(position % 64);
           packets.emplace_back(descriptor).reserved = position++;
           received_path_ids.push_back(batch->device_path_id);
         }
@@ -138,6 +140,8 @@ class ClientCoreTest : public testing::Test {
   std::map<NodeId, SessionHeader> sessions;
   std::map<NodeId, DevicePathMessage> path_requests;
   std::vector<DevicePathId> received_path_ids;
+  /// By the `reserved` field of a received packet.
+  std::map<std::uint32_t, std::uint32_t> packet_numbers;
   std::map<std::uint64_t, Verdict> results;
   RecordingSink sink;
   /// By receiver: the card that its last fence named.

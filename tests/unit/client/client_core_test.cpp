@@ -45,16 +45,16 @@ TEST_F(ClientCoreTest, card_that_is_silent_for_two_timeouts_has_no_ingress_until
 
 TEST_F(ClientCoreTest, submit_takes_a_prefix_at_the_pending_limit) {
   const std::vector<Ipv4Descriptor> descriptors(kMaxPendingCount + 1);
-  EXPECT_EQ(core.submit(0, std::span(descriptors), 0), kMaxPendingCount);
-  EXPECT_FALSE(core.submit(0, ParsedPacket(kNotIpVerdict), 0));
+  EXPECT_EQ(core.submit(0, std::span(descriptors), 0, now), kMaxPendingCount);
+  EXPECT_FALSE(core.submit(0, ParsedPacket(kNotIpVerdict), 0, now));
   answer_packets(kCardA, {receive_packets(kCardA).at(5000)}, kAccept);
   EXPECT_THAT(results, ElementsAre(Pair(5000, kAccept)));
-  EXPECT_EQ(core.submit(0, std::span(descriptors), 0), 1);
+  EXPECT_EQ(core.submit(0, std::span(descriptors), 0, now), 1);
 }
 
 TEST_F(ClientCoreTest, batches_of_both_families_share_messages_of_limited_size) {
-  core.submit<Ipv6Address>(0, std::vector<Ipv6Descriptor>(400), 0);
-  core.submit<Ipv4Address>(0, std::vector<Ipv4Descriptor>(3), 400);
+  core.submit<Ipv6Address>(0, std::vector<Ipv6Descriptor>(400), 0, now);
+  core.submit<Ipv4Address>(0, std::vector<Ipv4Descriptor>(3), 400, now);
   run_for(0s);
   std::vector<std::vector<std::size_t>> batch_sizes;
   for (const MessageBytes& message : sink.take_messages(kCardA)) {
@@ -113,7 +113,7 @@ TEST_F(ClientCoreTest, group_never_starts_with_the_id_of_a_fragment_request) {
   descriptor.kind = PacketKind::kUntracked;
   Ipv4PacketSteps first_fragment(descriptor);
   first_fragment.fragment.extent = {0, 8, true};
-  ASSERT_TRUE(core.submit(0, ParsedPacket(first_fragment), 1000));
+  ASSERT_TRUE(core.submit(0, ParsedPacket(first_fragment), 1000, now));
   constexpr std::uint32_t kPacketId = 2;  // The first datagram has number 0, and its request 1.
   submit_packet(0, kPacketId);
   const VerdictGroup verdicts{0b10, receive_packets(kCardA).at(1).reserved / 64, kAccept, {}};
@@ -321,6 +321,16 @@ TEST_F(ClientCoreTest, fence_outlasts_the_deadline_of_a_rarely_polling_client) {
   EXPECT_KNOWN_ISSUE(EXPECT_LE(deadline_ns, to_clock_ns(now + view.max_hold)));
 }
 
+TEST_F(ClientCoreTest, last_card_is_discovered_soon_after_its_restart) {
+  exit_card(kCardB);
+  exit_card(kCardA);
+  for (int index = 0; index < 3; ++index) {
+    sink.discovered_addresses.clear();
+    run_for(8ms);
+    EXPECT_FALSE(sink.discovered_addresses.empty());
+  }
+}
+
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
   exit_card(kCardB);
   submit_packet(1, 0);
@@ -347,8 +357,8 @@ TEST_F(ClientCoreTest, icmp_error_takes_two_steps_even_across_a_failover) {
   submit_packet(0, 0);
   Ipv4PacketSteps steps(make_descriptor(1, PacketKind::kRelatedLookup));
   steps.append_step(make_descriptor(1, PacketKind::kRelated));
-  ASSERT_TRUE(core.submit(0, ParsedPacket(steps), 1));
-  ASSERT_TRUE(core.submit(0, ParsedPacket(kNotIpVerdict), 2));
+  ASSERT_TRUE(core.submit(0, ParsedPacket(steps), 1, now));
+  ASSERT_TRUE(core.submit(0, ParsedPacket(kNotIpVerdict), 2, now));
   answer_packets(kCardA, {receive_packets(kCardA).at(0)}, kAccept);
   exit_card(kCardA);
   answer_packets(kCardB, receive_packets(kCardB), kAccept);

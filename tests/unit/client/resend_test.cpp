@@ -1,4 +1,4 @@
-// A second attempt changes no verdict and no record (rule 17).
+// A second attempt changes no verdict and no record (rules 17 and 18).
 
 #include <random>
 
@@ -35,13 +35,18 @@ class ResendTest : public ClientCoreTest {
       steps.append_step(steps.get_descriptor());
       steps.get_descriptor().kind = kSctpTagLookup;
     }
-    EXPECT_TRUE(core.submit(0, ParsedPacket(steps), packet_count_));
+    EXPECT_TRUE(core.submit(0, ParsedPacket(steps), packet_count_, now));
     std::optional<Verdict> verdict;
     while (!verdict) {
       verdict = steps.apply_verdict(reference_.apply_descriptor(steps.get_descriptor()).verdict);
     }
     expected_results_[packet_count_] = *verdict;
     return packet_count_++;
+  }
+
+  /// `packet` comes from receive_packets().
+  Verdict apply_attempt(const Ipv4Descriptor& packet) {
+    return cluster_.apply_descriptor(packet, packet_numbers.at(packet.reserved)).verdict;
   }
 
   void reset_link(NodeId card) { core.handle_peer_event({PeerEvent::Kind::kReset, card, {}}, now); }
@@ -51,7 +56,7 @@ class ResendTest : public ClientCoreTest {
     std::vector<Ipv4Descriptor> packets = receive_packets(card);
     packets.resize(is_failing ? random_() % (packets.size() + 1) : packets.size());
     for (const Ipv4Descriptor& packet : packets) {
-      const Verdict verdict = cluster_.apply_descriptor(packet).verdict;
+      const Verdict verdict = apply_attempt(packet);
       if (!is_failing || random_() % 2 == 0) {
         answer_packets(card, {packet}, verdict);
       }
@@ -82,10 +87,10 @@ class ResendTest : public ClientCoreTest {
     return states;
   }
 
-  /// Acknowledgements advance. The known issue below is the other case.
+  /// Acknowledgements advance or repeat.
   std::uint32_t draw_sequence(PacketKind kind, std::uint32_t packet_index) {
     if (protocol_ == ip_protocol::kTcp) {
-      return is_tcp_reset(kind) ? random_() % packet_index : packet_index;
+      return is_tcp_reset(kind) ? random_() % packet_index : packet_index / 2 + 1;
     }
     return protocol_ == ip_protocol::kSctp ? 1 + random_() % 8 / 7 : 0;
   }
@@ -104,6 +109,7 @@ class ResendTest : public ClientCoreTest {
       EXPECT_EQ(std::exchange(results, {}), std::exchange(expected_results_, {})) << trace;
       EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)) << trace;
       cluster_.records.clear();
+      cluster_.clear_results();
       reference_.records.clear();
     }
   }
@@ -129,7 +135,7 @@ TEST_F(ResendTest, resent_reset_does_not_end_the_next_connection) {
   // The card returns every verdict but that of the RST, and then exits.
   for (int round_index = 0; round_index < 3; ++round_index) {
     for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
-      const Verdict verdict = cluster_.apply_descriptor(packet).verdict;
+      const Verdict verdict = apply_attempt(packet);
       if (packet.kind != kTcpRst) {
         answer_packets(kCardA, {packet}, verdict);
       }
@@ -210,7 +216,7 @@ TEST_F(ResendTest, datagram_does_not_wait_for_the_opposite_one_of_another_ingres
   protocol_ = ip_protocol::kUdp;
   submit_frame(kData, false, 0);
   const Ipv4Descriptor reply = make_packet(kData, true, 0);
-  ASSERT_EQ(core.submit(1, std::span(&reply, 1), 1), 1);
+  ASSERT_EQ(core.submit(1, std::span(&reply, 1), 1, now), 1);
   EXPECT_THAT(receive_packets(kCardB), SizeIs(1));
 }
 
@@ -263,7 +269,7 @@ TEST_F(ResendTest, queue_that_advances_does_not_expire) {
     const auto packets = receive_packets(kCardA);
     ASSERT_THAT(packets, SizeIs(1));
     send_keep_alives(kCardA, view.max_hold / 3);
-    answer_packets(kCardA, packets, cluster_.apply_descriptor(packets[0]).verdict);
+    answer_packets(kCardA, packets, apply_attempt(packets[0]));
   }
   EXPECT_EQ(results, expected_results_);
 }
@@ -309,15 +315,13 @@ class InterleavedResendTest : public ResendTest {
   /// The card applies its packets, and exits without returning a verdict.
   void lose_verdicts() {
     for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
-      cluster_.apply_descriptor(packet);
+      apply_attempt(packet);
     }
     exit_card(kCardA);
   }
 
-  /// As lose_verdicts(), for the step that follows the packet's preparation.
   void lose_verdict_of(PacketKind kind, bool is_reply = false, std::uint32_t sequence = 1) {
     submit_frame(kind, is_reply, sequence);
-    serve_card(kCardA, false);
     lose_verdicts();
   }
 
@@ -386,6 +390,7 @@ TEST_F(InterleavedResendTest, resent_reset_keeps_its_verdict_after_its_record_ex
   lose_verdict_of(kTcpRst);
   cluster_.now_ms += cluster_.timeouts.tcp_closed_ms;
   reference_.records.clear();
+  decide_for_other_client(kRelatedLookup);  // In place of the sweep.
   expect_single_effects();
 }
 
@@ -394,16 +399,15 @@ TEST_F(InterleavedResendTest, resent_fin_keeps_its_verdict_after_a_policy_load) 
   lose_verdict_of(kTcpFin);
   cluster_.load_policy(make_chain_text("ct state established accept"));
   reference_.records.clear();
+  decide_for_other_client(kRelatedLookup);  // In place of the sweep.
   expect_single_effects();
 }
 
 TEST_F(InterleavedResendTest, lost_fin_acts_after_the_opposite_fin_of_another_client) {
   open_connection_for_other_client();
   submit_frame(kTcpFin);
-  serve_card(kCardA, false);
   receive_packets(kCardA);
   exit_card(kCardA);
-  decide_for_other_client(to_preparation_kind(kTcpFin), true);
   decide_for_other_client(kTcpFin, true);
   expect_single_effects();
 }
@@ -426,7 +430,6 @@ TEST_F(InterleavedResendTest, resent_init_does_not_replace_the_tag_of_the_next_a
 TEST_F(InterleavedResendTest, lost_init_is_not_accepted_after_a_policy_load_denies_it) {
   protocol_ = ip_protocol::kSctp;
   const std::uint64_t init_id = submit_frame(kSctpInit);
-  serve_card(kCardA, false);
   receive_packets(kCardA);
   exit_card(kCardA);
   cluster_.load_policy(make_chain_text(""));
@@ -439,7 +442,6 @@ TEST_F(InterleavedResendTest, lost_init_adds_its_tag_to_the_record_of_a_collidin
   protocol_ = ip_protocol::kSctp;
   client_port_ = 443;
   submit_frame(kSctpInit);
-  serve_card(kCardA, false);
   receive_packets(kCardA);
   exit_card(kCardA);
   cluster_.apply_descriptor(make_packet(kSctpInit, true, 2));
@@ -457,12 +459,12 @@ TEST_F(InterleavedResendTest, resent_heartbeat_that_supplied_a_tag_keeps_an_earl
 }
 
 // The last reachable card refuses such a step, whose INIT it has refused too.
-TEST_F(InterleavedResendTest, preparation_of_a_cookie_echo_on_a_closed_record_is_a_handshake_step) {
+TEST_F(InterleavedResendTest, cookie_echo_on_a_closed_record_is_a_handshake_step) {
   protocol_ = ip_protocol::kSctp;
   open_association_for_other_client(1);
   decide_for_other_client(kSctpAbort);
   const RecordValue closed_value = cluster_.records.begin()->second;
-  const PacketKind kind = to_preparation_kind(kSctpCookieEcho);
+  const PacketKind kind = kSctpCookieEcho;
   const Decision decision = cluster_.apply_descriptor(make_packet(kind, false, 2));
   ASSERT_EQ(get_reason(decision.verdict), Reason::kInvalid);
   EXPECT_TRUE(is_handshake_step(kind, closed_value, decision.value));
@@ -477,44 +479,53 @@ TEST_F(ResendTest, wrong_reset_causes_no_write) {
   EXPECT_EQ(cluster_.replicated_change_count, 3);
 }
 
-/// The cases in which a record cannot tell a second attempt from another packet.
-using ResendKnownIssueTest = InterleavedResendTest;
-
-TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_if_its_card_is_slow_and_then_fails) {
+TEST_F(InterleavedResendTest, first_datagram_keeps_its_verdict_if_its_card_is_slow_and_then_fails) {
   protocol_ = ip_protocol::kUdp;
   submit_frame(kData, true, 0);
   submit_frame(kData, false, 0);
-  cluster_.apply_descriptor(receive_packets(kCardA).at(0));
+  apply_attempt(receive_packets(kCardA).at(0));
   send_keep_alives(kCardA, 2 * view.suspicion_timeout);
   lose_verdicts();
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+  EXPECT_EQ(results, expected_results_);
 }
 
-TEST_F(ResendKnownIssueTest, resent_reset_has_the_reason_of_its_first_attempt) {
+TEST_F(InterleavedResendTest, datagram_without_a_write_keeps_its_verdict_before_an_opposite_one) {
+  protocol_ = ip_protocol::kUdp;
+  submit_frame(kData, false, 0);
+  decide_packets(false);
+  submit_frame(kData, false, 0);
+  decide_packets(false);
+  submit_frame(kData, false, 0);
+  submit_frame(kData, true, 0);
+  apply_attempt(receive_packets(kCardA).at(0));
+  send_keep_alives(kCardA, 2 * view.suspicion_timeout);
+  lose_verdicts();
+  expect_single_effects();
+}
+
+TEST_F(InterleavedResendTest, resent_reset_has_the_reason_of_its_first_attempt) {
   decide_for_other_client(kTcpSyn, false, 0);
   const std::uint64_t reset_id = submit_frame(kTcpRst);
-  serve_card(kCardA, false);
   cluster_.apply_descriptor(make_packet(kTcpSynAck, true, 1));
   lose_verdicts();
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results.at(reset_id), kEstablished));
+  EXPECT_EQ(results.at(reset_id), kEstablished);
 }
 
 // The SYN-ACK found no aborted record, so the RST follows it, and is stale or unknown.
-TEST_F(ResendKnownIssueTest, lost_reset_is_dropped_after_a_reply_and_a_deletion) {
+TEST_F(InterleavedResendTest, lost_reset_is_dropped_after_a_reply_and_a_deletion) {
   decide_for_other_client(kTcpSyn, false, 0);
   const std::uint64_t reset_id = submit_frame(kTcpRst, false, 500);
-  serve_card(kCardA, false);
   receive_packets(kCardA);
   exit_card(kCardA);
   ASSERT_EQ(cluster_.apply_descriptor(make_packet(kTcpSynAck, true, 1000)).verdict, kEstablished);
   cluster_.apply_descriptor(make_packet(kDeleteRecord, false, 0));
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_action(results.at(reset_id)), Action::kDrop));
+  EXPECT_EQ(get_action(results.at(reset_id)), Action::kDrop);
 }
 
-TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_after_its_flow_was_denied) {
+TEST_F(InterleavedResendTest, first_datagram_keeps_its_verdict_after_its_flow_was_denied) {
   protocol_ = ip_protocol::kUdp;
   cluster_.load_policy(make_chain_text(""));
   reference_.load_policy(make_chain_text(""));
@@ -530,7 +541,7 @@ TEST_F(ResendKnownIssueTest, first_datagram_keeps_its_verdict_after_its_flow_was
   lose_verdicts();
   decide_packets(false);
   ASSERT_EQ(get_action(results.at(first_id)), Action::kAccept);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_reason(results.at(first_id)), Reason::kNew));
+  EXPECT_EQ(get_reason(results.at(first_id)), Reason::kNew);
 }
 
 TEST_F(ResendTest, unknown_chunks_of_both_directions_take_few_round_trips) {
@@ -557,27 +568,25 @@ TEST_F(ResendTest, refused_datagrams_of_both_directions_take_few_round_trips) {
   EXPECT_EQ(results.size(), 1000);
 }
 
-TEST_F(ResendKnownIssueTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
+TEST_F(InterleavedResendTest, resent_fin_acts_although_another_clients_fin_has_its_direction) {
   open_connection_for_other_client();
   submit_frame(kTcpFin);
-  serve_card(kCardA, false);
   receive_packets(kCardA);
   exit_card(kCardA);
-  decide_for_other_client(to_preparation_kind(kTcpFin));
   decide_for_other_client(kTcpFin);
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
+  EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_));
 }
 
-TEST_F(ResendKnownIssueTest, resent_syn_keeps_its_reason_after_another_clients_reply) {
+TEST_F(InterleavedResendTest, resent_syn_keeps_its_reason_after_another_clients_reply) {
   submit_frame(kTcpSyn, false, 0);
   lose_verdicts();
   decide_for_other_client(kTcpSynAck, true);
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+  EXPECT_EQ(results, expected_results_);
 }
 
-TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
+TEST_F(InterleavedResendTest, resent_duplicate_of_a_challenge_ack_counts) {
   submit_frame(kTcpSyn);
   submit_frame(kTcpSynAck, true);
   submit_frame(kTcpFin);
@@ -589,7 +598,7 @@ TEST_F(ResendKnownIssueTest, resent_duplicate_of_a_challenge_ack_counts) {
   receive_packets(kCardA);
   exit_card(kCardA);
   decide_packets(false);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_)));
+  EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_));
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ TEST_F(CutoverTest, second_load_confirms_or_prolongs_a_record_but_never_reverts_
 }
 
 TEST_F(CutoverTest, resent_load_does_not_report_its_own_record_as_existing) {
-  load_record(kEstablished);
+  send_from_client(kLoadRecord, encode_record(kEstablished));
   EXPECT_EQ(send_from_client(mark_resent(kLoadRecord), encode_record(kEstablished)), "accept new");
 }
 

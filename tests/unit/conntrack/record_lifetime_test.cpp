@@ -268,12 +268,11 @@ TEST_F(RecordLifetimeTest, denied_loaded_association_does_not_block_the_opposite
   load_record(make_record_state(SctpState::kEstablished), 100);
   load_stateful_policy("iifname inside accept");
   select_input_device("inside", "outside");
-  prepare_packet(make_packet(false, kSctpInit, 11));
   EXPECT_EQ(send_from_server(kSctpInit, 11), "accept new");
 }
 
 TEST_F(RecordLifetimeTest, forged_packet_on_denied_devices_ends_no_loaded_connection) {
-  for (const PacketKind kind : {kData, kTcpSyn, to_preparation_kind(kTcpRst)}) {
+  for (const PacketKind kind : {kData, kTcpSyn, kTcpRst}) {
     ++flow_.zone;
     tracker_.device_path_id = 0;
     load_stateful_policy("accept");
@@ -301,8 +300,7 @@ TEST_F(RecordLifetimeTest, fin_on_denied_devices_ends_a_loaded_connection) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname inside accept");
   select_input_device("guest", "outside");
-  // After this verdict, a client does not send the FIN to its record.
-  ASSERT_EQ(send_from_client(to_preparation_kind(kTcpFin)), "drop unknown");
+  ASSERT_EQ(send_from_client(kTcpFin), "drop unknown");
   load_stateful_policy("accept");
   EXPECT_EQ(send_from_client(), "drop unknown");
   select_input_device("outside", "guest");
@@ -312,7 +310,7 @@ TEST_F(RecordLifetimeTest, fin_on_denied_devices_ends_a_loaded_connection) {
 TEST_F(RecordLifetimeTest, fin_of_a_client_without_devices_ends_a_denied_loaded_connection) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname inside accept");
-  ASSERT_EQ(send_from_client(to_preparation_kind(kTcpFin)), "drop unknown");
+  ASSERT_EQ(send_from_client(kTcpFin), "drop unknown");
   load_stateful_policy("accept");
   EXPECT_FALSE(has_record());
 }
@@ -419,12 +417,12 @@ TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
 
 TEST_F(RecordLifetimeTest, resent_creation_claims_only_the_record_that_it_describes) {
   const PacketKind resent_load = mark_resent(kLoadRecord);
-  EXPECT_EQ(load_record(kTimeWait, 60), "accept new");
+  EXPECT_EQ(load_record(kTimeWait, 60, kLoadRecord, RecordEvent::kNew), "accept new");
   tracker_.fail_over();
   EXPECT_EQ(load_record(kEstablished, 60, resent_load, RecordEvent::kNew), "accept established");
   EXPECT_EQ(load_record(kTimeWait, 30, resent_load, RecordEvent::kNew), "accept established");
   EXPECT_EQ(load_record(kTimeWait, 60, resent_load, RecordEvent::kNew), "accept new");
-  advance_time(2);
+  EXPECT_EQ(load_record(kTimeWait, 60, kLoadRecord, RecordEvent::kNew), "accept established");
   EXPECT_EQ(load_record(kTimeWait, 60, resent_load, RecordEvent::kNew), "accept established");
 }
 
@@ -443,7 +441,6 @@ TEST_F(RecordLifetimeTest, fins_close_a_connection_that_survived_a_wrong_reset) 
 TEST_F(RecordLifetimeTest, client_reset_ends_an_unreplied_pickup) {
   tracker_.is_pickup_enabled = true;
   send_from_client();
-  prepare_packet(make_packet(true, kTcpRst, kServerSequence));
   EXPECT_EQ(send_from_client(kTcpRst), "accept new");
   EXPECT_EQ(send_from_client(mark_resent(kTcpRst)), "accept new");
   EXPECT_EQ(send_from_server(), "drop policy");

@@ -190,9 +190,12 @@ TEST_F(TcpStateTest, unverified_reset_of_the_server_does_not_end_a_handshake) {
 
 TEST_F(TcpStateTest, deletion_reports_a_record_only_if_it_found_one) {
   EXPECT_EQ(send_from_client(kDeleteRecord), "drop unknown");
+  EXPECT_EQ(send_from_client(mark_resent(kDeleteRecord)), "drop unknown");
+  complete_handshake();
+  EXPECT_EQ(send_from_client(kDeleteRecord), "accept established");
   complete_handshake();
   EXPECT_EQ(send_from_client(mark_resent(kDeleteRecord)), "accept established");
-  EXPECT_EQ(send_from_client(mark_resent(kDeleteRecord)), "accept unknown");
+  EXPECT_EQ(send_from_client(), "accept established");
 }
 
 TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
@@ -335,9 +338,8 @@ TEST_F(TcpStateTest, retransmitted_fin_keeps_the_half_closed_timeout) {
 
 TEST_F(TcpStateTest, rejected_connection_acts_as_absent) {
   send_from_client(kTcpSyn);
-  prepare_packet(make_packet(false, kTcpRstAck));
   EXPECT_EQ(send_from_server(kTcpRstAck, 0), "accept established");
-  EXPECT_EQ(send_from_server(kTcpRstAck, 0), "drop unknown");
+  EXPECT_EQ(send_from_server(kTcpRstAck, 1), "drop unknown");
   EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
   EXPECT_EQ(send_from_server(mark_resent(kTcpRstAck), 0), "accept established");
   complete_handshake();
@@ -346,7 +348,7 @@ TEST_F(TcpStateTest, rejected_connection_acts_as_absent) {
 TEST_F(TcpStateTest, resent_packet_repeats_its_verdict_and_timeout) {
   for (int iteration = 0; iteration < 100000; ++iteration) {
     Ipv4Descriptor packet = make_random_packet();
-    prepare_packet(packet);
+    tracker_.clear_results();
     const std::string first_verdict = send_packet(packet);
     if (!first_verdict.starts_with("accept")) {
       continue;

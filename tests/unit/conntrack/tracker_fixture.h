@@ -34,18 +34,16 @@ class TrackerFixture : public testing::Test {
     return packet;
   }
 
-  /// As a client does before a packet that it may re-send.
-  void prepare_packet(Descriptor<Address> packet) {
-    if (needs_preparation(packet.kind, packet.protocol)) {
-      packet.kind = to_preparation_kind(packet.kind);
-      prepared_verdict_ = tracker_.apply_descriptor(packet).verdict;
-    }
-  }
-
-  /// Return the verdict as text, such as `accept new`.
+  /// Return the verdict as text, such as `accept new`. A re-sent packet repeats the last one that
+  /// was equal, if there is one.
   std::string send_packet(const Descriptor<Address>& packet) {
-    const Verdict reply = tracker_.apply_descriptor(packet).verdict;
-    const Verdict verdict = reply == kAsPreparedVerdict ? prepared_verdict_ : reply;
+    const Request<Address> request = tracker_.hasher.make_request(packet);
+    const auto [position, is_new] = packet_numbers_.try_emplace(
+        {request.id.words[0], request.get_kind(), request.is_reversed(), request.sequence});
+    if (is_new || !request.is_resent()) {
+      position->second = ++packet_count_;
+    }
+    const Verdict verdict = tracker_.apply_descriptor(packet, position->second).verdict;
     return std::string(to_string(get_action(verdict)))
         .append(" ")
         .append(to_string(get_reason(verdict)));
@@ -75,7 +73,9 @@ class TrackerFixture : public testing::Test {
   static constexpr std::uint32_t kClientSequence = 1001;
   static constexpr std::uint32_t kServerSequence = 0xFFFFFFF0;
 
-  Verdict prepared_verdict_ = kAsPreparedVerdict;
+  std::map<std::tuple<std::uint64_t, PacketKind, bool, std::uint32_t>, std::uint32_t>
+      packet_numbers_;
+  std::uint32_t packet_count_ = 0;
   MapTracker tracker_{make_chain_text("")};
   Descriptor<Address> flow_ = {test_packets::make_address<Address>(9),
                                test_packets::make_address<Address>(2),

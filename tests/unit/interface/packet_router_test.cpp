@@ -270,10 +270,10 @@ TEST_F(LargeBufferRouterTest, growing_queue_refuses_a_syn_flood_only_if_the_card
   EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
 }
 
-TEST_F(LargeBufferRouterTest, growing_queue_refuses_and_counts_the_preparations_of_an_init_flood) {
+TEST_F(LargeBufferRouterTest, growing_queue_refuses_and_counts_an_init_flood) {
   grow_queues();
   for (int index = 0; index < 1000; ++index) {
-    submit_packet(0, to_preparation_kind(PacketKind::kSctpInit));
+    submit_packet(0, PacketKind::kSctpInit);
   }
   run_duty_cycle();
   ASSERT_GT(verdicts.size(), 500);

@@ -79,22 +79,6 @@ TEST(FlowHashValueTest, matches_independently_computed_values) {
             (FlowId{{0xE334C473BC48E4FA, 0xC4157E56B7241327}}));
 }
 
-template <typename Address>
-bool has_preparation_kind(const Descriptor<Address>& descriptor) {
-  const unsigned kind = static_cast<unsigned>(descriptor.kind) & FlowKey<Address>::kKindMask;
-  return is_valid_preparation(static_cast<PacketKind>(kind), descriptor.protocol);
-}
-
-TYPED_TEST(FlowHasherTest, preparation_has_the_id_of_its_packet) {
-  auto descriptor = this->make_random_descriptor();
-  descriptor.protocol = ip_protocol::kTcp;
-  descriptor.kind = PacketKind::kTcpFin;
-  const FlowId id = this->hasher_.make_request(descriptor).id;
-  descriptor.kind = to_preparation_kind(descriptor.kind);
-  EXPECT_EQ(this->hasher_.make_request(descriptor).id, id);
-  EXPECT_EQ(this->hasher_.make_request(descriptor).get_kind(), descriptor.kind);
-}
-
 TYPED_TEST(FlowHasherTest, both_directions_have_one_id_that_gives_the_key) {
   for (int iteration = 0; iteration < 20000; ++iteration) {
     const auto forward = this->make_random_descriptor();
@@ -102,9 +86,6 @@ TYPED_TEST(FlowHasherTest, both_directions_have_one_id_that_gives_the_key) {
     std::swap(backward.source_address, backward.destination_address);
     std::swap(backward.source_port, backward.destination_port);
     backward.kind = static_cast<PacketKind>(static_cast<unsigned>(forward.kind) ^ 1U);
-    if (has_preparation_kind(forward) != has_preparation_kind(backward)) {
-      backward.kind = forward.kind;  // The other kind addresses a fragment record.
-    }
     const auto request = this->hasher_.make_request(forward);
     const auto reply = this->hasher_.make_request(backward);
 

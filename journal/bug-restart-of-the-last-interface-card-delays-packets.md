@@ -1,0 +1,16 @@
+# The restart of the last interface card delayed packets by over 50 ms
+
+**Found by** the simulator, in a few of 10,000 seeds, such as 9013290.
+
+**Symptom.** During a planned restart of the only interface card in service, clients sent packets again, and a verdict took up to 62 ms.
+
+**Causes.**
+
+- The simulator killed the card, whereas the daemon [first closes its sessions](bug-sole-interface-card-restart-resends.md). That alone caused the second attempts.
+- A client looked for cards every 50 ms. If it did so just before the exit, it found the successor 50 ms later (seed 4545).
+
+**Fix.** The simulated card closes as the daemon does. A client that loses its last session looks at once, again after 2 ms, and then at intervals that grow by a quarter, up to 50 ms.
+
+**Cost.** About 12 more discovery datagrams for each known address, whenever a client loses its last card.
+
+**Tests.** `last_card_is_discovered_soon_after_its_restart`. A random run without faults now fails if any packet but a later fragment is sent again.

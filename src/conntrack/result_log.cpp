@@ -1,0 +1,103 @@
+#include "conntrack/result_log.h"
+
+namespace flowring {
+namespace {
+
+/// So many results outlast the retention, which serves a client that has not polled for longer.
+constexpr std::size_t kMinCount = 16384;
+/// Bounds the search for one packet in a partition that a few connections write all the time.
+constexpr std::size_t kMaxVisitedCount = 65536;
+/// A request's wait saturates a little later.
+constexpr std::uint32_t kMaxWaitMs = 60'000;
+/// The client and each card round a wait down to milliseconds.
+constexpr std::uint32_t kRoundingMs = 4;
+/// A wait comes from readings of other clocks, which can be 10 s old and drift by 1%.
+constexpr std::uint32_t kMaxDriftMs = 128;
+/// The packet numbers of one ingress that can be in flight together. Those of other ingresses are
+/// pseudorandom.
+constexpr std::uint32_t kMaxNumberDistance = 1U << 24U;
+
+}  // namespace
+
+void ResultLog::add_result(ResultChain& chain, const LoggedResult& result, std::uint32_t now_ms) {
+  // Discarding two for each new one frees the memory of a burst without a long pause.
+  for (int count = 0;
+       count < 2 && (entries_.size() >= max_count_ ||
+                     (entries_.size() > kMinCount && now_ms - entries_[0].time_ms > retention_ms_));
+       ++count, ++first_position_) {
+    entries_.pop_front();
+  }
+  const std::uint64_t position = first_position_ + entries_.size();
+  const std::uint32_t distance =
+      chain.position == 0 ? 0 : std::min<std::uint64_t>(position - chain.position, UINT32_MAX);
+  entries_.push_back({result, now_ms, distance, chain.time_ms});
+  chain.position = position;
+  chain.time_ms = now_ms;
+}
+
+void ResultLog::add_gap(ResultChain& chain, std::uint32_t age_ms, std::uint32_t now_ms) {
+  if (!chain.gap_end_ms || age_ms < now_ms - *chain.gap_end_ms) {
+    chain.gap_end_ms = now_ms - age_ms;
+  }
+}
+
+template <typename Visitor>
+std::optional<std::uint32_t> ResultLog::visit_results(const ResultChain& chain,
+                                                      std::uint32_t max_age_ms,
+                                                      std::uint32_t now_ms,
+                                                      const Visitor& visit) const {
+  std::optional<std::uint32_t> gap_age_ms;
+  if (chain.gap_end_ms) {
+    gap_age_ms = now_ms - *chain.gap_end_ms;
+  }
+  std::uint32_t age_ms = now_ms - chain.time_ms;
+  for (std::uint64_t position = chain.position, count = 0; position != 0; ++count) {
+    if (position < first_position_ || age_ms > max_age_ms || count == kMaxVisitedCount) {
+      return std::min(gap_age_ms.value_or(age_ms), age_ms);
+    }
+    const Entry& entry = entries_[position - first_position_];
+    visit(entry.logged, age_ms);
+    position = entry.previous_distance == 0 ? 0 : position - entry.previous_distance;
+    age_ms = now_ms - entry.previous_time_ms;
+  }
+  return gap_age_ms;
+}
+
+EarlierAttempts ResultLog::find_attempts(const ResultChain& chain, std::uint32_t flow_tag,
+                                         std::uint32_t packet_number, std::uint32_t wait_ms,
+                                         std::uint32_t now_ms) const {
+  EarlierAttempts attempts;
+  const auto inspect_result = [&](const LoggedResult& logged, std::uint32_t age_ms) {
+    if (logged.flow_tag != flow_tag) [[likely]] {
+      return;
+    }
+    const WriteResult& result = logged.result;
+    const std::uint32_t distance = result.packet_number - packet_number;
+    if (result.is_indeterminate) {
+      attempts.is_indeterminate |= distance == 0;
+    } else if (distance == 0) {
+      attempts.verdict = result.verdict;
+    } else if (distance < kMaxNumberDistance && age_ms <= wait_ms + kRoundingMs) {
+      attempts.next_write = result;
+    }
+  };
+  const std::optional<std::uint32_t> gap_age_ms =
+      visit_results(chain, wait_ms + kMaxDriftMs, now_ms, inspect_result);
+  attempts.is_indeterminate |=
+      gap_age_ms && (*gap_age_ms <= wait_ms + kRoundingMs || wait_ms >= kMaxWaitMs);
+  return attempts;
+}
+
+std::optional<std::uint32_t> ResultLog::export_results(const ResultChain& chain,
+                                                       std::uint32_t max_age_ms,
+                                                       std::uint32_t now_ms,
+                                                       std::vector<LoggedResult>& output) const {
+  const auto first_index = std::ssize(output);
+  const std::optional<std::uint32_t> gap_age_ms =
+      visit_results(chain, max_age_ms, now_ms,
+                    [&](const LoggedResult& logged, std::uint32_t) { output.push_back(logged); });
+  std::reverse(output.begin() + first_index, output.end());
+  return gap_age_ms;
+}
+
+}  // namespace flowring
