@@ -13,6 +13,8 @@ constexpr Duration kSendInterval = std::chrono::milliseconds(4);
 constexpr Duration kTransferSeriesGap = std::chrono::seconds(2);
 constexpr Duration kSlowTransferPause = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxRecoveriesPerReport = 4096;
+/// Leaves the controller time to commit the steps of the previous report.
+constexpr Duration kRecoveryReportInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -73,6 +75,10 @@ TimePoint ProgressReporter::send_reports(TimePoint now) {
   if (now >= next_repeat_time_) {
     repeat_unanswered_reports();
     next_repeat_time_ = TimePoint::max();
+    due_recovery_count_ = recoveries_.size();
+  }
+  if (due_recovery_count_ != 0 && now >= next_recovery_time_) {
+    report_recoveries(now);
   }
   if (!unanswered_.is_empty() || !recoveries_.empty()) {
     next_repeat_time_ =
@@ -81,7 +87,8 @@ TimePoint ProgressReporter::send_reports(TimePoint now) {
   if (!pause_start_times_.empty()) {
     return now + Duration(1);
   }
-  return std::min(next_repeat_time_, unsent_.is_empty() ? TimePoint::max() : next_send_time_);
+  return std::min({next_repeat_time_, unsent_.is_empty() ? TimePoint::max() : next_send_time_,
+                   due_recovery_count_ == 0 ? TimePoint::max() : next_recovery_time_});
 }
 
 void ProgressReporter::repeat_unanswered_reports() {
@@ -95,9 +102,18 @@ void ProgressReporter::repeat_unanswered_reports() {
     const Assignment& assignment = state.get_assignment(transfer.partition);
     return assignment.term != transfer.term || assignment.transfer_source == kNoNode;
   });
-  unanswered_.recoveries.clear();
-  for (std::size_t count = std::min(recoveries_.size(), kMaxRecoveriesPerReport); count > 0;
-       --count) {
+  if (!unanswered_.is_empty()) {
+    agent_.send_report(unanswered_);
+  }
+}
+
+void ProgressReporter::report_recoveries(TimePoint now) {
+  const ClusterState& state = agent_.get_state();
+  PartitionReport report;
+  const std::size_t batch_size = std::min(due_recovery_count_, kMaxRecoveriesPerReport);
+  due_recovery_count_ -= batch_size;
+  next_recovery_time_ = now + kRecoveryReportInterval;
+  for (std::size_t index = 0; index < batch_size; ++index) {
     PartitionReport::Recovery recovery = std::move(recoveries_.front());
     recoveries_.pop_front();
     const Partition* partition = store_.find_partition(recovery.partition);
@@ -109,12 +125,12 @@ void ProgressReporter::repeat_unanswered_reports() {
     if (std::ranges::all_of(recovery.sources, [&](const Copy& source) {
           return state.is_confirmed_dead(source.holder);
         })) {
-      unanswered_.recoveries.push_back(recovery);
+      report.recoveries.push_back(recovery);
     }
     recoveries_.push_back(std::move(recovery));
   }
-  if (!unanswered_.is_empty()) {
-    agent_.send_report(unanswered_);
+  if (!report.is_empty()) {
+    agent_.send_report(report);
   }
 }
 

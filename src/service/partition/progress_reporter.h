@@ -35,6 +35,8 @@ class ProgressReporter {
  private:
   void measure_transfer_pauses(TimePoint now);
   void repeat_unanswered_reports();
+  /// Reports the next part of the recoveries that are due.
+  void report_recoveries(TimePoint now);
 
   MemberAgent& agent_;
   const PartitionStore& store_;
@@ -43,6 +45,9 @@ class ProgressReporter {
   std::deque<PartitionReport::Recovery> recoveries_;
   TimePoint next_send_time_ = TimePoint::min();
   TimePoint next_repeat_time_ = TimePoint::max();
+  /// How many from the front of `recoveries_` are due, from `next_recovery_time_` on.
+  std::size_t due_recovery_count_ = 0;
+  TimePoint next_recovery_time_ = TimePoint::min();
 
   /// The start times of the transfers that were released at `release_time_`.
   std::vector<TimePoint> pause_start_times_;
