@@ -6,6 +6,7 @@
 #include "controller/admin/hot_connections.h"
 #include "controller/placement/load_monitor.h"
 #include "ring/balance.h"
+#include "support/known_issue.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring {
@@ -24,7 +25,7 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
 
   void start_cluster(std::size_t card_count, std::size_t hot_count = 0) {
     for (CardId id = 0; id < card_count; ++id) {
-      cards_.push_back({id, "host" + std::to_string(GetParam() % 2 == 0 ? 0 : id % 4)});
+      cards_.push_back({id, "host" + std::to_string(id % host_count_)});
     }
     monitor_.set_min_slowdown_percent(Settings().min_slowdown_percent);
     slowdowns_.assign(card_count, 1);
@@ -149,6 +150,7 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
   }
 
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+  std::uint32_t host_count_ = GetParam() % 2 == 0 ? 1 : 4;
   /// The monitor assumes 64.
   double cycle_cost_ = std::array{32, 64, 128}[GetParam() % 3];
   double mean_utilization_ = std::array{0.1, 0.3, 0.45, 0.45}[GetParam() % 4];
@@ -195,6 +197,16 @@ TEST_P(LoadBalancingTest, slow_card_keeps_its_load_while_it_is_neither_busier_no
   EXPECT_EQ(run_for(60s), 0);
   mean_utilization_ = 0.12;
   EXPECT_GT(run_for(60s), 0);
+}
+
+// See journal/bug-slow-card-of-two-hosts-sheds-no-load.md.
+TEST_P(LoadBalancingTest, slow_card_of_two_small_hosts_sheds_load) {
+  host_count_ = 2;
+  mean_utilization_ = 0.45;
+  start_cluster(8);
+  slowdowns_[3] = 2;
+  const int shift_count = run_for(30s);
+  EXPECT_KNOWN_ISSUE(EXPECT_GT(shift_count, 0));
 }
 
 TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
