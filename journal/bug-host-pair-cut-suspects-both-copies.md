@@ -8,6 +8,11 @@
 
 **Fix.** Of a link's two ends, one that holds a last complete copy stays. Otherwise one goes without whose host two service cards remain, and then one whose host has already lost cards to a cut, so a cut takes cards from one side only. A card whose links to several hosts have failed goes as before.
 
-**Cost.** A cut can take more cards than the smallest cover has. If both ends of a link hold last copies, neither goes until a repair has ended.
+Two further causes showed in the same tests:
 
-**Tests.** `cut_between_two_hosts_suspects_no_last_copy` and `LinkCoverTest`.
+- A card that is suspected for its links is heard, so it counted as a wrong suspicion. The back-off then delayed the next link of the same cut, and saved packets timed out in 6 of 26 cuts under light traffic. The controller now remembers a cut's two hosts for twenty times `rejoin_delay_ms`, and further links between them have no back-off.
+- If a card of the serving side stalled during the cut, it kept reporting the other side and never rejoined, or both ends of each link held last copies. Reports across a known cut no longer keep the serving side's card out, and after `heartbeat_timeout_ms` the side decides between two such ends.
+
+**Cost.** A cut can take more cards than the smallest cover has. If both ends of a link hold last copies, which takes a second fault, the partitions of the one that goes wait for the end of the cut.
+
+**Tests.** `cut_between_two_hosts_suspects_no_last_copy`, `cut_under_light_traffic_fails_no_saved_packet`, `pause_during_a_cut_causes_no_lasting_outage` and `LinkCoverTest`.

@@ -29,7 +29,10 @@ class DetectionTimeouts {
   }
 
   /// For how long the reports of a link must continue after both its ends have answered probes.
-  Duration get_link_timeout() const { return get_settings().suspicion_timeout / 2 + backoff_; }
+  /// A further link across a known cut confirms the earlier suspicions, so it has no back-off.
+  Duration get_link_timeout(bool crosses_known_cut) const {
+    return get_settings().suspicion_timeout / 2 + (crosses_known_cut ? Duration{} : backoff_);
+  }
 
   Duration get_heartbeat_timeout() const { return get_settings().heartbeat_timeout + backoff_; }
 

@@ -51,7 +51,10 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
       peer == reporter) {
     return;
   }
-  rejoin_policy_.record_overdue_report(reporter, now);
+  // A card of the side that serves must be able to return, and to replace `peer`.
+  if (!verifier_.is_behind_cut(reporter, peer)) {
+    rejoin_policy_.record_overdue_report(reporter, now);
+  }
   verifier_.handle_overdue_report(reporter, peer, now);
 }
 
@@ -130,6 +133,9 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   }
   if (suspicions.empty() && members.get_members() == state_.get_members()) {
     suspicions = select_slow_part(state_, slow_card_monitor_, verifier_, now);
+    if (suspicions.empty()) {
+      suspicions = select_slow_path_end(state_, slow_card_monitor_, now);
+    }
   }
   return suspicions;
 }

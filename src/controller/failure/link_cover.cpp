@@ -79,7 +79,7 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
   const auto is_required = [&](const Member& member) {
     return member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
   };
-  const auto is_spared = [&](const Member& member, const Member& peer) {
+  const auto is_spared = [&](const Member& member, const Member& peer, bool is_lasting) {
     // Failed links to several hosts show that the fault is the card's own.
     if (member.address.host == peer.address.host ||
         std::ranges::any_of(neighbours[member.node_id], [&](NodeId node) {
@@ -96,9 +96,12 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
       return std::pair(member.role != peer.role || other_count >= 2,
                        suspected_hosts.contains(card.address.host));
     };
-    return last_copy_holders.contains(member.node_id) ||
-           (!last_copy_holders.contains(peer.node_id) && !is_required(peer) &&
-            get_side_rank(peer) > get_side_rank(member));
+    const bool has_last_copy = last_copy_holders.contains(member.node_id);
+    if (has_last_copy != last_copy_holders.contains(peer.node_id) ||
+        (has_last_copy && !is_lasting)) {
+      return has_last_copy;
+    }
+    return !is_required(peer) && get_side_rank(peer) > get_side_rank(member);
   };
   const Member* best = nullptr;
   for (const FailedLink& link : links) {
@@ -107,7 +110,7 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
       const Member& member = *members.find_member(node);
       if (link.is_confirmed && !is_required(member) &&
           (best == nullptr || get_rank(member) > get_rank(*best)) &&
-          !is_spared(member, *members.find_member(peer))) {
+          !is_spared(member, *members.find_member(peer), link.is_lasting)) {
         best = &member;
       }
     }

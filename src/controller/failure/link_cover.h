@@ -13,6 +13,8 @@ struct FailedLink {
   NodeId peer = kNoNode;
   /// The reports continued after both cards answered the controller's probes.
   bool is_confirmed = false;
+  /// It has outlasted the repairs that do not depend on it.
+  bool is_lasting = false;
 };
 
 struct LinkSuspect {
@@ -26,8 +28,9 @@ struct LinkSuspect {
 /// The link of an embedded card never counts against a service card.
 ///
 /// A cut between two hosts must take cards from one side only, and leave two that reach each other.
-/// So of a link's ends, one that holds a last complete copy stays. Otherwise one goes without whose
-/// host two service cards remain, and then one whose host has already lost cards to a cut.
+/// So of a link's ends, one that holds a last complete copy stays, unless both do and the link's
+/// failure is lasting. Otherwise one goes without whose host two service cards remain, and then one
+/// whose host has already lost cards to a cut.
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
                                               const MemberTable& members,
                                               const AssignmentTable& assignments);

@@ -6,8 +6,6 @@
 
 #include <fmt/core.h>
 
-#include "controller/failure/link_cover.h"
-
 namespace flowring {
 
 void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
@@ -127,6 +125,9 @@ void ReportVerifier::remove_stale_evidence(TimePoint now) {
     linked_nodes.insert({nodes.first, nodes.second});
   }
   std::erase_if(probes_, [&](const auto& item) { return !linked_nodes.contains(item.first); });
+  std::erase_if(cuts_, [&](const auto& item) {
+    return item.second.time < now - kBackoffResetFactor * state_.get_settings().rejoin_delay;
+  });
   std::erase_if(replies_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
 }
 
@@ -259,6 +260,26 @@ bool ReportVerifier::has_stalled(NodeId node, TimePoint now) {
          (probe != probes_.end() && now - probe->second.send_time > timeouts_.get_response_limit());
 }
 
+ReportVerifier::HostPair ReportVerifier::get_host_pair(NodeId first, NodeId second) const {
+  return std::minmax(state_.find_member(first)->address.host,
+                     state_.find_member(second)->address.host);
+}
+
+bool ReportVerifier::is_behind_cut(NodeId reporter, NodeId peer) const {
+  const auto cut = cuts_.find(get_host_pair(reporter, peer));
+  return cut != cuts_.end() && cut->second.suspected_host == state_.find_member(peer)->address.host;
+}
+
+void ReportVerifier::record_cut(const LinkSuspect& suspect, TimePoint now) {
+  const HostPair hosts = get_host_pair(suspect.node, suspect.unreachable_peers.front());
+  if (hosts.first != hosts.second && !state_.find_member(suspect.node)->is_embedded() &&
+      std::ranges::all_of(suspect.unreachable_peers, [&](NodeId peer) {
+        return get_host_pair(suspect.node, peer) == hosts;
+      })) {
+    cuts_[hosts] = {now, state_.find_member(suspect.node)->address.host};
+  }
+}
+
 void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now,
                                        Suspicions& suspicions) {
   const auto is_unsuspected = [&](NodeId node) {
@@ -273,16 +294,19 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
       // An overloaded service card must not move all embedded cards' packets to a few standalone
       // ones. See journal/embedded-steering.md.
       const Duration timeout =
-          timeouts_.get_link_timeout() + (members.find_member(nodes.first)->is_embedded()
-                                              ? state_.get_settings().max_stall
-                                              : Duration{});
-      failed_links.push_back({nodes.first, nodes.second,
-                              !is_explained && link.answer_time &&
-                                  link.last_report_time >= *link.answer_time + timeout});
+          timeouts_.get_link_timeout(cuts_.contains(get_host_pair(nodes.first, nodes.second))) +
+          (members.find_member(nodes.first)->is_embedded() ? state_.get_settings().max_stall
+                                                           : Duration{});
+      failed_links.push_back(
+          {nodes.first, nodes.second,
+           !is_explained && link.answer_time &&
+               link.last_report_time >= *link.answer_time + timeout,
+           now - link.first_report_time >= state_.get_settings().heartbeat_timeout});
     }
   }
   for (const LinkSuspect& suspect :
        select_link_suspects(std::move(failed_links), members, state_.get_assignments())) {
+    record_cut(suspect, now);
     suspicions[suspect.node] =
         fmt::format("{} its links to {} card(s), such as {}, are overdue", kFailedLinkReasonPrefix,
                     suspect.unreachable_peers.size(),

@@ -8,6 +8,7 @@
 
 #include "cluster/control_channel.h"
 #include "controller/failure/detection_timeouts.h"
+#include "controller/failure/link_cover.h"
 #include "controller/failure/process_state.h"
 #include "controller/failure/suspicions.h"
 #include "controller/membership/peer_record_table.h"
@@ -42,6 +43,8 @@ class ReportVerifier {
   bool shares_cpu_shortage(const Member& card, TimePoint now) const {
     return is_starved(card.node_id, now) && are_successors_starved(card.address.host, now);
   }
+  /// Returns whether a cut between the hosts of two members has lately taken cards of `peer`'s.
+  bool is_behind_cut(NodeId reporter, NodeId peer) const;
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
@@ -51,6 +54,8 @@ class ReportVerifier {
   TimePoint get_next_deadline(TimePoint now) const;
 
  private:
+  /// In ascending order.
+  using HostPair = std::pair<std::string, std::string>;
   struct Probe {
     std::uint64_t id = 0;
     TimePoint send_time;
@@ -70,6 +75,11 @@ class ReportVerifier {
     TimePoint last_report_time = first_report_time;
     /// When both cards had answered a probe.
     std::optional<TimePoint> answer_time = std::nullopt;
+  };
+  /// The latest suspicion of a card for its links between two hosts alone.
+  struct Cut {
+    TimePoint time;
+    std::string suspected_host;
   };
   struct Replies {
     TimePoint last_time = TimePoint::min();
@@ -94,6 +104,8 @@ class ReportVerifier {
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
+  HostPair get_host_pair(NodeId first, NodeId second) const;
+  void record_cut(const LinkSuspect& suspect, TimePoint now);
 
   NodeId self_;
   const ClusterState& state_;
@@ -112,6 +124,7 @@ class ReportVerifier {
   std::uint64_t last_probe_id_ = 0;
   /// By (reporter, peer).
   std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;
+  std::map<HostPair, Cut> cuts_;
 };
 
 }  // namespace flowring

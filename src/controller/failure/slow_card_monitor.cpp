@@ -120,9 +120,16 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
     return;
   }
   CardRecord& record = records_[backlog.node()];
+  const Member& sender = *state_.find_member(reporter);
+  if (sender.role == MemberRole::kServiceCard) {
+    // The writes to a card that is filling or draining also wait behind its copies.
+    path_monitor_.record_report(
+        sender, *card,
+        backlog.is_severe() && record.rate >= kMinRateFraction * records_[reporter].rate, now);
+  }
   // The interface cards judge a replica that has its share of packets. A saturated owner reads its
   // acknowledgements late.
-  if (state_.find_member(reporter)->role == MemberRole::kServiceCard &&
+  if (sender.role == MemberRole::kServiceCard &&
       (record.rate >= kMinRateFraction * records_[reporter].rate ||
        (is_backlogged(reporter, now) && is_saturated(records_[reporter], now)))) {
     return;
@@ -140,7 +147,7 @@ void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backl
   if (backlog.is_severe()) {
     record.severe_report_time = now;
   }
-  if (state_.find_member(reporter)->is_embedded()) {
+  if (sender.is_embedded()) {
     std::erase_if(record.client_report_times,
                   [&](const auto& item) { return item.second < now - kRecurrenceInterval; });
     record.client_report_times[reporter] = now;

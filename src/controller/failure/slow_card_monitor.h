@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/control_channel.h"
+#include "controller/failure/slow_path_monitor.h"
 
 namespace flowring {
 
@@ -32,6 +33,9 @@ class SlowCardMonitor {
 
   /// Returns only unsuspected cards, in ascending order.
   std::vector<NodeId> list_backlogged_cards(TimePoint now) const;
+  std::optional<SlowPathMonitor::Path> find_slow_path(TimePoint now) const {
+    return path_monitor_.find_slow_path(now);
+  }
   /// Returns why the backlogged card `node` is slow, or an empty string.
   std::string find_slowness(NodeId node, TimePoint now) const;
   /// Returns the embedded cards whose own link can explain the backlog of `node`: it is mostly
@@ -148,6 +152,7 @@ class SlowCardMonitor {
   ControlChannel& channel_;
   RingVersion initial_version_ = state_.get_version();
   std::map<NodeId, CardRecord> records_;
+  SlowPathMonitor path_monitor_{state_};
   std::ptrdiff_t suspected_count_ = 0;
   /// When `suspected_count_` last grew.
   TimePoint failover_time_ = TimePoint::min();

@@ -89,6 +89,14 @@ Suspicions suspect_clients(const ClusterState& state, const std::vector<NodeId>&
   return suspicions;
 }
 
+Suspicions add_reason_prefix(const ClusterState& state, Suspicions part) {
+  for (auto& [card, reason] : part) {
+    reason = fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,
+                         state.get_settings().slow_delay / std::chrono::milliseconds(1), reason);
+  }
+  return part;
+}
+
 }  // namespace
 
 bool is_host_a_part(const ClusterState& state, const std::string& host) {
@@ -125,12 +133,31 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
                             now) ||
          count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
     if (!part.empty() && !is_overload && !holds_last_complete_copy(state, part)) {
-      for (auto& [card, reason] : part) {
-        reason =
-            fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,
-                        state.get_settings().slow_delay / std::chrono::milliseconds(1), reason);
+      return add_reason_prefix(state, std::move(part));
+    }
+  }
+  return {};
+}
+
+Suspicions select_slow_path_end(const ClusterState& state, const SlowCardMonitor& monitor,
+                                TimePoint now) {
+  const std::optional<SlowPathMonitor::Path> path = monitor.find_slow_path(now);
+  if (!path) {
+    return {};
+  }
+  for (const auto& [peer_host, host] : {*path, {path->second, path->first}}) {
+    Suspicions part;
+    bool is_allowed = is_host_a_part(state, host);
+    for (const Member& card : state.get_members()) {
+      if (card.address.host != host) {
+        is_allowed = is_allowed && !is_suspected_for_slowness(card);
+      } else if (card.role == MemberRole::kServiceCard && card.is_reachable()) {
+        part[card.node_id] =
+            fmt::format("writes wait only on the path between its host and {}", peer_host);
       }
-      return part;
+    }
+    if (is_allowed && !holds_last_complete_copy(state, part)) {
+      return add_reason_prefix(state, std::move(part));
     }
   }
   return {};

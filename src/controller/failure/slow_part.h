@@ -16,4 +16,9 @@ bool is_host_a_part(const ClusterState& state, const std::string& host);
 Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
                             const ReportVerifier& verifier, TimePoint now);
 
+/// Returns the service cards of one end of a path that is too narrow for their writes, unless
+/// another part is suspected for slowness or they hold a last complete copy.
+Suspicions select_slow_path_end(const ClusterState& state, const SlowCardMonitor& monitor,
+                                TimePoint now);
+
 }  // namespace flowring

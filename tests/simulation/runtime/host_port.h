@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "simulation/runtime/environment.h"
 #include "wire/message.h"
@@ -40,6 +41,8 @@ class HostPort {
 struct Host {
   HostPort outbound;
   HostPort inbound;
+  /// A further queue for the messages to some hosts.
+  std::map<const Host*, HostPort> paths = {};
 };
 
 }  // namespace flowring::simulation

@@ -89,6 +89,11 @@ void Network::transmit_delivery(std::list<Delivery>& output) {
       latency += port->enqueue_message(output.front().bytes.size(), stream.channel,
                                        environment.get_time());
     }
+    auto& paths = stream.sender->host.paths;
+    if (const auto path = paths.find(&stream.receiver->host); path != paths.end()) {
+      latency += path->second.enqueue_message(output.front().bytes.size(), stream.channel,
+                                              environment.get_time());
+    }
   }
   output.front().arrival_time = environment.get_time() + latency;
   stream.in_flight.splice(stream.in_flight.end(), output, output.begin());
