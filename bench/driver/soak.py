@@ -68,7 +68,11 @@ class EventRunner:
     def fail_host(self) -> None:
         # A failover needs a controller, so the host of the only one is not a single fault.
         first_index = 0 if self.deployment.list_processes("etcd") else 1
-        host = self.random.choice(self.deployment.hosts[first_index:])
+        # Nor is a host with over half of the service cards, which has both copies of some records.
+        cards = self.deployment.list_processes("service-card")
+        host = self.random.choice([
+            host for host in self.deployment.hosts[first_index:]
+            if 2 * sum(card.host == host for card in cards) <= len(cards)])
         self.inject_fault(host, host.directory.name)
 
     def fail_link(self) -> None:

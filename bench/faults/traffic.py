@@ -111,6 +111,11 @@ def audit_cluster(deployment: Deployment, traffic: Traffic) -> Audit:
     wait_until_empty(find_current_leaks)
     lines = deployment.client_host.run_command("conntrack", "-L", "--json").splitlines()
     listing_time_ns = time.monotonic_ns()
+    # A record that had already expired is not listed, but counts until the sweep deletes it.
+    if len(lines) < status["connection_count"]:
+        wait_until_empty(lambda: find_current_leaks() or (
+            [f"{len(lines)} records, but connection_count={status['connection_count']}"]
+            if len(lines) < status["connection_count"] else []))
     if len(lines) != status["connection_count"]:
         raise CheckError(f"{len(lines)} records, but connection_count={status['connection_count']}")
     with traffic.history_path.open() as history_file:
