@@ -4,6 +4,8 @@ import contextlib
 import fcntl
 import os
 import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -392,3 +394,18 @@ def test_rolling_restart_starts_nothing_after_down(deployment):
     command.send_signal(signal.SIGCONT)
     assert command.wait(timeout=60) == 1
     assert host.get_pids() == {}
+
+
+def test_repeated_up_does_not_evade_a_relay_port_in_use(deployment):
+    start_without_total_card_count(deployment)
+    host = deployment.hosts[0]
+    create_connections(host, [1000])
+    host.cut_power()
+    script = ("import socket, sys; s = socket.create_server(('', 7403)); print(flush=True); "
+              "sys.stdin.read()")
+    with subprocess.Popen([*map(str, host.command_prefix), sys.executable, "-c", script],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+        server.stdout.readline()
+        assert "port=7403 of address=192.0.2.1 is in use" in host.start_unit().communicate()[1]
+    start_units([host])
+    assert count_connections(host) == 1

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from cluster import Cluster, wait_until
+from fault_scenario import SETTINGS
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -102,3 +103,16 @@ def test_join_succeeds_if_the_timeouts_cannot_be_raised(start_cluster, create_cl
     result = second_host.run(*first_host.get_join_arguments(), "--host=host2",
                              "--service-cards=8", "--interface-cards=0")
     assert "cannot raise the timeouts" in result.stderr
+
+
+def test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout(start_cluster, create_cluster):
+    settings = SETTINGS | {"suspicion_timeout_ms": 60_000, "heartbeat_timeout_ms": 60_000}
+    first_host = start_cluster("--host=host1", "--capacity=100k",
+                               *(f"--set={name}={value}" for name, value in settings.items()))
+    pid = first_host.get_member(1)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    result = create_cluster().run(*first_host.get_join_arguments(), "--host=host2", "--timeout=10",
+                                  "--service-cards=2", "--interface-cards=0")
+    assert "it continues" in result.stderr
+    os.kill(pid, signal.SIGCONT)
+    assert len(first_host.wait_until_balanced()["service_cards"]) == 6

@@ -126,6 +126,23 @@ bool should_choose_relay_port(const ClusterOptions& options, const HostState& st
           (!is_loopback_address(state.address.ip_address) && state.transport == "auto"));
 }
 
+/// Every host has the same relay ports, so a repeated `up` must not evade one that is in use.
+void place_relays(PortAllocator& ports, HostState& state) {
+  // The two ports after the controller's are those of its etcd member.
+  std::uint16_t last_port = state.controllers.front().port + 2;
+  if (state.address.port == 0) {
+    ports.continue_after(last_port);
+    state.relay_port = ports.allocate_port_range(state.relay_count);
+    return;
+  }
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    last_port = std::max(last_port, state.etcd_members[index].peer_port);
+  }
+  state.relay_port = last_port + 1;
+  reserve_relay_ports(state, ports);
+  ports.continue_after(last_port + state.relay_count);
+}
+
 /// The time keeps the generation increasing if host.json is lost, and the previous value does so
 /// if the wall clock steps back.
 std::uint64_t choose_start_generation(const HostState& previous_state) {
@@ -282,7 +299,15 @@ bool start_processes(const ClusterDirectory& directory, const ClusterOptions& op
   restore_controller_ids(directory, state, launch.fetch_members(client), launch);
   client = AdminClient(state.controllers, load_cluster_key(directory.get_key_path()));
   start_joining_cards(directory, state, plan.counts, 1, client, launch);
-  return true;
+  // The cards of waiting hosts may have sufficed for a new start.
+  bool is_rejoin = false;
+  launch.wait_until("a controller answers", [&] {
+    const std::uint64_t generation =
+        client.call_any_controller("/v1/leader").at("start_generation");
+    is_rejoin = generation != state.start_generation;
+    return true;
+  });
+  return is_rejoin;
 }
 
 /// The store keeps the timeouts of the first `up`, which may have started fewer cards.
@@ -316,11 +341,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   Launch launch(directory, state, options.host.timeout_s);
   reserve_relay_ports(state, launch.get_ports());
   place_control_plane(options, previous_state, launch.get_ports(), state);
-  if (should_choose_relay_port(options, state)) {
-    // The two ports after the controller's are those of its etcd member.
-    launch.get_ports().continue_after(state.controllers.front().port + 2);
-    state.relay_port = launch.get_ports().allocate_port_range(state.relay_count);
-  }
+  if (should_choose_relay_port(options, state)) place_relays(launch.get_ports(), state);
   directory.save_host_state(state);
   launch.start_relays();
   const bool is_rejoin = start_processes(directory, options, plan, is_new_key, launch);

@@ -35,6 +35,19 @@ void start_supervisor(const ClusterDirectory& directory, const HostState& state)
   for (const char* name : {kSupervisorProcessName, kGuardProcessName}) launch.restart_process(name);
 }
 
+/// The cards serve during a rebalance. After an error, a service manager would kill them, and begin
+/// the same rebalance again.
+void wait_for_rebalance(AdminClient& client, Launch& launch) {
+  launch.wait_until_joined(client);
+  try {
+    launch.wait_until_serving(client);
+  } catch (const WaitTimeoutError& error) {
+    client.get("/v1/members");  // Throws without a leader.
+    fmt::print(stderr, "warning: {}; it continues, and `status` shows its progress\n",
+               error.what());
+  }
+}
+
 }  // namespace
 
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine) {
@@ -109,7 +122,7 @@ void finish_host_start(const ClusterDirectory& directory, const HostState& state
   }
   if (state.is_supervised) start_supervisor(directory, state);
   if (is_cluster_running(client, launch)) remove_stale_members(directory, state, client, launch);
-  if (!skips_wait) launch.wait_until_serving(client);
+  if (!skips_wait) wait_for_rebalance(client, launch);
   const nlohmann::json members = launch.fetch_members(client);
   lock = directory.acquire_lock();
   update_client_config(directory, state, members);

@@ -381,7 +381,7 @@ void Launch::wait_until(const std::string& description, const std::function<bool
     }
     std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - start_time) / 10, 5ms, 250ms));
   }
-  throw std::runtime_error(
+  throw WaitTimeoutError(
       fmt::format("timed out after {} s waiting until {}{}", timeout_s, description, last_error));
 }
 

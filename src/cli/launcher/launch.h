@@ -27,6 +27,12 @@ class ProcessExitError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A wait of a Launch has reached its timeout.
+class WaitTimeoutError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
 /// destructor drains and removes them again, or keeps them all if that would lose records. While it
 /// exists, SIGINT, SIGTERM and SIGHUP make the waits throw. Methods throw std::runtime_error.

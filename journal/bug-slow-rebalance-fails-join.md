@@ -1,0 +1,13 @@
+# A slow rebalance failed `join`
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `join` exited with 1 after `--timeout`, while its cards served. `flowring.service` would kill them and repeat the same rebalance for ever.
+
+**Cause.** The wait for the rebalance failed like the wait for the cards' admission.
+
+**Fix.** Once the cards are members and a controller leads, that timeout is a warning.
+
+**Test.** `test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout`.
+
+**Cost.** `up` and `join` can return before the rebalance has ended.
