@@ -46,8 +46,9 @@ std::uint32_t parse_integer(std::string_view name, const json& value,
 
 std::vector<CardId> parse_card_ids(const json& body) {
   std::vector<CardId> card_ids;
-  for (const json& id : body.value("ids", json::array()))
-    card_ids.push_back(parse_integer("id", id));
+  const json ids = body.value("ids", json::array());
+  if (!ids.is_array()) throw std::invalid_argument("ids must be an array");
+  for (const json& id : ids) card_ids.push_back(parse_integer("id", id));
   return card_ids;
 }
 

@@ -59,6 +59,7 @@ def test_malformed_requests_are_rejected(cluster):
         ("/v1/cards/remove", "{}", 400),
         ("/v1/cards/resume", '{"id": 1}', 400),
         ("/v1/cards/remove", '{"ids": [4294967297]}', 400),
+        ("/v1/cards/remove", '{"ids": {"a": 1}}', 400),
         ("/v1/cards/weight", '{"id": 1, "weight": -1}', 409),
     ]:
         status, content = call_controller(cluster, "POST", path, body, token)
