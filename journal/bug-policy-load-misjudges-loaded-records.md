@@ -33,13 +33,21 @@ other connections, and they blocked the opposite UDP flow. Where a packet did en
 **Cause.** The packet is either the denied connection's or forged. Deleting the record is wrong in one case, and leaving it unchanged in the other.
 
 **Fix.** The record remembers the denied path in its path id (`make_denied_path_id`). It counts as absent on that path, and as before on all others, which is right in both cases.
-An opposite datagram takes the record over, with the timeout of a replied flow, and the loaded flow's next permitted packet takes it back (`restore_loaded_flow`).
-A preparation stores the path too.
+An opposite flow replaces the record once the loaded flow's client has sent on that path too. A forger would need both sides of the firewall for that.
 
 **Tests.** `next_policy_revives_no_loaded_connection_of_a_denied_device`, `fin_on_denied_devices_ends_a_loaded_connection`, `denied_loaded_flow_does_not_block_the_opposite_flow`,
 `forged_packet_on_denied_devices_ends_no_loaded_connection`, `stray_datagram_from_a_third_device_leaves_a_loaded_flow`.
 
 **Cost.** One write for each denied record, which stays listed until it expires. Path ids from 128 to 254 now travel between cards.
+
+**Regressions, found by an independent test of this fix.** At first any permitted opposite datagram took the record over, and the loaded flow's next packet took it back. A policy load then judged only the
+stray flow and ended a permitted one, and a flow returned after it had expired or been denied (`stray_datagram_prolongs_no_loaded_flow`). That was undone.
+A SYN on a path that an earlier policy had denied replaced a live record. It now restarts it like any other (`syn_on_a_formerly_denied_path_leaves_a_loaded_connection`).
+
+## Open: a silent flow blocks the opposite one
+
+`silent_denied_loaded_flow_does_not_block_the_opposite_flow` is expected to fail. The datagram either opens a permitted flow, which needs the tuple's record, or is forged, and the loaded flow needs it.
+Replacing the record and sharing it were both tried and undone. The block ends with the loaded record, after at most its listed time.
 
 ## Open: a connection that shows no devices while it is denied
 

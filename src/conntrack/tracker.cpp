@@ -151,7 +151,7 @@ class PacketDecider {
 
   void decide_packet(const RecordValue* existing) {
     if (is_flow_packet<Address>(event_.kind, key_.protocol)) [[likely]] {
-      if (!load_record(existing) || !continue_connection(existing)) {
+      if (!load_record(existing) || !continue_connection()) {
         open_connection(existing);
       }
       return;
@@ -355,66 +355,66 @@ class PacketDecider {
         .is_accepted;
   }
 
+  bool has_handshake() const {
+    return key_.protocol == ip_protocol::kTcp || key_.protocol == ip_protocol::kSctp;
+  }
+
+  bool can_open_connection() const {
+    return get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) !=
+           RecordState::kEmpty;
+  }
+
+  /// Requires lacks_devices().
+  bool is_denied_path(const DevicePath& path) const {
+    return decision_.device_path_id != kUnknownDevicePathId &&
+           decision_.device_path_id == make_denied_path_id(find_path_id(path));
+  }
+
   /// Returns false if the record lacks devices, and would have ended had it those of a packet that
-  /// travels in the direction `is_reversed`.
-  bool holds_on_packet_devices(bool is_reversed) const {
+  /// travels in the direction `is_reversed`. `may_restart` ignores what earlier policies denied.
+  bool holds_on_packet_devices(bool is_reversed, bool may_restart = false) const {
     if (!lacks_devices()) [[likely]] {
       return true;
     }
     const bool is_opener_reversed = decision_.value.is_opener_reversed();
     const DevicePath path = get_original_path(is_reversed != is_opener_reversed);
-    return (decision_.device_path_id == kUnknownDevicePathId ||
-            decision_.device_path_id != make_denied_path_id(find_path_id(path))) &&
+    return (may_restart || !is_denied_path(path)) &&
            admits_new_connection(is_opener_reversed, path);
   }
 
   /// Decides a packet for which holds_on_packet_devices() is false as one without a record. The
   /// packet may be forged, so the record stays for other devices, and remembers the denied ones.
   /// Returns false if the connection is over.
-  bool decide_on_denied_devices(const RecordValue* existing, bool is_reply) {
+  bool decide_on_denied_devices(bool is_reply) {
+    // A bit of `shared_flags` without a handshake: the origin itself has sent on the denied path.
+    constexpr std::uint8_t kDeniedOriginFlag = 0x20;
     if (path_id_ == 0) {
       decision_.change = RecordChange::kDelete;
       return false;
     }
-    if (const DevicePathId id = find_path_id(get_original_path(is_reply));
+    const DevicePath path = get_original_path(is_reply);
+    std::uint8_t& flags = decision_.value.shared_flags;
+    const std::uint8_t origin_flag = has_handshake() ? 0 : kDeniedOriginFlag;
+    if (const DevicePathId id = find_path_id(path);
         id != 0 && decision_.device_path_id == kUnknownDevicePathId) {
       decision_.device_path_id = make_denied_path_id(id);
       decision_.change = RecordChange::kWrite;
+      flags &= ~origin_flag;
     }
-    if (!is_reply || get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) ==
-                         RecordState::kEmpty) {
+    flags |= !is_reply && is_denied_path(path) ? origin_flag : 0;
+    // One record cannot hold the opposite connection too, and no single packet may replace it
+    // unless the policy denies it by default.
+    if (!is_reply || !can_open_connection() ||
+        ((flags & origin_flag) != 0 && is_denied_path(path)) ||
+        !admits_new_connection(!event_.is_reversed, kUnnamedDevicePath)) {
       return false;
     }
-    if (key_.protocol != ip_protocol::kTcp && key_.protocol != ip_protocol::kSctp) {
-      admit_connection(existing, RecordState::kReplied);  // See has_replaced_loaded_flow().
-      return true;
+    if (has_handshake()) {
+      apply_policy(TrackingState::kInvalid, Reason::kInvalid);
+    } else {
+      decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
     }
-    // One record cannot hold both handshakes. The policy's default decides which one is likelier.
-    if (!admits_new_connection(!event_.is_reversed, kUnnamedDevicePath)) {
-      return false;
-    }
-    apply_policy(TrackingState::kInvalid, Reason::kInvalid);
     return true;
-  }
-
-  /// Returns true for an unreplied flow that has taken the record of a loaded opposite one.
-  bool has_replaced_loaded_flow() const {
-    return decision_.value.state == RecordState::kReplied && !decision_.value.is_reply_seen();
-  }
-
-  /// Returns the record to the loaded flow if the packet has other devices than the replacing
-  /// flow, and the policy admits the loaded one on them.
-  void restore_loaded_flow(const RecordValue* existing) {
-    const bool was_reversed = !decision_.value.is_origin_reversed();
-    if (get_original_path(event_.is_reversed == was_reversed) !=
-            rules_.get_device_path(decision_.device_path_id) &&
-        admits_new_connection(was_reversed,
-                              get_original_path(event_.is_reversed != was_reversed))) {
-      create_record(
-          existing, RecordState::kReplied,
-          RecordValue::kReplySeenFlag | (was_reversed ? RecordValue::kOriginReversedFlag : 0));
-      decision_.device_path_id = kUnknownDevicePathId;
-    }
   }
 
   /// Requires that the policy admits the packet as `ct state new`.
@@ -429,13 +429,14 @@ class PacketDecider {
   }
 
   /// Decides a packet from its record. Returns false if the record's connection is over.
-  bool continue_connection(const RecordValue* existing) {
-    if (has_replaced_loaded_flow()) [[unlikely]] {
-      restore_loaded_flow(existing);
-    }
+  bool continue_connection() {
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
-    if (!holds_on_packet_devices(event_.is_reversed) && !reopens_connection()) [[unlikely]] {
-      return decide_on_denied_devices(existing, is_reply);
+    if (lacks_devices()) [[unlikely]] {
+      // A handshake that is now permitted restarts the record, which a forged one leaves intact.
+      const bool may_restart = has_handshake() && !is_reply && can_open_connection();
+      if (!holds_on_packet_devices(event_.is_reversed, may_restart) && !reopens_connection()) {
+        return decide_on_denied_devices(is_reply);
+      }
     }
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
