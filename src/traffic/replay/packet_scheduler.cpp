@@ -25,14 +25,12 @@ std::uint32_t hash_endpoint(const Address& address, std::uint16_t port) {
   return hash;
 }
 
-/// Returns true if both are data packets of one connection. A first fragment whose checksum is to
-/// be verified may prove invalid.
+/// Returns true if both are data packets of one connection.
 template <typename Address>
 bool is_data_pair(const ParsedPacket& left_packet, const ParsedPacket& right_packet) {
   const auto find_data = [](const ParsedPacket& packet) {
     const auto* steps = std::get_if<PacketSteps<Address>>(&packet);
-    return steps != nullptr && steps->get_descriptor().kind == PacketKind::kData &&
-                   steps->fragment.checksum.type == FragmentChecksum::Type::kNone
+    return steps != nullptr && steps->get_descriptor().kind == PacketKind::kData
                ? &steps->get_descriptor()
                : nullptr;
   };
@@ -109,8 +107,8 @@ void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex
   DatagramBucket& datagram = datagrams_[key_hash % datagrams_.size()];
   Slot& slot = slots_[slot_index];
   const auto [previous_index, previous_slot] = datagram.fragment;
-  if (previous_slot != kNoSlot && slots_[previous_slot].packet_index == previous_index &&
-      !slots_[previous_slot].is_released) {
+  if (datagram.key_hash == key_hash && previous_slot != kNoSlot &&
+      slots_[previous_slot].packet_index == previous_index && !slots_[previous_slot].is_released) {
     slots_[previous_slot].next_fragment = slot_index;
     slot.is_blocked = true;
   }
@@ -209,8 +207,11 @@ void PacketScheduler::release_packet(SlotIndex slot_index) {
   }
 }
 
-void PacketScheduler::complete_packet(SlotIndex slot_index) {
+void PacketScheduler::complete_packet(SlotIndex slot_index, Verdict verdict) {
   Queue& queue = queues_[slots_[slot_index].queue_index];
+  if (get_reason(verdict) == Reason::kInvalid) [[unlikely]] {
+    queue.direction_change_count = 0;  // A corrupt datagram's first fragment was no data packet.
+  }
   free_slots_.push_back(slot_index);
   --active_count_;
   if (--queue.active_count == 0) {

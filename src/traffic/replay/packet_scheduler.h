@@ -77,7 +77,7 @@ class PacketScheduler {
   }
 
   /// Frees the slot of a packet that has its verdict, and releases those that waited for it.
-  void complete_packet(SlotIndex slot_index);
+  void complete_packet(SlotIndex slot_index, Verdict verdict);
 
   /// Returns the number of packets that are ready or submitted.
   std::size_t get_active_count() const { return active_count_; }
@@ -111,7 +111,8 @@ class PacketScheduler {
     SlotIndex slot_index;
   };
 
-  /// The latest datagram of those whose keys have one hash. A collision only costs parallelism.
+  /// The latest datagram of those whose keys have one hash. After a collision, the replaced
+  /// datagram's next fragment counts as early.
   struct DatagramBucket {
     std::uint32_t key_hash = 0;
     std::uint32_t byte_count = 0;

@@ -139,7 +139,7 @@ class Replay {
         continue;
       }
       record_result(slot.packet_index, result.verdict, now_ - slot.submit_time);
-      scheduler_.complete_packet(slot_index);
+      scheduler_.complete_packet(slot_index, result.verdict);
     }
   }
 

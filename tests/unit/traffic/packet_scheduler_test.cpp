@@ -54,7 +54,7 @@ class PacketSchedulerTest : public testing::Test {
       if (auto& queue = ingress_queues.at(random_() % 3); !queue.empty()) {
         const auto& slot = scheduler_.get_slot(queue.front());
         verdicts[slot.packet_index] = decide_steps(tracker, std::get<Ipv4PacketSteps>(slot.packet));
-        scheduler_.complete_packet(queue.front());
+        scheduler_.complete_packet(queue.front(), verdicts[slot.packet_index]);
         queue.pop_front();
       }
       while (decided_count < read_count && verdicts[decided_count] != kNotIpVerdict) {
@@ -188,12 +188,21 @@ TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
         index % 2 == 0 ? IpFields{6, 1, 2, index, 0, true} : IpFields{6, 2, 1, index, 0, true},
         index % 2 == 0 ? make_tcp_segment(7, 443, 0x11) : make_tcp_segment(443, 7, 0x11));
   }
-  append_packet({17, 1, 3}, make_udp_header(7, 443));
-  append_packet({17, 3, 1, 1, 0, true}, make_udp_header(443, 7));
-  append_packet({17, 3, 1, 1, 8}, Bytes(8));
+  // Some of these share a DatagramBucket with a waiting fragment.
+  for (std::uint16_t index = 0; index < 1000; ++index) {
+    append_packet({17, 1, 3}, make_udp_header(1000 + index, 443));
+    append_packet({17, 3, 1, static_cast<std::uint16_t>(61 * index), 0, true},
+                  make_udp_header(443, 1000 + index));
+    append_packet({17, 3, 1, static_cast<std::uint16_t>(61 * index), 8}, Bytes(8));
+  }
   replay_packets();
-  const auto query = std::ranges::find(submission_order_, 2000);
-  EXPECT_LE(std::ranges::find(submission_order_, 2002) - query, 20);
+  const auto count_tunnel_packets = [&](std::uint64_t end_index) {
+    return std::count_if(submission_order_.begin(), std::ranges::find(submission_order_, end_index),
+                         [](std::uint64_t index) { return index < 2000; });
+  };
+  for (std::uint64_t query_index = 2000; query_index < packets_.size(); query_index += 3) {
+    ASSERT_LE(count_tunnel_packets(query_index + 2) - count_tunnel_packets(query_index), 100);
+  }
 }
 
 TEST_F(PacketSchedulerTest, refused_fragments_of_a_datagram_can_be_submitted_again) {
