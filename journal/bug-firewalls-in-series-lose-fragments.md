@@ -18,18 +18,13 @@ as it did after a late duplicate.
 
 **Rejected.** A count of writes would leave a verdict for any client after each lost fragment.
 
-## Parallel firewalls before another
+## Open: a series with parallel firewalls
 
-**Symptom.** If the first stage spread a datagram over clients, its reader's deletion looked as if it had taken the next firewall's verdict.
+If one firewall of the series also spreads a datagram over clients, its reader looks like the other firewall's. Such a series needs different zones or groups.
+`datagram_can_cross_parallel_firewalls_and_then_another` is expected to fail.
 
-**Fix.** The record notes that a second client has written its verdict. One deletion by a reader then belongs to the other writer's copy.
+**Failed attempt.** The record noted that a second client had written its verdict, and one deletion by a reader then counted for that client's copy. The test passed, but an independent test found
+that one lost fragment then let a denied datagram's fragment take the `accept` of a complete earlier one (`incomplete_datagram_is_no_second_firewall`). That is worse, so it was undone.
 
-**Test.** `datagram_can_cross_parallel_firewalls_and_then_another`; `repeated_first_fragment_is_no_second_firewall` guards a duplicate at one client.
-
-**Cost.** One bit of the deletion's nonce. A client that has seen only the duplicate of another's first fragment keeps an incomplete datagram, as Linux would.
-
-## Open: a firewall before parallel ones
-
-`datagram_can_cross_a_firewall_and_then_parallel_ones` is expected to fail, and no fix is possible. Clients 0 and 1 get a first fragment, client 0 the last, and then client 2 a last one.
-Those are also the packets of a datagram with a duplicate first fragment, and of the next datagram with that identifier, which may be denied. Client 2 has no first fragment, so no checksum tells them apart.
-Such a series needs different zones or groups. Parallel Linux firewalls lose every datagram that is spread over them, with or without a series.
+No rule can be right in both cases without a checksum. Clients 0 and 1 get a first fragment, client 2 a last one, and then client 1 a last one: either one datagram crosses the series, or these are three datagrams
+with one identifier. Parallel Linux firewalls lose every datagram that is spread over them, with or without a series.

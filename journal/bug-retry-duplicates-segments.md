@@ -11,3 +11,4 @@
 **Test.** `test_partly_refused_combined_frame_duplicates_no_segment`.
 
 **Cost.** On such a device each segment needs a verdict and a checksum. A stacked device that offers an offload which its lower device lacks is not detected.
+Frames with an 802.1ad tag or several tags are left to the kernel, because an independent test of this fix lost their full-size segments to the socket's MTU check (`test_combined_frame_with_an_outer_tag_needs_no_larger_mtu`).

@@ -494,8 +494,7 @@ void FragmentTracker::submit_step(DatagramIterator iterator, Runs::iterator run_
   datagram.has_read_record |= !run.has_verdict;
   last_nonce_ = last_nonce_ % FragmentChange::kMaxNonce + 1;
   const bool is_by_writer =
-      step == kWrite ? offset == datagram.superseded_write.value_or(datagram.last_write).offset
-                     : offset == datagram.record_offset && now_ < datagram.verdict_expiry_time;
+      step != kWrite && offset == datagram.record_offset && now_ < datagram.verdict_expiry_time;
   const Verdict verdict = step == kRead ? datagram.first_verdict : run.verdict;
   const bool ignores_write = step == kRead && offset == datagram.ignored_write.offset;
   const FragmentChange change{static_cast<std::uint32_t>(verdict), ignores_write ? 1U : 0U,

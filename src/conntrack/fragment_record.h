@@ -15,22 +15,16 @@ inline constexpr auto kNoFragmentVerdict =
 /// The `max_ack` of a kFragment record: the nonces of its latest changes. They keep a re-sent
 /// request from restoring a deleted verdict, and from replacing or deleting the next datagram's.
 struct FragmentHistory {
-  /// A deletion is compared with one nonce and a write with two, so it needs one bit less.
-  static constexpr unsigned kDeletionNonceBitCount = FragmentChange::kNonceBitCount - 1;
-  static constexpr std::uint32_t kDeletionNonceCount = 1U << kDeletionNonceBitCount;
-
   bool has_change(bool is_deletion, std::uint32_t nonce) const {
-    return nonce != 0 && (is_deletion ? nonce % kDeletionNonceCount == deletion_nonce
+    return nonce != 0 && (is_deletion ? nonce == deletion_nonce
                                       : nonce == write_nonce || nonce == previous_write_nonce);
   }
 
-  void add_change(bool is_deletion, FragmentChange change, bool has_verdict) {
+  void add_change(bool is_deletion, FragmentChange change) {
     if (is_deletion) {
-      deletion_nonce = change.nonce % kDeletionNonceCount;
-      has_foreign_deletion |= change.is_by_writer == 0 && has_second_writer == 0 ? 1U : 0U;
-      has_second_writer = 0;
+      deletion_nonce = change.nonce;
+      has_foreign_deletion |= change.is_by_writer == 0 ? 1U : 0U;
     } else {
-      has_second_writer |= has_verdict && change.is_by_writer == 0 ? 1U : 0U;
       previous_write_nonce = write_nonce;
       write_nonce = change.nonce;
     }
@@ -43,18 +37,16 @@ struct FragmentHistory {
   }
 
   /// Returns true if `read` keeps the verdict that its client has written, although it was deleted.
-  /// Each deletion then can have belonged to another writer's copy of the datagram, as in a series
-  /// of firewalls.
+  /// Each deletion then belonged to another writer's copy of the datagram, as in a series of
+  /// firewalls, so no client has continued this one's.
   bool keeps_verdict(FragmentChange read) const {
     return read.is_by_writer != 0 && read.verdict < kNoFragmentVerdict && has_foreign_deletion == 0;
   }
 
   std::uint64_t write_nonce : FragmentChange::kNonceBitCount;
   std::uint64_t previous_write_nonce : FragmentChange::kNonceBitCount;
-  std::uint64_t deletion_nonce : kDeletionNonceBitCount;
-  /// The stored verdict has replaced that of another client.
-  std::uint64_t has_second_writer : 1;
-  /// A client has deleted the verdict of a sole other writer, at any time in this record's life.
+  std::uint64_t deletion_nonce : FragmentChange::kNonceBitCount;
+  /// A client has deleted a verdict without having written one, at any time in this record's life.
   std::uint64_t has_foreign_deletion : 1;
 };
 

@@ -630,9 +630,9 @@ class PacketDecider {
       decision_.verdict = kFoundVerdict;
     } else if (!deletes_verdict || (has_record && has_fragment_verdict() &&
                                     (change.names_write == 0 || history.is_obsolete(change)))) {
-      history.add_change(deletes_verdict, change, has_record && has_fragment_verdict());
       create_record(existing, RecordState::kFragment,
                     deletes_verdict ? kNoFragmentVerdict : change.verdict);
+      history.add_change(deletes_verdict, change);
       value.max_ack = std::bit_cast<decltype(value.max_ack)>(history);
       decision_.verdict = kFoundVerdict;
     }

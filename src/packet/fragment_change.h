@@ -18,7 +18,7 @@ struct FragmentChange {
   std::uint32_t verdict : 30 - kNonceBitCount;
   /// `nonce` is that of an obsolete write. A read ignores its verdict, and a deletion any other.
   std::uint32_t names_write : 1;
-  /// The same client has already written this record for its datagram.
+  /// In a read or a deletion: the same client has written this record for its datagram.
   std::uint32_t is_by_writer : 1;
   /// Lets the owner recognize a re-sent request that it has applied. 0 means none.
   std::uint32_t nonce : kNonceBitCount;

@@ -98,6 +98,18 @@ def test_partly_refused_combined_frame_duplicates_no_segment(topology, cluster):
 
 
 @on_one_backend
+def test_combined_frame_with_an_outer_tag_needs_no_larger_mtu(topology, cluster):
+    topology.firewall.run("ethtool", "-K", "outside", "tso", "off")
+    load_rules(cluster, "accept")
+    start_bridge(cluster)
+    frame = build_frame(FLOW.build_tcp(ACK, 0, 1, 5 * 1460), 0x88A8, 5, 0x0800)
+    offload_header = struct.pack("<BB4H", 1, 1, 58, 1460, 38, 16)
+    segments = exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], 5, offload_header)
+    assert [len(segment) for segment in segments] == [1518] * 5
+
+
+@on_one_backend
 def test_offloaded_sctp_checksum_is_a_crc(topology, cluster):
     topology.firewall.run("ethtool", "-K", "outside", "tx", "off")
     load_rules(cluster, "accept")

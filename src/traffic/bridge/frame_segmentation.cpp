@@ -1,5 +1,7 @@
 #include "traffic/bridge/frame_segmentation.h"
 
+#include <linux/if_ether.h>
+
 #include <cstring>
 #include <optional>
 
@@ -145,7 +147,10 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_
       read_layer(view, bytes.size() - find_payload(bytes, {}).bytes.get_length());
   const bool has_offsets = (offload.flags & OffloadHeader::kNeedsChecksumFlag) != 0;
   const bool is_tunnel = outer && has_offsets && offload.checksum_start != outer->transport_offset;
-  if (!outer || (has_offsets && !is_tunnel && !is_forced)) {
+  // A packet socket lets only a combined frame exceed the MTU by other tags than one of 802.1Q.
+  const bool has_plain_header =
+      outer && outer->ip_offset <= ETH_HLEN + 4 && view.read_uint16(ETH_HLEN - 2) != ETH_P_8021AD;
+  if (!outer || (has_offsets && !is_tunnel && !(is_forced && has_plain_header))) {
     return {};
   }
   const std::optional<Layer> inner =

@@ -521,26 +521,27 @@ TYPED_TEST(FragmentTrackerTest, datagram_can_cross_parallel_firewalls_and_then_a
   }
   this->expect_datagram_verdicts();
   EXPECT_EQ(next_firewall.results.at(0), kAccepted);
-  EXPECT_EQ(next_firewall.results.at(kRemainder.begin), kAccepted);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(next_firewall.results.at(kRemainder.begin), kAccepted));
 }
 
-// These are also the packets of a datagram with a duplicate first fragment, and of the next one.
-TYPED_TEST(FragmentTrackerTest, datagram_can_cross_a_firewall_and_then_parallel_ones) {
-  FragmentClient third_firewall(this->cluster_, 1U << 19U);
-  for (const auto& [extent, client_index] : {std::pair(kFirst, 0), {kFirst, 1}, {kRemainder, 0}}) {
+TYPED_TEST(FragmentTrackerTest, incomplete_datagram_is_no_second_firewall) {
+  for (const auto& [extent, client_index] : {std::pair(kFirst, 1), {kFirst, 0}}) {
     this->submit_fragment(extent, kAccepted, client_index);
-    this->advance_time(10ms);
+    this->advance_time(100ms);
   }
-  const ParsedPacket packet = parse_bytes(
-      make_ip_packet<TypeParam>(this->fields_, Bytes(kRemainder.end - kRemainder.begin)));
+  FragmentClient third_firewall(this->cluster_, 1U << 19U);
+  const ParsedPacket packet = parse_bytes(make_ip_packet<TypeParam>(
+      {.fragment_offset = kFirst.end}, Bytes(kRemainder.end - kRemainder.begin)));
   third_firewall.tracker.add_fragment({}, std::get<PacketSteps<TypeParam>>(packet), 0);
-  for (int time_ms = 0; time_ms < 600; ++time_ms) {
+  for (int time_ms = 0; time_ms < 10; ++time_ms) {
     this->advance_time(1ms);
     third_firewall.poll_cluster(this->now_);
   }
+  ASSERT_EQ(third_firewall.results.at(0), kAccepted);
+  this->submit_fragment(kRemainder, kDenied, 0);
+  this->advance_time(10ms);
+  this->submit_fragment(kFirst, kDenied, 1);
   this->expect_datagram_verdicts();
-  const Verdict verdict = third_firewall.results.at(0);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAccepted));
 }
 
 TYPED_TEST(FragmentTrackerTest, repeated_first_fragment_is_no_second_firewall) {

@@ -195,14 +195,18 @@ TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
                   make_udp_header(443, 1000 + index));
     append_packet({17, 3, 1, static_cast<std::uint16_t>(61 * index), 8}, Bytes(8));
   }
-  replay_packets();
-  const auto count_tunnel_packets = [&](std::uint64_t end_index) {
-    return std::count_if(submission_order_.begin(), std::ranges::find(submission_order_, end_index),
-                         [](std::uint64_t index) { return index < 2000; });
-  };
-  for (std::uint64_t query_index = 2000; query_index < packets_.size(); query_index += 3) {
-    ASSERT_LE(count_tunnel_packets(query_index + 2) - count_tunnel_packets(query_index), 100);
+  for (std::size_t index = 0; index < frames_.size(); ++index) {
+    scheduler_.stage_packet({101, std::as_bytes(std::span(frames_[index]))}, index);
   }
+  scheduler_.enqueue_staged_packets();
+  while (scheduler_.has_ready_packet()) {
+    const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
+    scheduler_.pop_ready_packet();
+    if (scheduler_.get_slot(slot_index).packet_index >= 2000) {
+      scheduler_.complete_packet(slot_index, make_verdict(Action::kAccept, Reason::kNew));
+    }
+  }
+  EXPECT_EQ(scheduler_.get_allocated_count(), 2000);
 }
 
 TEST_F(PacketSchedulerTest, refused_fragments_of_a_datagram_can_be_submitted_again) {
