@@ -14,6 +14,7 @@ Fragments of connectionless protocols are retried like whole datagrams.
 **Tests.** `fragment_does_not_wait_for_another_connection`, `refused_fragments_of_a_datagram_can_be_submitted_again`, `fragments_of_a_datagram_are_submitted_together_in_any_order`.
 
 An independent test of this fix still lost 49 of 1,000 answers with `--verify-checksums`: verified first fragments were no data packets, and a fragment also waited for another datagram
-in its hash bucket. Neither holds any longer.
+in its hash bucket. Neither holds any longer. A fragment that a pause had separated from its refused first one also became an orphan.
+An orphan is now submitted again if any packet was refused during its wait (`orphan_is_retried_only_if_a_packet_was_refused_during_its_wait`).
 
 **Cost.** 2 MiB for the table of datagrams. A fragment that precedes its first names no connection, and still waits for all earlier packets.

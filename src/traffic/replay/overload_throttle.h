@@ -23,6 +23,7 @@ class OverloadThrottle {
 
   /// Returns true if an active interval begins. The caller then submits the refused packets again.
   bool advance_time(TimePoint now) {
+    now_ = now;
     if (now < end_time_) {
       return false;
     }
@@ -48,10 +49,19 @@ class OverloadThrottle {
     // An accepted fragment gets `timeout` if the record for the next one is refused.
     const bool is_refused = get_reason(verdict) == Reason::kOverload;
     has_refusal_ |= is_refused;
+    refusal_time_ = is_refused ? now_ : refusal_time_;
     return is_refused && retries_packets_;
   }
 
+  /// Returns true if an orphan fragment of `submit_time` may have waited for a refused one, which a
+  /// later attempt may avoid.
+  bool can_retry_orphan(TimePoint submit_time) const {
+    return retries_packets_ && refusal_time_ >= submit_time;
+  }
+
  private:
+  TimePoint now_;
+  TimePoint refusal_time_ = TimePoint::min();
   /// Of the current interval or pause, as are the next three.
   TimePoint end_time_ = TimePoint::min();
   std::uint64_t verdict_count_ = 0;

@@ -67,7 +67,7 @@ const Verdict* PacketScheduler::stage_packet(const CapturedFrame& frame,
   }
   free_slots_.pop_back();
   slot.packet_index = packet_index;
-  slot.is_released = false;
+  slot.is_released = slot.was_refused = false;
   staged_slots_.push_back(slot_index);
   return nullptr;
 }

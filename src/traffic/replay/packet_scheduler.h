@@ -50,8 +50,11 @@ class PacketScheduler {
     /// It precedes its first fragment. Until all earlier packets are released.
     bool is_early_fragment = false;
     bool is_released = false;
+    /// For the caller.
+    bool was_refused = false;
     ParsedPacket packet;
 
+    bool is_later_fragment() const { return queue_index == kFragmentQueue; }
     /// Consecutive for the two directions, so they use different interface cards.
     std::uint32_t get_ingress_index() const { return queue_index + (is_reversed ? 1 : 0); }
   };

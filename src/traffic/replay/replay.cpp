@@ -133,12 +133,21 @@ class Replay {
     }
     for (const PacketResult& result : std::span(results_).first(result_count)) {
       const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
-      const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
-      if (throttle_.record_verdict(result.verdict) && slot.can_retry && !options_.speed) {
+      PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+      const bool is_refused = throttle_.record_verdict(result.verdict);
+      const bool is_orphan = slot.is_later_fragment() &&
+                             result.verdict == make_verdict(Action::kDrop, Reason::kUnknown);
+      if ((is_refused || (is_orphan && throttle_.can_retry_orphan(slot.submit_time))) &&
+          slot.can_retry && !options_.speed) {
+        slot.was_refused |= is_refused;
         refused_slots_.push_back(slot_index);
         continue;
       }
-      record_result(slot.packet_index, result.verdict, now_ - slot.submit_time);
+      // An earlier attempt of a fragment may have taken its datagram's verdict.
+      const Verdict verdict = is_orphan && slot.was_refused
+                                  ? make_verdict(Action::kRefused, Reason::kOverload)
+                                  : result.verdict;
+      record_result(slot.packet_index, verdict, now_ - slot.submit_time);
       scheduler_.complete_packet(slot_index, result.verdict);
     }
   }
