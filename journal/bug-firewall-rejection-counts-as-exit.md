@@ -15,6 +15,8 @@ A running service card listens on that port, and the kernel answers for a paused
 
 **Failed attempt.** At first, cards did not listen, and any answer to the SYN counted. A firewall that rejected only UDP passed for an exit.
 
+**Regression.** An independent test showed that an added card then took the TCP port of a crashed etcd member. Those ports are now reserved (`test_added_card_takes_no_port_of_a_crashed_etcd_member`).
+
 **What cannot be fixed.** A firewall on every other host that rejects UDP with ICMP and TCP with an RST, while the cards' heartbeats are blocked too, sends the same bytes as hosts that have run `down`.
 If the first host stopped before them, no record of their stop exists either. That case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](bug-isolated-host-starts-a-second-cluster.md).
 

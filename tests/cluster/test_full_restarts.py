@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, is_process_running, wait_until
 from known_issue import check_promise, mark_known_issue
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
@@ -409,3 +409,15 @@ def test_repeated_up_does_not_evade_a_relay_port_in_use(deployment):
         assert "port=7403 of address=192.0.2.1 is in use" in host.start_unit().communicate()[1]
     start_units([host])
     assert count_connections(host) == 1
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_added_card_takes_no_port_of_a_crashed_etcd_member(deployment):
+    host = deployment.hosts[1]
+    host.start_arguments.append("--no-restart")
+    start_units(deployment.hosts)
+    pid = host.get_pids()["etcd-2"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_process_running(pid))
+    host.run("card", "add")
+    host.run("restart", "--crashed")

@@ -238,6 +238,10 @@ void Launch::start_cards(std::vector<DaemonConfig> cards) {
   for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {
     ports_.lock_port(get_relay_address(state_, index).port);
   }
+  for (const std::size_t index : list_local_etcd_members(state_)) {
+    ports_.lock_port(state_.etcd_members[index].client_port);
+    ports_.lock_port(state_.etcd_members[index].peer_port);
+  }
   if (state_.address.port == 0 && !existing_daemons.empty()) {
     ports_.continue_after(existing_daemons.front().address.port);
   }
