@@ -174,11 +174,11 @@ class LockStepEnvironment final : public Environment {
   std::size_t get_ingress_count() override { return 2; }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return client_.submit(ingress_index, descriptors, first_packet_id);
+    return client_.submit(ingress_index, descriptors, first_packet_id, get_time());
   }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return client_.submit(ingress_index, descriptors, first_packet_id);
+    return client_.submit(ingress_index, descriptors, first_packet_id, get_time());
   }
 
   std::size_t receive_results(std::span<ResultGroup> groups, Duration /*max_wait*/) override {

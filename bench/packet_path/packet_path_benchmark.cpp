@@ -87,8 +87,8 @@ class PacketPath {
     results_.resize(packet_count);
 
     const TimePoint submit_time = Clock::now();
-    client_.submit<Ipv6Address>(0, ipv6_packets, 0);
-    client_.submit<Ipv4Address>(0, ipv4_packets, ipv6_packets.size());
+    client_.submit<Ipv6Address>(0, ipv6_packets, 0, now_);
+    client_.submit<Ipv4Address>(0, ipv4_packets, ipv6_packets.size(), now_);
     client_.process_timeouts(now_);
     const TimePoint route_time = Clock::now();
     client_output_.drain_messages([&](const InboundMessage& message) { route_batch(message); });

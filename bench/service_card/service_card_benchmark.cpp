@@ -23,11 +23,11 @@ class TimedEnvironment final : public Environment {
   std::size_t get_ingress_count() override { return client_.get_ingress_count(); }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id));
+    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id, get_time()));
   }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id));
+    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id, get_time()));
   }
 
   /// The worker sends one burst between two calls, so time passes only once it has none to send.
