@@ -28,7 +28,7 @@ Most of the 562 had one. The grammar had a single kind of expression and reserve
 
 It now has nft's three kinds: constants, matched expressions and arguments. It reserves the 153 words that nft 1.0.6 refuses as a chain's name, which the scanner of a recent release reserves too.
 Every rule of a skipped chain must match it. Of the same 21,922 statements, 56 still load. It rejects four that `nft -c` accepts, which name a chain or a meter `10s` or `1.2.3.4`.
-The 535 statements of the independent test load as before.
+The 535 statements of the independent test load as before. A further one, with 14,319, found that a quoted log level no longer loaded (`rare_spellings_load`).
 
 **Still open.** The 56 have a word that only their own statement reserves, or a wrong separator or priority in an unused object. `keyword_of_the_same_statement_is_no_value` is expected to fail.
 nft's scanner keeps a statement's words for one token after its end, and each release moves words between those scopes, so a list would refuse valid files. No verdict depends on such text.

@@ -29,6 +29,8 @@ constexpr std::pair<std::string_view, Operator> kOperators[] = {
     {"vmap", Operator::kVerdictMap},
 };
 
+constexpr std::string_view kUndefinedVariableReason = "undefined variable";
+
 bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
   return std::find(candidates.begin(), candidates.end(), text) != candidates.end();
 }
@@ -84,7 +86,9 @@ void ScriptBuilder::add_set_error(const PolicyMessage& error, const Token& state
 
 void ScriptBuilder::add_element_error(const PolicyMessage& error, const Token& elements) {
   check_limit(elements, "error_count", ++set_error_count_, kMaxErrorCount);
-  if (!report_syntax_error(elements, StatementKind::kElements, error)) {
+  if (error.text.ends_with(kUndefinedVariableReason)) {
+    errors_.add_error(error);
+  } else if (!report_syntax_error(elements, StatementKind::kElements, error)) {
     set_->errors.push_back(error);
   }
   reduce_expression(Kind::kSet, elements, 0);
@@ -156,7 +160,7 @@ void ScriptBuilder::push_variable(const Token& token) {
       return;
     }
   }
-  throw_error(token, "undefined variable");
+  throw_error(token, kUndefinedVariableReason);
 }
 
 void ScriptBuilder::push_set_reference(const Token& token) {

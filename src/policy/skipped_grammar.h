@@ -240,7 +240,7 @@ struct Match
               seq<opt<Comparison>, sor<Set, SetReference, Comparand>>>> {};
 struct Log
     : seq<Key<"log">,
-          star<sor<seq<Key<"prefix">, Name>, seq<Key<"level">, Identifier>,
+          star<sor<seq<Key<"prefix">, Name>, seq<Key<"level">, sor<Identifier, String>>,
                    seq<Key<"group snaplen queue-threshold">, Integer>,
                    seq<Key<"flags">, sor<seq<Key<"tcp ip">, CommaList<Key<"sequence options">>>,
                                          Key<"skuid ether all">>>>>> {};

@@ -166,10 +166,11 @@ TEST(SkippedSyntaxTest, unsupported_element_is_an_error_only_in_a_used_set) {
   check_policy(text);
   EXPECT_THROW(check_policy(text + "add rule inet t f ip saddr @s drop\n"), PolicyError);
   EXPECT_THROW(check_policy(text + "add element inet t s { 192.0.2.1 timout 1h }\n"), PolicyError);
+  EXPECT_THROW(check_policy(text + "add element inet t s { $undefined }\n"), PolicyError);
 }
 
 TEST(SkippedSyntaxTest, rare_spellings_load) {
-  check_policy(make_table("icmpv6 parameter-problem 1") +
+  check_policy(make_table("icmpv6 parameter-problem 1 log level \"warn\"") +
                "insert rule inet t i index 0 accept\nadd rule inet t i position 3 accept\n"
                "add flowtable inet t o { hook ingress priority - 100; }\n");
 }
