@@ -15,10 +15,12 @@ Only that card's death undoes such a change. The step that adds a replica is a r
 Its death is a second failure, after which the rollback counts as a loss. A closed connection is then open until its idle timeout, and a completed handshake is half-open again.
 
 A record's dirty flag is cleared lazily, so it does not say whether a young record is saved. Each partition now keeps the first write number that its replicas had not acknowledged at the end of a term.
+The first version compared it with the record's last write. An independent test of it found the ACKs of 523 of 1,000 saved connections refused, whose SYN-ACKs were in flight. It is now compared with the write that opened the connection.
 
-**Tests.** `last_card_accepts_the_fin_of_a_saved_connection`, `close_on_the_last_card_survives_its_suspicion_during_the_repair`, `owner_completes_the_handshake_of_a_saved_connection`, `unfinished_repair_saves_no_connection`, `last_card_passes_on_the_verdict_of_a_fragment`, `denial_on_the_last_reachable_card_outlasts_its_reversal`.
+**Tests.** `last_card_accepts_the_fin_of_a_saved_connection`, `close_on_the_last_card_survives_its_suspicion_during_the_repair`, `owner_completes_the_handshake_of_a_saved_connection`, `connection_stays_saved_if_its_syn_ack_was_in_flight`, `unfinished_repair_saves_no_connection`, `last_card_passes_on_the_verdict_of_a_fragment`, `denial_on_the_last_reachable_card_outlasts_its_reversal`.
 
 **Cost.** The manual no longer promises that this card changes no state. A policy load waits until its copy is complete.
 
-**What remains.** Write numbers are kept for 16,384 classes of keys, so a saved half-open record counts as unsaved if both its class and its partition had a write in flight at the failure.
+**What remains.** Write numbers are kept for 16,384 classes of keys, so a saved half-open record counts as unsaved if its class had an opening, and its partition a write, in flight at the failure.
+`close_on_the_last_card_survives_its_death` is expected to fail. No rule passes it and also accepts the close, because no second card can store that.
 A SYN on an open record can start another connection, so even a duplicate is refused. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).

@@ -143,10 +143,13 @@ class AdmissionControl {
   template <typename Address>
   void record_transition(const Request<Address>& request, const RecordValue& before,
                          const RecordValue& after, TimePoint now) {
-    const int weight = get_sample_weight(request.id.get_hash());
-    if (weight != 0 && is_unconfirmed(before.state) &&
-        (after.state == RecordState::kReplied || after.state == RecordState::kEstablished ||
-         is_sctp_assured(after.state))) {
+    if (!is_unconfirmed(before.state) ||
+        (after.state != RecordState::kReplied && after.state != RecordState::kEstablished &&
+         !is_sctp_assured(after.state))) {
+      return;
+    }
+    backlog_.record_confirmation();
+    if (const int weight = get_sample_weight(request.id.get_hash()); weight != 0) {
       decay_counts(now);
       sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
                         has_ample_room_);

@@ -21,8 +21,11 @@ constexpr std::uint64_t kReplicaBacklogFactor = 16;
 constexpr Duration kRefuseAllDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
-/// Ordinary traffic opens fewer connections, and refusing those would free no bandwidth.
+/// The share never falls below this one plus a multiple of the share of recent confirmations. So a
+/// slow host, which congests the streams too, gets no connection of ordinary traffic refused.
 constexpr double kMinCreationShare = 1.0 / 32;
+constexpr double kCreationsPerConfirmation = 2;
+constexpr Duration kRecentDuration = std::chrono::seconds(10);
 /// Applies to each window with a congested network.
 constexpr double kCreationShareFactor = 0.7;
 constexpr Duration kCreationShareDoublingTime = std::chrono::seconds(1);
@@ -30,8 +33,9 @@ constexpr Duration kCreationShareDoublingTime = std::chrono::seconds(1);
 /// with a request of this delay counts as congested too. A closed loop must not prolong that.
 constexpr Duration kRecoveryDuration = std::chrono::seconds(10);
 constexpr Duration kMaxRecoveredDelay = std::chrono::milliseconds(25);
-/// The burst of new connections that an unused share permits.
-constexpr double kMaxCreationCredit = 64;
+/// An unused share permits a burst of this many new connections, plus the usual ones of a duration.
+constexpr double kMinCreationBurst = 128;
+constexpr Duration kCreationBurstDuration = std::chrono::milliseconds(500);
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
 /// A failover waits for the lease, so it is extended only to `max_stall` over this divisor.
@@ -54,23 +58,38 @@ void BacklogMonitor::record_peer_refusal(std::uint8_t state, TimePoint now) {
   }
 }
 
+double BacklogMonitor::get_max_creation_credit() const {
+  return kMinCreationBurst + recent_confirmation_count_ * to_seconds(kCreationBurstDuration) /
+                                 to_seconds(kRecentDuration);
+}
+
 void BacklogMonitor::add_creation_credit(std::uint32_t request_count) {
   creation_credit_ =
-      std::min(creation_credit_, kMaxCreationCredit) + creation_share_ * request_count;
+      std::min(creation_credit_, get_max_creation_credit()) + creation_share_ * request_count;
 }
 
 void BacklogMonitor::update_creation_share(const Window& window, TimePoint now) {
+  // Idle time does not count, so the traffic before a stall still applies after it.
+  const double decay =
+      window.request_count != 0 ? 1 - to_seconds(kWindowDuration) / to_seconds(kRecentDuration) : 1;
+  recent_request_count_ = recent_request_count_ * decay + static_cast<double>(window.request_count);
+  recent_confirmation_count_ =
+      recent_confirmation_count_ * decay + static_cast<double>(window.confirmation_count);
+
   congestion_time_ = window.has_congested_network ? now : congestion_time_;
   if (window.has_congested_network ||
       (window.max_delay > kMaxRecoveredDelay && now < congestion_time_ + kRecoveryDuration)) {
-    creation_credit_ = is_creation_limited() ? creation_credit_ : kMaxCreationCredit;
-    creation_share_ = std::max(creation_share_ * kCreationShareFactor, kMinCreationShare);
+    creation_credit_ = is_creation_limited() ? creation_credit_ : get_max_creation_credit();
+    const double min_share = kMinCreationShare + kCreationsPerConfirmation *
+                                                     recent_confirmation_count_ /
+                                                     std::max(recent_request_count_, 1.0);
+    creation_share_ = std::max(creation_share_ * kCreationShareFactor, min_share);
   } else if (is_creation_limited()) {
     const Duration elapsed = now - window_end_time_ + kWindowDuration;
-    creation_share_ = std::min(
-        creation_share_ * std::exp2(to_seconds(elapsed) / to_seconds(kCreationShareDoublingTime)),
-        1.0);
+    creation_share_ *=
+        std::exp2(std::min(to_seconds(elapsed) / to_seconds(kCreationShareDoublingTime), 8.0));
   }
+  creation_share_ = std::min(creation_share_, 1.0);
   // Admitting the flood again would congest the network, and so refuse other connections too.
   has_network_flood_ =
       window.has_congested_network || (has_network_flood_ && now < own_flood_end_time_);

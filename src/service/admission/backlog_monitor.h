@@ -40,6 +40,8 @@ class BacklogMonitor {
   /// then get a falling share of the requests, because their writes take the bandwidth that the
   /// packets and writes of saved connections need.
   void record_congested_network() { window_.has_congested_network = true; }
+  /// Records that a reply or a handshake has confirmed a connection.
+  void record_confirmation() { ++window_.confirmation_count; }
   bool is_creation_limited() const { return creation_share_ < 1; }
   /// Counts a new connection towards that share. Returns false if it must be refused.
   bool admit_creation() {
@@ -94,6 +96,7 @@ class BacklogMonitor {
 
     std::uint64_t cycle_count = 0;
     std::uint64_t request_count = 0;
+    std::uint64_t confirmation_count = 0;
     std::uint32_t max_replica_backlog = 0;
     bool has_refusal = false;
     bool has_congested_network = false;
@@ -103,6 +106,7 @@ class BacklogMonitor {
 
   void finish_window(TimePoint now);
   void update_creation_share(const Window& window, TimePoint now);
+  double get_max_creation_credit() const;
   void add_creation_credit(std::uint32_t request_count);
 
   const Settings& settings_;
@@ -127,6 +131,9 @@ class BacklogMonitor {
   /// The fraction of the requests that may open a connection, and the unused part of it.
   double creation_share_ = 1;
   double creation_credit_ = 0;
+  /// The traffic of the last seconds.
+  double recent_request_count_ = 0;
+  double recent_confirmation_count_ = 0;
   TimePoint congestion_time_ = TimePoint::min();
   /// The network was congested, and heavy addresses have been refused ever since.
   bool has_network_flood_ = false;

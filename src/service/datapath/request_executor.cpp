@@ -28,7 +28,7 @@ bool has_same_bytes(const Value& left, const Value& right) {
 }
 
 /// Returns true if the packet would open a connection that two cards have not saved. `is_saved`
-/// says that they have saved the record `before`.
+/// says that they have saved the connection of `before`.
 bool opens_unsaved_connection(PacketKind kind, const RecordValue& before, bool is_saved,
                               const Decision& decision) {
   if (decision.is_new_record || (!is_saved && decision.verdict == kAdmitted)) {
@@ -494,6 +494,9 @@ Verdict RequestExecutor::write_record(const StagedRequest<Address>& staged, Time
   const Decision& decision = staged.decision;
   Partition& partition = *staged.partition;
   const KeyRemainder remainder = get_remainder(staged.request.key);
+  const bool opens_connection =
+      decision.is_new_record || (get_phase(decision.value) == ConnectionPhase::kOpening &&
+                                 get_phase(staged.slot->value) != ConnectionPhase::kOpening);
   const WriteResult result =
       make_write_result(staged.origin.packet_number, staged.slot->value, decision.verdict);
   // The write of rule 6 or 9 overrides a retired copy's effect of the packet, and so its result.
@@ -503,6 +506,9 @@ Verdict RequestExecutor::write_record(const StagedRequest<Address>& staged, Time
   replicator_.write_entry(partition, kIsIpv6<Address>, *staged.slot, staged.request.id, &remainder,
                           decision.value, decision.device_path_id, now,
                           has_result ? &result : nullptr);
+  if (opens_connection) {
+    replicator_.record_opening_write(partition, staged.request.id);
+  }
   output_commit_.defer_written_verdict(partition, staged.origin.target, staged.origin.ring_version,
                                        decision.verdict);
   if (decision.value.state == RecordState::kFragment) [[unlikely]] {

@@ -104,7 +104,7 @@ class Replicator {
           {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr, result},
           rules_, now));
     });
-    last_write_numbers_[id.get_hash() % last_write_numbers_.size()] =
+    last_write_numbers_[id.get_hash() % last_write_numbers_.size()].any_write =
         partition.get_last_write_number();
 
     if (!value.is_live()) [[unlikely]] {
@@ -144,7 +144,7 @@ class Replicator {
       return partition.get_last_write_number();  // Saves a cache miss.
     }
     return std::min(partition.get_last_write_number(),
-                    last_write_numbers_[hash % last_write_numbers_.size()]);
+                    last_write_numbers_[hash % last_write_numbers_.size()].any_write);
   }
 
   /// Returns the first remote copy that has not acknowledged `write_number`, or kNoPeer.
@@ -159,12 +159,18 @@ class Replicator {
 
   /// Call before a new term of `partition` replaces its remote copies.
   void record_saved_writes(Partition& partition) const;
-  /// Returns true if two cards held the record in `slot`, as of its last write, when the term of
-  /// `partition` began. A later write of another key can make the result false.
+  /// Call after a write that opens a connection, in a new record or in its predecessor's.
+  void record_opening_write(const Partition& partition, const FlowId& id) {
+    last_write_numbers_[id.get_hash() % last_write_numbers_.size()].opening_write =
+        partition.get_last_write_number();
+  }
+  /// Returns true if two cards held the connection in `slot` when the term of `partition` began.
+  /// The later opening of another key can make the result false.
   bool was_saved(const Partition& partition, const Slot& slot) const {
     return (slot.value.local_flags & RecordValue::kDirtyFlag) == 0 ||
-           std::min(partition.get_last_write_number(),
-                    last_write_numbers_[slot.id.get_hash() % last_write_numbers_.size()]) <
+           std::min(
+               partition.get_last_write_number(),
+               last_write_numbers_[slot.id.get_hash() % last_write_numbers_.size()].opening_write) <
                partition.get_first_unsaved_write_number();
   }
 
@@ -199,6 +205,11 @@ class Replicator {
   void drop_acknowledged_tombstones();
 
  private:
+  struct LastWriteNumbers {
+    WriteNumber any_write;
+    WriteNumber opening_write;
+  };
+
   struct Tombstone {
     FlowId id;
     WriteNumber write_number;
@@ -228,7 +239,7 @@ class Replicator {
   bool has_written_ = false;
   Fifo<Tombstone> tombstones_;
   /// By the low bits of the hash. See journal/dirty-records.md.
-  std::array<WriteNumber, 16384> last_write_numbers_{};
+  std::array<LastWriteNumbers, 16384> last_write_numbers_{};
 };
 
 }  // namespace flowring

@@ -32,6 +32,25 @@ TEST_F(LastCardHandshakeTest, replica_completes_the_handshake_of_a_saved_connect
   check_handshake_completes();
 }
 
+TEST_F(LastCardHandshakeTest, connection_stays_saved_if_its_syn_ack_was_in_flight) {
+  ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+  cut_data(a_, b_);
+  const auto syn_ack = submit_packet(kSynAck);
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+TEST_F(LastCardHandshakeTest, reopening_that_was_in_flight_saves_no_connection) {
+  open_connection();
+  decide_packet(kReset);
+  cut_data(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);
+  EXPECT_EQ(get_action(decide_packet(kSynAck)), Action::kRefused);
+}
+
 // The cards of a failed host can be suspected one after the other.
 TEST_F(LastCardHandshakeTest, connection_stays_saved_through_an_unfinished_repair) {
   ASSERT_EQ(decide_packet(kSyn), kAcceptNew);

@@ -44,6 +44,20 @@ TEST_F(UnrecordedChangeTest, close_on_the_last_card_survives_its_suspicion_durin
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
 }
 
+TEST_F(UnrecordedChangeTest, close_on_the_last_card_survives_its_death) {
+  b_.pause_process();
+  commit_repair(b_, nullptr);
+  ASSERT_EQ(decide_packet(kReset), kAcceptEstablished);
+  a_.crash_process(false);
+  cluster_.start_member(a_.get_config().card_id);
+  resume_controller();
+  b_.resume_process();
+  environment_.run_for(2s);
+  ASSERT_GT(cluster_.get_state().get_lost_partition_count(), 0);
+  const Verdict verdict = decide_packet(kData);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kDropUnknown));
+}
+
 TEST_F(UnrecordedChangeTest, deletion_that_timed_out_does_not_act_after_a_later_packet) {
   decide_packet(kData);
   cut_data(a_, b_);

@@ -65,6 +65,15 @@ TEST_F(BacklogMonitorTest, congested_network_limits_new_connections_for_seconds)
   EXPECT_EQ(monitor_.get_level(), OverloadLevel::kNone);
 }
 
+TEST_F(BacklogMonitorTest, congested_network_refuses_no_connection_of_the_usual_traffic) {
+  // Of the 8 requests of a millisecond, one opens a connection. No reply passes the congestion.
+  for (int time_ms = 0; time_ms < 6000; ++time_ms) {
+    time_ms < 4000 ? monitor_.record_confirmation() : monitor_.record_congested_network();
+    run_cycles(1ms, 8);
+    ASSERT_TRUE(monitor_.admit_creation());
+  }
+}
+
 TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {
   run_cycles(10s, 20, 3ms);
   EXPECT_FALSE(monitor_.get_queue_delay().are_packets_delayed(now_ - 1ms));
