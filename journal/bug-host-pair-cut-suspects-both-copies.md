@@ -6,7 +6,9 @@
 
 **Cause.** `select_link_suspects` covered the failed links greedily, without regard to the assignments. Both cards kept reporting their other peers, so neither rejoined.
 
-**Fix.** Of a link's two ends, one that holds a last complete copy stays. Otherwise one goes without whose host two service cards remain, and then one whose host has already lost cards to a cut, so a cut takes cards from one side only. A card whose links to several hosts have failed goes as before.
+**Fix.** Of a link's two ends, one that holds a last complete copy stays. Otherwise one goes without whose host two service cards, an interface card and a copy of every partition remain, and then one whose host has already lost cards to a cut, so a cut takes cards from one side only. A card whose links to several hosts have failed goes as before.
+
+The first version checked only for the two service cards. An independent test showed that it could then keep the side that the only interface card could not reach, or start on a host that had both copies of some partitions.
 
 Two further causes showed in the same tests:
 

@@ -51,6 +51,39 @@ std::set<std::string_view> list_hosts_with_link_suspects(const MemberTable& memb
   return hosts;
 }
 
+/// Returns the hosts without which the cluster would lack a partition, an interface card or a
+/// second service card.
+std::set<std::string_view> list_required_hosts(const AssignmentTable& assignments,
+                                               const MemberTable& members) {
+  RoleCounts total_counts;
+  std::map<std::string_view, RoleCounts> counts_by_host;
+  for (const Member& member : members.get_members()) {
+    if (member.state != MemberState::kDead) {
+      ++total_counts[member.role];
+      ++counts_by_host[member.address.host][member.role];
+    }
+  }
+  std::set<std::string_view> hosts;
+  for (auto& [host, counts] : counts_by_host) {
+    if (total_counts[MemberRole::kServiceCard] - counts[MemberRole::kServiceCard] < 2 ||
+        total_counts[MemberRole::kInterfaceCard] == counts[MemberRole::kInterfaceCard]) {
+      hosts.insert(host);
+    }
+  }
+  for (const auto& [range, assignment] : assignments.get_runs()) {
+    const Member* owner = members.find_member(assignment.owner.holder);
+    const auto is_beside_owner = [&](const Copy& copy) {
+      const Member* holder = members.find_member(copy.holder);
+      return holder != nullptr && holder->address.host == owner->address.host;
+    };
+    if (owner != nullptr && !assignment.replicas.empty() &&
+        std::ranges::all_of(assignment.replicas, is_beside_owner)) {
+      hosts.insert(owner->address.host);
+    }
+  }
+  return hosts;
+}
+
 std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& links,
                                                const MemberTable& members,
                                                const AssignmentTable& assignments,
@@ -76,6 +109,7 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
       list_last_copy_holders(assignments, members, new_suspects);
   const std::set<std::string_view> suspected_hosts =
       list_hosts_with_link_suspects(members, new_suspects);
+  const std::set<std::string_view> required_hosts = list_required_hosts(assignments, members);
   const auto is_required = [&](const Member& member) {
     return member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
   };
@@ -88,12 +122,7 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
       return false;
     }
     const auto get_side_rank = [&](const Member& card) {
-      const auto other_count =
-          std::ranges::count_if(members.get_members(), [&](const Member& other) {
-            return other.role == MemberRole::kServiceCard && other.state != MemberState::kDead &&
-                   other.address.host != card.address.host;
-          });
-      return std::pair(member.role != peer.role || other_count >= 2,
+      return std::pair(!required_hosts.contains(card.address.host),
                        suspected_hosts.contains(card.address.host));
     };
     const bool has_last_copy = last_copy_holders.contains(member.node_id);

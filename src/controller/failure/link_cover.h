@@ -29,7 +29,7 @@ struct LinkSuspect {
 ///
 /// A cut between two hosts must take cards from one side only, and leave two that reach each other.
 /// So of a link's ends, one that holds a last complete copy stays, unless both do and the link's
-/// failure is lasting. Otherwise one goes without whose host two service cards remain, and then one
+/// failure is lasting. Otherwise one goes whose whole host the cluster can do without, and then one
 /// whose host has already lost cards to a cut.
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
                                               const MemberTable& members,

@@ -11,6 +11,18 @@ using testing::ElementsAre;
 
 class LinkCoverTest : public testing::Test {
  protected:
+  static constexpr CardId kInterfaceCardId = 100;
+
+  LinkCoverTest() { add_interface_card("host0"); }
+
+  /// Replaces the only interface card.
+  void add_interface_card(const std::string& host) {
+    members_.update_member({.node_id = kInterfaceCardId,
+                            .card_id = kInterfaceCardId,
+                            .role = MemberRole::kInterfaceCard,
+                            .address = {host, "", 0}});
+  }
+
   void add_service_cards(const std::string& host, const std::vector<CardId>& card_ids) {
     for (const CardId card_id : card_ids) {
       members_.update_member({.node_id = card_id, .card_id = card_id, .address = {host, "", 0}});
@@ -25,7 +37,7 @@ class LinkCoverTest : public testing::Test {
       links.push_back({reporter, peer, /*is_confirmed=*/true});
     }
     std::vector<NodeId> nodes;
-    for (const LinkSuspect& suspect : select_link_suspects(links, members_, AssignmentTable())) {
+    for (const LinkSuspect& suspect : select_link_suspects(links, members_, assignments_)) {
       Member member = *members_.find_member(suspect.node);
       member.is_suspected = true;
       member.failure_reason = kFailedLinkReasonPrefix;
@@ -36,6 +48,7 @@ class LinkCoverTest : public testing::Test {
   }
 
   MemberTable members_;
+  AssignmentTable assignments_{1};
 };
 
 TEST_F(LinkCoverTest, cut_that_shows_link_by_link_takes_the_cards_of_one_host) {
@@ -49,6 +62,25 @@ TEST_F(LinkCoverTest, cut_leaves_the_host_that_has_two_cards) {
   add_service_cards("host1", {1});
   add_service_cards("host2", {2, 3, 4});
   EXPECT_THAT(fail_links(1, {4}), ElementsAre(1));
+}
+
+TEST_F(LinkCoverTest, cut_leaves_the_host_of_the_only_interface_card) {
+  add_service_cards("host1", {1, 2});
+  add_service_cards("host2", {3, 4});
+  add_service_cards("host3", {5, 6});
+  add_interface_card("host3");
+  EXPECT_THAT(fail_links(kInterfaceCardId, {3, 4}), ElementsAre(4, 3));
+}
+
+TEST_F(LinkCoverTest, cut_leaves_the_host_that_has_both_copies_of_a_partition) {
+  add_service_cards("host1", {1});
+  add_service_cards("host2", {2, 3});
+  add_service_cards("host3", {4, 5, 6, 7});
+  assignments_.update_range({0, 1}, [](Assignment& assignment) {
+    assignment.owner = {4, 1, true};
+    assignment.replicas = {{5, 1, true}};
+  });
+  EXPECT_THAT(fail_links(2, {7}), ElementsAre(2));
 }
 
 TEST_F(LinkCoverTest, card_that_reaches_no_host_goes_after_a_cut_of_another) {
