@@ -142,16 +142,20 @@ void ReportVerifier::update_answer_times() {
 }
 
 /// A card that does not run at all, as in a paused virtual machine, reports no wait for a CPU.
-bool ReportVerifier::is_starved(NodeId node, TimePoint now) const {
+bool ReportVerifier::is_starved(NodeId node, double min_wait_fraction, TimePoint now) const {
   const TimePoint start_time = now - state_.get_settings().heartbeat_timeout;
   const auto replies = replies_.find(node);
-  return peers_.get_record(node).cpu_wait_time > start_time ||
+  return std::ranges::any_of(peers_.get_record(node).cpu_waits,
+                             [&](const auto& wait) {
+                               return wait.first > start_time && wait.second >= min_wait_fraction;
+                             }) ||
          (replies != replies_.end() && replies->second.last_silence_time > start_time);
 }
 
 /// A failover helps only if the cards that take over have CPU time: those outside `host`, or all if
 /// there is no other host.
-bool ReportVerifier::are_successors_starved(const std::string& host, TimePoint now) const {
+bool ReportVerifier::are_successors_starved(const std::string& host, double min_wait_fraction,
+                                            TimePoint now) const {
   constexpr int kMaxStarvedDivisor = 4;
   std::array<int, 2> card_counts{};
   std::array<int, 2> starved_counts{};
@@ -160,11 +164,23 @@ bool ReportVerifier::are_successors_starved(const std::string& host, TimePoint n
         peers_.get_record(card.node_id).last_message_time != TimePoint::min()) {
       const std::size_t index = card.address.host == host ? 0 : 1;
       ++card_counts[index];
-      starved_counts[index] += is_starved(card.node_id, now) ? 1 : 0;
+      starved_counts[index] += is_starved(card.node_id, min_wait_fraction, now) ? 1 : 0;
     }
   }
   const std::size_t index = card_counts[1] == 0 ? 0 : 1;
   return kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
+}
+
+bool ReportVerifier::shares_cpu_shortage(const Member& card, double wait_fraction,
+                                         TimePoint now) const {
+  // A card that waits less keeps most of its rate.
+  constexpr double kMinWaitFraction = 0.2;
+  // Successors that have always had this many times the card's CPU time can take its load.
+  constexpr double kMinShareFactor = 3;
+  const double min_wait_fraction =
+      std::max(kMinWaitFraction, 1 - kMinShareFactor * (1 - wait_fraction));
+  return is_starved(card.node_id, kMinWaitFraction, now) &&
+         are_successors_starved(card.address.host, min_wait_fraction, now);
 }
 
 void ReportVerifier::update_stall_limit(TimePoint now) {
@@ -186,7 +202,8 @@ void ReportVerifier::update_stall_limit(TimePoint now) {
   own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
   const bool has_own_stall = !has_other_host && own_stall_time_ > now - settings.heartbeat_timeout;
   // Only the cards of `own_host` are known to be runnable.
-  stall_limit_ = has_own_stall || (has_reports() && are_successors_starved(own_host, now))
+  stall_limit_ = has_own_stall || (has_reports() &&
+                                   are_successors_starved(own_host, /*min_wait_fraction=*/1, now))
                      ? std::max(settings.max_stall, settings.heartbeat_timeout)
                      : settings.max_stall;
 }

@@ -39,10 +39,9 @@ class ReportVerifier {
   /// Call before the methods below.
   void update_evidence(TimePoint now);
   bool has_reports() const { return !links_.empty(); }
-  /// Returns whether `card` lacks CPU time, as do many of the cards that would take over its load.
-  bool shares_cpu_shortage(const Member& card, TimePoint now) const {
-    return is_starved(card.node_id, now) && are_successors_starved(card.address.host, now);
-  }
+  /// Returns whether `card`, which has waited `wait_fraction` of the time for a CPU, lacks CPU
+  /// time, and many of the cards that would take over its load have lately had little more.
+  bool shares_cpu_shortage(const Member& card, double wait_fraction, TimePoint now) const;
   /// Returns whether a cut between the hosts of two members has lately taken cards of `peer`'s.
   bool is_behind_cut(NodeId reporter, NodeId peer) const;
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
@@ -98,8 +97,9 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
-  bool is_starved(NodeId node, TimePoint now) const;
-  bool are_successors_starved(const std::string& host, TimePoint now) const;
+  bool is_starved(NodeId node, double min_wait_fraction, TimePoint now) const;
+  bool are_successors_starved(const std::string& host, double min_wait_fraction,
+                              TimePoint now) const;
   void update_stall_limit(TimePoint now);
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;

@@ -460,6 +460,18 @@ bool SlowCardMonitor::answers_late(NodeId node) const {
          state_.get_settings().slow_delay;
 }
 
+double SlowCardMonitor::measure_cpu_wait_fraction(NodeId node) const {
+  const CardRecord& record = records_.at(node);
+  const auto first =
+      std::ranges::lower_bound(record.replies, record.backlog_start_time, {}, &LoadSample::time);
+  if (record.replies.end() - first < 2) {
+    return 0;
+  }
+  const LoadSample& last = record.replies.back();
+  return std::min(1.0, (last.cpu_wait_seconds - first->cpu_wait_seconds) /
+                           (last.clock_seconds - first->clock_seconds));
+}
+
 bool SlowCardMonitor::answers_late_with_cpu(NodeId node) const {
   const CardRecord& record = records_.at(node);
   const auto get_host = [&](NodeId card) { return state_.find_member(card)->address.host; };

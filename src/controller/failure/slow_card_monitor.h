@@ -47,6 +47,8 @@ class SlowCardMonitor {
   bool has_longer_path(NodeId node) const {
     return compute_excess_response_time(node, Duration::max()) > state_.get_settings().slow_delay;
   }
+  /// Returns the fraction of its backlog in which `node` has waited for a CPU.
+  double measure_cpu_wait_fraction(NodeId node) const;
   /// As answers_late(), without the part of the delay that its waits for a CPU explain.
   bool answers_late_with_cpu(NodeId node) const;
   /// Returns whether the slow card `node` replaces `suspect` as the one part that is out for

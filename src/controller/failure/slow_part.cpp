@@ -115,8 +115,10 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
   }
   for (const NodeId node : nodes) {
     const std::string slowness = monitor.find_slowness(node, now);
-    if (slowness.empty() || (verifier.shares_cpu_shortage(*state.find_member(node), now) &&
-                             !monitor.answers_late_with_cpu(node))) {
+    if (slowness.empty() ||
+        (verifier.shares_cpu_shortage(*state.find_member(node),
+                                      monitor.measure_cpu_wait_fraction(node), now) &&
+         !monitor.answers_late_with_cpu(node))) {
       continue;
     }
     if (const auto clients = monitor.list_clients_with_slow_link(node, now); !clients.empty()) {

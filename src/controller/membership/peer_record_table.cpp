@@ -8,9 +8,6 @@
 namespace flowring {
 namespace {
 
-/// Of a heartbeat interval. A card that waits less for a CPU keeps most of its rate.
-constexpr double kMinCpuWaitFraction = 0.2;
-
 bool is_joining(const PeerRecord& record, TimePoint now) {
   // A process that has no state yet sends heartbeats at the default interval.
   return record.join_request && record.is_heard_within(3 * Settings{}.heartbeat_interval, now);
@@ -92,9 +89,14 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   CardStatistics statistics = decode_statistics(heartbeat.statistics());
   if (record.heartbeat_version != 0) {
     copied_record_count_ += statistics.copied_record_count - record.statistics.copied_record_count;
-    if (statistics.cpu_wait_seconds - record.statistics.cpu_wait_seconds >=
-        kMinCpuWaitFraction * to_seconds(state_.get_settings().heartbeat_interval)) {
-      record.cpu_wait_time = record.last_message_time;
+    const Settings& settings = state_.get_settings();
+    std::erase_if(record.cpu_waits, [&](const auto& wait) {
+      return wait.first <= record.last_message_time - settings.heartbeat_timeout;
+    });
+    if (const double seconds = statistics.cpu_wait_seconds - record.statistics.cpu_wait_seconds;
+        seconds > 0) {
+      record.cpu_waits.emplace_back(record.last_message_time,
+                                    seconds / to_seconds(settings.heartbeat_interval));
     }
   }
   record.statistics = std::move(statistics);

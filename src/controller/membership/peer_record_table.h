@@ -31,8 +31,8 @@ struct PeerRecord {
   bool has_policy_sets = false;
   SettingValues min_start_settings;
   CardStatistics statistics;
-  /// Of the last one that showed a long wait for a CPU.
-  TimePoint cpu_wait_time = TimePoint::min();
+  /// The recent ones that showed a wait for a CPU, and that wait in heartbeat intervals.
+  std::vector<std::pair<TimePoint, double>> cpu_waits;
 
   /// A service card would get partitions that it cannot serve until it has fetched `policy_sets`.
   bool is_ready_to_join(const StoredSets& policy_sets, RingVersion policy_version = 0) const {

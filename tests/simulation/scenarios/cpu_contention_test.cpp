@@ -92,6 +92,22 @@ TEST_F(CpuContentionTest, card_that_does_not_wait_for_a_cpu_is_slow_although_the
   wait_for_suspicion(2);
 }
 
+TEST_F(CpuContentionTest, light_work_on_all_cpus_keeps_no_card_that_has_almost_no_cpu_time) {
+  ClusterConfig config = LoadedCluster::make_config(1);
+  config.settings = LoadedCluster::make_config(6).settings;
+  Cluster& cluster = start_load(config, 0.3);
+  for (Process* member : cluster.list_live_members()) {
+    for (Duration delay = environment_.random.draw_duration({}, 20ms); delay < 3s; delay += 20ms) {
+      const Duration duration = member == &cluster.get_member(2) && delay > 1s ? 19ms : 6ms;
+      environment_.schedule_event(delay, [member, duration] { member->stall_process(duration); });
+    }
+  }
+  environment_.run_for(1s);
+  EXPECT_LE(wait_for_suspicion(2), 750ms);
+  environment_.run_for(1s);
+  check_saved_packets(1s);
+}
+
 TEST_F(CpuContentionTest, only_host_that_lacks_cpu_time_is_failed_over) {
   Cluster& cluster = start_load(LoadedCluster::make_config(3), 0.5);
   for (Process* member : cluster.list_live_members()) {
