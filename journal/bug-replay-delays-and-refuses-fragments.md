@@ -17,4 +17,7 @@ An independent test of this fix still lost 49 of 1,000 answers with `--verify-ch
 in its hash bucket. Neither holds any longer. A fragment that a pause had separated from its refused first one also became an orphan.
 An orphan is now submitted again if any packet was refused during its wait (`orphan_is_retried_only_if_a_packet_was_refused_during_its_wait`).
 
-**Cost.** 2 MiB for the table of datagrams. A fragment that precedes its first names no connection, and still waits for all earlier packets.
+The same test then found that a retry mixed datagrams with one identifier, so denied fragments got `accept`. A fragment is now final once a later datagram with its key has been read
+(`fragment_is_not_submitted_again_after_its_identifier_was_reused`). Fragments that precede their first now wait for that one, and not for all earlier packets.
+
+**Cost.** 3 MiB for the table of datagrams. In an overload, a capture that reuses identifiers quickly still gets `refused overload`.

@@ -89,7 +89,8 @@ inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, 
   slot.is_reversed = !is_later_fragment && source_hash > destination_hash;
   slot.is_exclusive = starts_handshake || steps.has_follow_up();
   slot.is_blocked = slot.is_early_fragment = false;
-  slot.next_fragment = kNoSlot;
+  slot.next_fragment = slot.preceding_fragment = kNoSlot;
+  slot.key_hash = 0;
   // A later fragment does not show a handshake, and is refused with its first.
   slot.can_retry =
       (starts_handshake && !steps.is_fragment()) ||
@@ -106,6 +107,7 @@ void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex
                     steps.fragment.datagram_id);
   DatagramBucket& datagram = datagrams_[key_hash % datagrams_.size()];
   Slot& slot = slots_[slot_index];
+  slot.key_hash = key_hash;
   const auto [previous_index, previous_slot] = datagram.fragment;
   if (datagram.key_hash == key_hash && previous_slot != kNoSlot &&
       slots_[previous_slot].packet_index == previous_index && !slots_[previous_slot].is_released) {
@@ -115,13 +117,42 @@ void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex
   if (datagram.key_hash != key_hash ||
       (datagram.length != 0 && datagram.byte_count >= datagram.length) ||
       (begin == 0 && datagram.has_first_fragment)) {
-    datagram = {key_hash};
+    datagram = {.key_hash = key_hash,
+                .start_index = slot.packet_index,
+                .start_slot = slot_index,
+                .blocking_slot = previous_slot};
+  } else if (begin == 0 && datagram.start_slot != kNoSlot &&
+             slots_[datagram.start_slot].packet_index == datagram.start_index &&
+             !slots_[datagram.start_slot].is_released) {
+    attach_early_fragments(datagram, slot_index);
   }
   datagram.fragment = {slot.packet_index, slot_index};
   datagram.byte_count += end - begin;
   datagram.length = has_more_fragments ? datagram.length : end;
   datagram.has_first_fragment |= begin == 0;
   slot.is_early_fragment = !datagram.has_first_fragment;
+}
+
+void PacketScheduler::attach_early_fragments(const DatagramBucket& datagram, SlotIndex slot_index) {
+  Slot& first = slots_[slot_index];
+  first.preceding_fragment = datagram.start_slot;
+  first.is_blocked = slots_[datagram.start_slot].is_blocked;
+  if (first.is_blocked) {
+    slots_[datagram.blocking_slot].next_fragment = slot_index;
+  }
+  slots_[datagram.fragment.slot_index].next_fragment = kNoSlot;
+  for (SlotIndex index = datagram.start_slot; index != kNoSlot;
+       index = slots_[index].next_fragment) {
+    slots_[index].is_early_fragment = false;
+    slots_[index].is_blocked = true;
+  }
+}
+
+bool PacketScheduler::can_retry_packet(SlotIndex slot_index) const {
+  const Slot& slot = slots_[slot_index];
+  const DatagramBucket& datagram = datagrams_[slot.key_hash % datagrams_.size()];
+  return slot.can_retry && (datagram.key_hash != slot.key_hash || slot.key_hash == 0 ||
+                            datagram.start_index <= slot.packet_index);
 }
 
 void PacketScheduler::enqueue_staged_packets() {
@@ -165,7 +196,9 @@ void PacketScheduler::release_early_fragments() {
     release_unblocked_queues();
     const auto [packet_index, slot_index] = delayed_packets_.get_values().front();
     Slot& slot = slots_[slot_index];
-    if (slot.packet_index != packet_index || slot.is_released) {
+    // A fragment that waits for a first one behind it must not hold up the packets in between.
+    if (slot.packet_index != packet_index || slot.is_released ||
+        (slot.is_later_fragment() && !slot.is_early_fragment)) {
       continue;
     }
     if (!slot.is_early_fragment) {
@@ -185,6 +218,10 @@ void PacketScheduler::release_unblocked_queues() {
 }
 
 void PacketScheduler::release_packet(SlotIndex slot_index) {
+  if (const SlotIndex early_index = slots_[slot_index].preceding_fragment; early_index != kNoSlot)
+      [[unlikely]] {
+    release_packet(early_index);
+  }
   for (;;) {
     Slot& slot = slots_[slot_index];
     slot.is_released = true;

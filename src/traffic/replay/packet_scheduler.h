@@ -24,9 +24,9 @@ namespace flowring {
 /// last, which keeps the next packet behind all of them.
 ///
 /// A fragment is released only after the previous one with its addresses and identifier, and a
-/// later fragment at once after it. One that precedes its first fragment waits for every earlier
-/// packet of the capture. The client thus gets the fragments of a datagram in order and together,
-/// however long the queue of its connection is.
+/// later fragment at once after it. One that precedes its first fragment is released directly
+/// before it, or after every earlier packet while that one has not been read. The client thus gets
+/// the fragments of a datagram in order and together, however long the queue of its connection is.
 class PacketScheduler {
  public:
   using SlotIndex = std::uint32_t;
@@ -38,6 +38,10 @@ class PacketScheduler {
     SlotIndex next_slot = 0;
     /// The blocked fragment that waits for this one.
     SlotIndex next_fragment = 0;
+    /// Of a first fragment: the earliest of the fragments that precede it and wait for it.
+    SlotIndex preceding_fragment = 0;
+    /// Of a fragment.
+    std::uint32_t key_hash = 0;
     QueueIndex queue_index = 0;
     bool is_reversed = false;
     /// The packet is a run by itself: it has two steps, or later packets need the record that it
@@ -72,6 +76,9 @@ class PacketScheduler {
   bool has_ready_packet() const { return ready_list_.head != kNoSlot; }
   SlotIndex peek_ready_packet() const { return ready_list_.head; }
   void pop_ready_packet() { pop_slot(ready_list_); }
+  /// Returns false if another attempt could change another packet's verdict. That of a fragment
+  /// would join a later datagram with its identifier.
+  bool can_retry_packet(SlotIndex slot_index) const;
   /// Makes a submitted packet ready again.
   void retry_packet(SlotIndex slot_index) { push_slot(ready_list_, slot_index); }
 
@@ -122,12 +129,18 @@ class PacketScheduler {
     /// 0 until the last fragment has been read.
     std::uint32_t length = 0;
     bool has_first_fragment = false;
+    std::uint64_t start_index = 0;
+    /// The datagram's earliest fragment, and the one for which that was blocked.
+    SlotIndex start_slot = kNoSlot;
+    SlotIndex blocking_slot = kNoSlot;
     /// The latest fragment.
     DelayedPacket fragment{0, kNoSlot};
   };
 
   template <typename Address>
   void link_fragment(const PacketSteps<Address>& steps, SlotIndex slot_index);
+  /// Lets the first fragment `slot_index` take the position of the early ones in their chain.
+  void attach_early_fragments(const DatagramBucket& datagram, SlotIndex slot_index);
   template <typename Address>
   static void classify_packet(const PacketSteps<Address>& steps, Slot& slot);
   void push_slot(SlotList& list, SlotIndex slot_index);

@@ -1,5 +1,6 @@
 #include "traffic/replay/replay.h"
 
+#include <algorithm>
 #include <exception>
 #include <utility>
 
@@ -21,6 +22,7 @@ constexpr std::size_t kMaxActiveCount = 4096;
 constexpr std::size_t kMaxAllocatedCount = std::size_t{1} << 18U;
 constexpr Duration kProgressInterval = 2s;
 constexpr Duration kMaxWait = 1ms;
+constexpr Verdict kOverloadVerdict = make_verdict(Action::kRefused, Reason::kOverload);
 
 class Replay {
  public:
@@ -101,13 +103,30 @@ class Replay {
     }
   }
 
+  void retry_refused_packets() {
+    std::ranges::sort(refused_slots_, {}, [&](PacketScheduler::SlotIndex slot_index) {
+      return scheduler_.get_slot(slot_index).packet_index;
+    });
+    for (const PacketScheduler::SlotIndex slot_index : std::exchange(refused_slots_, {})) {
+      if (scheduler_.can_retry_packet(slot_index)) {
+        scheduler_.retry_packet(slot_index);
+      } else {
+        finish_packet(slot_index, kOverloadVerdict);
+      }
+    }
+  }
+
+  void finish_packet(PacketScheduler::SlotIndex slot_index, Verdict verdict) {
+    const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
+    record_result(slot.packet_index, verdict, now_ - slot.submit_time);
+    scheduler_.complete_packet(slot_index, verdict);
+  }
+
   void submit_packets() {
     scheduler_.enqueue_staged_packets();
     now_ = Clock::now();
     if (!options_.speed && throttle_.advance_time(now_)) {
-      for (const PacketScheduler::SlotIndex slot_index : std::exchange(refused_slots_, {})) {
-        scheduler_.retry_packet(slot_index);
-      }
+      retry_refused_packets();
     }
     for (; !throttle_.is_paused() && scheduler_.has_ready_packet() &&
            submitted_count_ < kMaxActiveCount;
@@ -138,17 +157,13 @@ class Replay {
       const bool is_orphan = slot.is_later_fragment() &&
                              result.verdict == make_verdict(Action::kDrop, Reason::kUnknown);
       if ((is_refused || (is_orphan && throttle_.can_retry_orphan(slot.submit_time))) &&
-          slot.can_retry && !options_.speed) {
+          scheduler_.can_retry_packet(slot_index) && !options_.speed) {
         slot.was_refused |= is_refused;
         refused_slots_.push_back(slot_index);
         continue;
       }
       // An earlier attempt of a fragment may have taken its datagram's verdict.
-      const Verdict verdict = is_orphan && slot.was_refused
-                                  ? make_verdict(Action::kRefused, Reason::kOverload)
-                                  : result.verdict;
-      record_result(slot.packet_index, verdict, now_ - slot.submit_time);
-      scheduler_.complete_packet(slot_index, result.verdict);
+      finish_packet(slot_index, is_orphan && slot.was_refused ? kOverloadVerdict : result.verdict);
     }
   }
 

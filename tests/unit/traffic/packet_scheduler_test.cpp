@@ -191,9 +191,11 @@ TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
   // Some of these share a DatagramBucket with a waiting fragment.
   for (std::uint16_t index = 0; index < 1000; ++index) {
     append_packet({17, 1, 3}, make_udp_header(1000 + index, 443));
-    append_packet({17, 3, 1, static_cast<std::uint16_t>(61 * index), 0, true},
-                  make_udp_header(443, 1000 + index));
-    append_packet({17, 3, 1, static_cast<std::uint16_t>(61 * index), 8}, Bytes(8));
+    const auto identifier = static_cast<std::uint16_t>(61 * index);
+    for (const bool is_first : {index % 2 == 0, index % 2 != 0}) {
+      append_packet({17, 3, 1, identifier, static_cast<std::uint16_t>(is_first ? 0 : 8), is_first},
+                    make_udp_header(443, 1000 + index));
+    }
   }
   for (std::size_t index = 0; index < frames_.size(); ++index) {
     scheduler_.stage_packet({101, std::as_bytes(std::span(frames_[index]))}, index);
@@ -209,11 +211,39 @@ TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
   EXPECT_EQ(scheduler_.get_allocated_count(), 2000);
 }
 
+TEST_F(PacketSchedulerTest, no_order_of_fragments_blocks_a_packet) {
+  for (int count = 0; count < 20000; ++count) {
+    const auto offset = static_cast<std::uint16_t>(random_() % 3 * 8);
+    append_packet({17, 1, 2, static_cast<std::uint16_t>(random_() % 4), offset, offset != 16},
+                  make_udp_header(7, 443));
+    scheduler_.stage_packet({101, std::as_bytes(std::span(frames_.back()))}, count);
+    if (random_() % 16 == 0) {
+      do {
+        scheduler_.enqueue_staged_packets();
+        ASSERT_TRUE(scheduler_.has_ready_packet()) << "count=" << count;
+        const PacketScheduler::SlotIndex slot_index = scheduler_.peek_ready_packet();
+        scheduler_.pop_ready_packet();
+        scheduler_.complete_packet(slot_index, make_verdict(Action::kAccept, Reason::kNew));
+      } while (scheduler_.get_allocated_count() > random_() % 8);
+    }
+  }
+}
+
 TEST_F(PacketSchedulerTest, refused_fragments_of_a_datagram_can_be_submitted_again) {
   append_packet({17, 1, 2, 1, 0, true}, make_udp_header(7, 443));
   append_packet({17, 1, 2, 1, 8}, Bytes(8));
   replay_packets();
-  EXPECT_TRUE(scheduler_.get_slot(0).can_retry && scheduler_.get_slot(1).can_retry);
+  EXPECT_TRUE(scheduler_.can_retry_packet(0) && scheduler_.can_retry_packet(1));
+}
+
+TEST_F(PacketSchedulerTest, fragment_is_not_submitted_again_after_its_identifier_was_reused) {
+  for (const std::uint16_t port : {443, 23}) {
+    append_packet({17, 1, 2, 1, 0, true}, make_udp_header(7, port));
+    append_packet({17, 1, 2, 1, 8}, Bytes(8));
+  }
+  replay_packets();
+  EXPECT_FALSE(scheduler_.can_retry_packet(0) || scheduler_.can_retry_packet(1));
+  EXPECT_TRUE(scheduler_.can_retry_packet(2) && scheduler_.can_retry_packet(3));
 }
 
 }  // namespace
