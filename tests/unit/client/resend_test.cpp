@@ -242,6 +242,42 @@ TEST_F(ResendTest, packets_that_were_released_together_time_out_in_a_failure) {
   }
 }
 
+// A client that cancels a download answers each segment in flight with an RST.
+TEST_F(ResendTest, burst_of_resets_survives_a_failure) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  submit_frame(kData);
+  decide_packets(false);
+  submit_frame(kData);
+  for (int index = 0; index < 200; ++index) {
+    submit_frame(index == 0 ? kTcpRstAck : kTcpRst, false, index < 100 ? 1000 : 1);
+  }
+  serve_card(kCardA, false);
+  for (const Ipv4Descriptor& packet : receive_packets(kCardA)) {
+    apply_attempt(packet);
+  }
+  exit_card(kCardA);
+  decide_packets(false);
+  EXPECT_EQ(results, expected_results_);
+  EXPECT_EQ(list_record_states(cluster_), list_record_states(reference_));
+}
+
+TEST_F(ResendTest, resets_between_the_peers_segments_survive_a_failure) {
+  submit_frame(kTcpSyn);
+  submit_frame(kTcpSynAck, true);
+  submit_frame(kData);
+  decide_packets(false);
+  for (int index = 0; index < 50; ++index) {
+    submit_frame(kData, true);
+    submit_frame(kTcpRst);
+  }
+  serve_card(kCardA, false);
+  receive_packets(kCardA);
+  exit_card(kCardA);
+  decide_packets(false);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(results, expected_results_));
+}
+
 TEST_F(ResendTest, flood_of_init_acks_on_one_tuple_is_refused) {
   protocol_ = ip_protocol::kSctp;
   for (int index = 0; index < 1000; ++index) {
