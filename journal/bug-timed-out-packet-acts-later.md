@@ -14,3 +14,6 @@ and must not undo a write whose acknowledgement alone was lost, although the old
 
 **Failed attempt.** With `may_lack_writes` true whenever the old owner is alive, the successor gave no verdict before the new replica had the record. That broke a promise for a single failure:
 in `slow_service_card_loses_its_load`, saved packets waited 200 ms against a limit of 25. The delay of a pause at 70% load rose from 26 to 37 ms. It was undone, because the bug needs two failures and a packet whose effect is reported as unknown.
+
+**A design that was not built.** The owner could change a steady record only after the replica has acknowledged a write that makes it unsteady, so that the successor writes before its first verdict.
+Each close would then hold its partition for a round trip, and rule 9 would have to judge the record before the packet restores its steady flag.

@@ -40,7 +40,8 @@ void revise_decision(const Request<Address>& request, const EarlierAttempts& att
   }
   // Rule 17 lets only these kinds be in flight with a later packet.
   const bool can_be_overtaken = is_payload || request.get_kind() == PacketKind::kTcpSyn ||
-                                request.get_kind() == PacketKind::kRelatedLookup || is_tcp_reset(request.get_kind());
+                                request.get_kind() == PacketKind::kRelatedLookup ||
+                                is_tcp_reset(request.get_kind());
   if (!verdict && can_be_overtaken && attempts.next_write) {
     // An earlier attempt preceded that write and changed nothing, if only because it was refused.
     RecordValue previous = value;

@@ -70,7 +70,8 @@ class Checker {
     for (Step& step : steps_) {
       // Rule 18. Fragment records have their own rules.
       step.may_act_repeatedly =
-          !step.is_decided() || (step.is_resent && flow_.type == FlowType::kFragment);
+          !step.is_decided() ||
+          (step.is_resent && (flow_.type == FlowType::kFragment || may_have_lost_result(step)));
     }
     compute_activity_ends();
     insert_candidate(candidates_, {});
@@ -112,6 +113,14 @@ class Checker {
       }
     }
     return TimePoint::max();
+  }
+
+  /// A declared loss of records also loses the results of their writes.
+  bool may_have_lost_result(const Step& step) const {
+    const PartitionTimeline& partition = context_.partition;
+    return partition.losses.has_overlap(step.start_time, step.end_time) ||
+           partition.rollbacks.has_overlap(step.start_time, step.end_time) ||
+           partition.restorations.has_overlap(step.start_time, step.end_time);
   }
 
   void compute_activity_ends() {
