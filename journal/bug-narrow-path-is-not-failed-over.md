@@ -1,4 +1,4 @@
-# A narrow path between two service hosts was not failed over
+# A narrow path between two service hosts was not failed over (partly open)
 
 **Found by** an independent test of the replication of acknowledgement numbers.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `SlowPathMonitor` groups the owners' reports by pair of hosts. If one pair's backlog stays severe for three times `slow_delay_ms`, and no other pair has had any for a second, the service cards of one end are failed over as a slow part. A slow card, a slow host, an overload or a lack of CPU time delays writes on several paths, so it does not match.
 
-**Cost.** It needs service cards on a third host.
+**Still open.** With service cards on only two hosts, a narrow path looks like an overloaded network, because no other path keeps up. Up to 52,000 packets then timed out in 5 s. `narrow_path_between_the_only_service_hosts_fails_no_saved_packet` is expected to fail.
 
 **Failed attempt.** The guards of a slow card against overload and CPU shortage delayed real failovers by seconds, or for good: the path's other end has backlogs too.
 

@@ -2,6 +2,7 @@
 
 #include "controller/placement/assignment_summary.h"
 #include "simulation/scenarios/loaded_scenario.h"
+#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -93,29 +94,53 @@ TEST_F(StalledCutTest, two_pauses_during_a_cut_cause_no_lasting_outage) {
 }
 
 /// The parameter is the path's bytes per second.
-class NarrowPathTest : public PathFaultTest, public testing::WithParamInterface<double> {};
+class NarrowPathTest : public PathFaultTest, public testing::WithParamInterface<double> {
+ protected:
+  /// Only the host of card 3 has an interface card, so no request or verdict uses the path from
+  /// the host of card 1 to that of card 2.
+  Cluster& cluster_ = start_cluster(3, 2, 1);
+
+  HostPort& get_path() { return cluster_.get_member(1).host.paths[&cluster_.get_member(2).host]; }
+
+  LoadReport run_flood_on_narrow_path() {
+    environment_.run_for(2s);
+    loaded_->start_flood(10'000);
+    environment_.run_for(1s);
+    check_saved_packets(50ms);
+    get_path().bytes_per_second = GetParam();
+    environment_.run_for(4s);
+    return take_report();
+  }
+};
 
 TEST_P(NarrowPathTest, path_that_is_too_narrow_for_the_writes_fails_no_saved_packet) {
-  // Only the first host has an interface card, so no request or verdict uses the path.
-  Cluster& cluster = start_cluster(3, 2, 1);
-  const Host* client_host = &cluster.get_member(kFirstInterfaceCardId).host;
-  std::vector<Process*> ends;
-  for (CardId card_id = 1; card_id <= 3; ++card_id) {
-    if (&cluster.get_member(card_id).host != client_host) {
-      ends.push_back(&cluster.get_member(card_id));
-    }
-  }
-  environment_.run_for(2s);
-  loaded_->start_flood(10'000);
+  ASSERT_EQ(&cluster_.get_member(kFirstInterfaceCardId).host, &cluster_.get_member(3).host);
+  const LoadReport report = run_flood_on_narrow_path();
+  EXPECT_EQ(report.failed_saved_packet_count, 0);
+  EXPECT_LE(report.max_saved_delay, 1s);
+  ASSERT_EQ(get_suspected_ids().size(), 2);
+  EXPECT_THAT(cluster_.get_state().find_card(get_suspected_ids().front())->failure_reason,
+              testing::HasSubstr("writes wait only on the path"));
+
+  // The congestion gets a flood's connections refused, but only for seconds.
+  get_path() = {};
+  environment_.run_for(6s);
+  check_saved_packets(1s);
   environment_.run_for(1s);
-  check_saved_packets(50ms);
-  ends[0]->host.paths[&ends[1]->host].bytes_per_second = GetParam();
-  environment_.run_for(4s);
-  EXPECT_EQ(check_saved_packets(1s).failed_connection_count, 0);
-  EXPECT_THAT(get_suspected_ids(), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(check_saved_packets(50ms).failed_connection_count, 0);
+}
+
+using TwoHostPathTest = NarrowPathTest;
+
+// See journal/bug-narrow-path-is-not-failed-over.md.
+TEST_P(TwoHostPathTest, narrow_path_between_the_only_service_hosts_fails_no_saved_packet) {
+  cluster_.run_command(RemoveCardsCommand{{3, 6}, ""});
+  const LoadReport report = run_flood_on_narrow_path();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, NarrowPathTest, testing::Values(2e4, 4e4, 6e4));
+INSTANTIATE_TEST_SUITE_P(Rates, TwoHostPathTest, testing::Values(2e4));
 
 }  // namespace
 }  // namespace flowring::simulation
