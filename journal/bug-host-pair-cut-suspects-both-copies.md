@@ -17,4 +17,6 @@ Two further causes showed in the same tests:
 
 **Cost.** A cut can take more cards than the smallest cover has. If both ends of a link hold last copies, which takes a second fault, the partitions of the one that goes wait for the end of the cut.
 
+**Seen once more, and not reproduced.** In 1 of 12 real cuts with 0 + 3 + 3 service cards, a card of the serving side missed a probe 56 ms after the first suspicion. The sides switched, and that card stayed out with last copies while the cut lasted. 270 simulated cuts with pauses at various times all recovered, so no test shows it.
+
 **Tests.** `cut_between_two_hosts_suspects_no_last_copy`, `cut_under_light_traffic_fails_no_saved_packet`, `pause_during_a_cut_causes_no_lasting_outage` and `LinkCoverTest`.
