@@ -44,6 +44,11 @@ An opposite flow replaces the record once the loaded flow's client has sent on t
 stray flow and ended a permitted one, and a flow returned after it had expired or been denied (`stray_datagram_prolongs_no_loaded_flow`). That was undone.
 A SYN on a path that an earlier policy had denied replaced a live record. It now restarts it like any other (`syn_on_a_formerly_denied_path_leaves_a_loaded_connection`).
 
+## Open: the denied record stays
+
+It is listed and counted until it expires, and packets and ICMP errors on other devices find it (`packet_on_denied_devices_deletes_a_loaded_record`, expected to fail).
+Deleting it is what let one forged packet end a permitted connection, and the two cases have the same packets.
+
 ## Open: a silent flow blocks the opposite one
 
 `silent_denied_loaded_flow_does_not_block_the_opposite_flow` is expected to fail. The datagram either opens a permitted flow, which needs the tuple's record, or is forged, and the loaded flow needs it.

@@ -16,7 +16,7 @@ namespace flowring {
 class OverloadThrottle {
  public:
   static constexpr Duration kActiveInterval = std::chrono::milliseconds(100);
-  /// Lets the queues drain, and then spans a whole 20 ms window of every card.
+  /// From the last verdict. Spans a whole 20 ms window of every card.
   static constexpr Duration kPause = std::chrono::milliseconds(60);
   /// Cards refuse for 5 s after an overload. One that lasts this long has another cause.
   static constexpr Duration kMaxRetryDuration = std::chrono::seconds(15);
@@ -44,6 +44,10 @@ class OverloadThrottle {
 
   /// Returns true if `verdict` is a refusal that a later attempt may avoid.
   bool record_verdict(Verdict verdict) {
+    // A slow card is idle only after its last verdict. An orphan fragment waits in no queue.
+    if (is_paused_ && get_reason(verdict) != Reason::kUnknown) {
+      end_time_ = now_ + kPause;
+    }
     ++verdict_count_;
     new_count_ += verdict == make_verdict(Action::kAccept, Reason::kNew) ? 1 : 0;
     // An accepted fragment gets `timeout` if the record for the next one is refused.

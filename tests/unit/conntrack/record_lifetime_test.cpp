@@ -329,6 +329,22 @@ TEST_F(RecordLifetimeTest, fin_on_denied_devices_ends_a_loaded_connection) {
   EXPECT_FALSE(has_record());
 }
 
+// The record stays for other devices, in case the packet was forged.
+TEST_F(RecordLifetimeTest, packet_on_denied_devices_deletes_a_loaded_record) {
+  for (const auto& [kind, rules] :
+       {std::pair(kTcpFin, "iifname inside accept"), {kData, "iifname guest drop\naccept"}}) {
+    ++flow_.zone;
+    tracker_.device_path_id = 0;
+    load_record(kEstablished, 300);
+    load_stateful_policy(rules);
+    select_input_device("guest");
+    ASSERT_EQ(send_from_client(kind), "drop unknown");
+    load_stateful_policy("accept");
+    const bool is_found = has_record();
+    EXPECT_KNOWN_ISSUE(EXPECT_FALSE(is_found));
+  }
+}
+
 TEST_F(RecordLifetimeTest, fin_of_a_client_without_devices_ends_a_denied_loaded_connection) {
   load_record(kEstablished, 300);
   load_stateful_policy("iifname inside accept");

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "service/admission/backlog_monitor.h"
+#include "support/known_issue.h"
 
 namespace flowring {
 namespace {
@@ -19,7 +20,8 @@ class OverloadThrottleTest : public testing::Test {
     bool is_overloaded = false;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       throttle_.advance_time(now_);
-      if (!throttle_.is_paused()) {
+      active_time_ = throttle_.is_paused() ? active_time_ : now_;
+      if (now_ <= active_time_ + drain_duration_) {
         card_.record_cycle(4096, 1, now_ + settings_.max_hold, now_);
         is_retried_ = throttle_.record_verdict(verdict);
       }
@@ -33,11 +35,25 @@ class OverloadThrottleTest : public testing::Test {
   BacklogMonitor card_{settings_};
   OverloadThrottle throttle_;
   TimePoint now_;
+  TimePoint active_time_;
+  /// How long the card needs for the packets that are in flight at the start of a pause.
+  Duration drain_duration_{};
   bool is_retried_ = false;
 };
 
 TEST_F(OverloadThrottleTest, scan_never_overloads_a_card) {
   EXPECT_FALSE(is_overloaded_during(10s, make_verdict(Action::kAccept, Reason::kNew)));
+}
+
+TEST_F(OverloadThrottleTest, scan_does_not_overload_a_card_that_needs_the_pause_for_its_queue) {
+  drain_duration_ = 60ms;
+  EXPECT_FALSE(is_overloaded_during(10s, make_verdict(Action::kAccept, Reason::kNew)));
+}
+
+TEST_F(OverloadThrottleTest, scan_does_not_overload_a_starved_card) {
+  drain_duration_ = 150ms;
+  const bool is_overloaded = is_overloaded_during(10s, make_verdict(Action::kAccept, Reason::kNew));
+  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(is_overloaded));
 }
 
 TEST_F(OverloadThrottleTest, saved_packets_run_at_full_speed_until_a_refusal) {

@@ -146,11 +146,31 @@ TEST_F(PacketSchedulerTest, fragments_keep_their_order_and_follow_their_first) {
   replay_packets();
   ASSERT_FALSE(std::ranges::is_sorted(submission_order_));
   std::map<std::uint32_t, std::uint64_t> last_indexes;
+  std::map<std::pair<int, int>, std::uint64_t> last_indexes_by_ports;
   for (const std::uint64_t index : submission_order_) {
+    if (const Ipv4Descriptor& packet = packets_[index].get_descriptor();
+        packet.kind != PacketKind::kLaterFragment) {
+      ASSERT_LE(std::exchange(last_indexes_by_ports[{packet.source_port, packet.destination_port}],
+                              index),
+                index);
+    }
     if (packets_[index].is_fragment()) {
       ASSERT_LE(std::exchange(last_indexes[packets_[index].fragment.datagram_id], index), index);
     }
   }
+}
+
+TEST_F(PacketSchedulerTest, first_fragments_get_the_verdicts_of_a_sequential_replay) {
+  for (int count = 0; count < 20000; ++count) {
+    const auto port = static_cast<std::uint16_t>(1000 + count / 20 + random_() % 20);
+    const auto identifier = static_cast<std::uint16_t>(random_() % 5);
+    if (const bool is_fragment = random_() % 2 == 0; random_() % 2 == 0) {
+      append_packet({17, 1, 2, identifier, 0, is_fragment}, make_udp_header(port, 443));
+    } else {
+      append_packet({17, 2, 1, identifier, 0, is_fragment}, make_udp_header(443, port));
+    }
+  }
+  expect_sequential_verdicts();
 }
 
 TEST_F(PacketSchedulerTest, fragments_of_a_datagram_are_submitted_together_in_any_order) {

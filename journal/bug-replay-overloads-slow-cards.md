@@ -1,0 +1,12 @@
+# Partly open: `replay` overloads cards that lack CPU time
+
+**Found by** an independent test of `replay` with fragments. Whole datagrams show it too.
+
+**Symptom.** On a busy machine, 200,000 new flows to one address left `status` critical, with 19 to 74% of all attempts refused. The printed verdicts were right, because they are retried.
+
+**Cause.** The replay pauses so that no card has a long queue for 200 ms. The pause counted from the last submission, and a slow card spent it on the 4,096 packets in flight.
+
+**Fix.** The pause counts from the last verdict. **Test.** `scan_does_not_overload_a_card_that_needs_the_pause_for_its_queue`. **Cost.** Each pause is one round trip longer.
+
+**Still open.** A card that needs over 100 ms for those packets is busy for 200 ms in a row anyway, and the first case still ended as critical in two of three runs on a machine with three runnable
+threads for each CPU. `scan_does_not_overload_a_starved_card` is expected to fail. A window that follows the latency was not tried.
