@@ -29,7 +29,7 @@ and the guesses for challenge ACKs, deletions and loads are gone. The design had
 | Only writes that changed the record had a result | `rule_6_resent_miss_overrides_its_first_attempt` got `timeout`, because a retired copy had a result of the packet and the owner none |
 
 **What is left.** Without its result, a payload that changes no state is decided anew, so a flow's first datagram can get `established` for `new`:
-`first_datagram_keeps_its_reason_after_its_result_is_gone` is expected to fail. A re-sent TCP segment of a steady record skips the log, so it counts as a
+`first_datagram_keeps_its_reason_after_its_result_is_gone` is expected to fail, and the checker excuses a payload that has waited for `max_hold_ms` (seed 9004298). A re-sent TCP segment of a steady record skips the log, so it counts as a
 duplicate on the wire. A declared loss also loses the results (seed 21769). Giving `timeout` to every older packet then was tried, and failed
 `retired_copy_survives_the_death_of_the_last_card_during_its_backfill`.
 

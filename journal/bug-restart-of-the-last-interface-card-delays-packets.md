@@ -9,8 +9,10 @@
 - The simulator killed the card, whereas the daemon [first closes its sessions](bug-sole-interface-card-restart-resends.md). That alone caused the second attempts.
 - A client looked for cards every 50 ms. If it did so just before the exit, it found the successor 50 ms later (seed 4545).
 
-**Fix.** The simulated card closes as the daemon does. A client that loses its last session looks at once, again after 2 ms, and then at intervals that grow by a quarter, up to 50 ms.
+**Fix.** The simulated card closes as the daemon does. A client whose last session closes or ends looks at once, again after 2 ms, and then at intervals that grow by a quarter, up to 50 ms.
+
+**Failed attempt.** Starting at the exit alone left 3 of 5,000 seeds failing, such as 9002728, because a client on another host can miss the exit.
 
 **Cost.** About 12 more discovery datagrams for each known address, whenever a client loses its last card.
 
-**Tests.** `last_card_is_discovered_soon_after_its_restart`. A random run without faults now fails if any packet but a later fragment is sent again.
+**Tests.** `last_card_is_discovered_soon_after_its_restart`, `successor_of_a_closing_last_card_is_discovered_soon`. A random run without faults now fails if any packet but a later fragment is sent again.

@@ -319,7 +319,9 @@ void CardDirectory::update_routes() {
   if (routes_.empty()) {
     routes_.push_back(get_substitute());
   }
-  if (std::exchange(has_open_session_, !substitutes.empty()) && substitutes.empty()) {
+  // The exit of a closing card on another host can go unnoticed.
+  const bool has_open_session = !substitutes.empty() && !substitutes.front()->is_closing();
+  if (std::exchange(has_open_session_, has_open_session) && !has_open_session) {
     next_discovery_time_ = TimePoint::min();
     discovery_interval_ = kFirstDiscoveryInterval;
   }

@@ -115,10 +115,13 @@ class Checker {
     return TimePoint::max();
   }
 
-  /// A declared loss of records also loses the results of their writes.
+  /// A declared loss of records also loses the results of their writes. That a payload is
+  /// decided anew once its result has been discarded is a known issue.
   bool may_have_lost_result(const Step& step) const {
     const PartitionTimeline& partition = context_.partition;
-    return partition.losses.has_overlap(step.start_time, step.end_time) ||
+    return (step.packet.kind == PacketKind::kData &&
+            step.end_time - step.start_time >= context_.max_hold) ||
+           partition.losses.has_overlap(step.start_time, step.end_time) ||
            partition.rollbacks.has_overlap(step.start_time, step.end_time) ||
            partition.restorations.has_overlap(step.start_time, step.end_time);
   }

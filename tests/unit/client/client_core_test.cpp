@@ -331,6 +331,17 @@ TEST_F(ClientCoreTest, last_card_is_discovered_soon_after_its_restart) {
   }
 }
 
+TEST_F(ClientCoreTest, successor_of_a_closing_last_card_is_discovered_soon) {
+  exit_card(kCardB);
+  deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kClosingFlag}, 0, {});
+  submit_packet(0, 0);
+  for (int index = 0; index < 3; ++index) {
+    sink.discovered_addresses.clear();
+    run_for(8ms);
+    EXPECT_FALSE(sink.discovered_addresses.empty());
+  }
+}
+
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
   exit_card(kCardB);
   submit_packet(1, 0);
