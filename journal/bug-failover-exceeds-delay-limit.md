@@ -18,4 +18,4 @@ The simulator separates the product from the machine and the generator. At 70% o
 
 ## The repeated SYN
 
-An interface card with a standing queue refuses the SYNs beyond one in 32 packets (`LinkBacklog::admit_packet`). It has no records, so it also refuses the repeated SYN of a saved connection. The connection stays. `growing_queue_refuses_no_repeated_syn_during_a_flood` is expected to fail. No fix was tried: it needs per-connection state in the interface card.
+An interface card with a standing queue refuses the SYNs beyond one in 32 packets (`LinkBacklog::admit_packet`). It has no records, so it also refuses the repeated SYN of a saved connection. The connection stays. `growing_queue_refuses_no_repeated_syn_during_a_flood` is expected to fail. No fix was built. The link cannot carry every SYN, and the repetition can arrive at any interface card, so each would need the key of every half-open connection. A cache of a card's own accepted SYNs would cover only some, and let a flood that repeats its tuples congest the link.

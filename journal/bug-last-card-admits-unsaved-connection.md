@@ -14,4 +14,4 @@ A first version refused only packets that change the record. The rest of a refus
 
 **Tests.** `LastCardHandshakeTest` in the simulation, and `every_chunk_that_reopens_an_assured_record_is_a_handshake_step`.
 
-**Cost.** While a partition has one copy, a duplicate SYN of an established connection is refused too.
+**Cost.** While a partition has one copy, a duplicate SYN of a closing connection is refused too.

@@ -23,4 +23,4 @@ The first version compared it with the record's last write. An independent test 
 
 **What remains.** Write numbers are kept for 16,384 classes of keys, so a saved half-open record counts as unsaved if its class had an opening, and its partition a write, in flight at the failure.
 `close_on_the_last_card_survives_its_death` is expected to fail. No rule passes it and also accepts the close, because no second card can store that.
-A SYN on an open record can start another connection, so even a duplicate is refused. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).
+A SYN on a closing record, and a SYN-ACK after a SYN on an open one, can start another connection, so even a duplicate is refused. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).

@@ -32,3 +32,6 @@ the IPv4 tables shrank too late. With 40% while memory is wasted, the first case
 `SizingTest.tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory`. `change_of_the_mix_takes_at_most_a_quarter_more_memory` and `compaction_keeps_every_record_and_ends_beside_retired_copies`.
 
 **Cost.** Up to 40% of a core while the mix changes. A host is refused a capacity that it could have held with a constant mix, above all with only IPv4. Hosts with under about 4 GB per service card get a lower default capacity.
+
+**Open: small cards.** An independent test of the compaction measured three cards at `--capacity 2M`. They took 118 to 132 bytes per record of the limit, and 153 to 165 with one card down; at 8M, 91 and 115.
+The probable cause is the spare slots of many small tables. No fix was tried. `memory_check_covers_small_cards_after_a_failover` is expected to fail.

@@ -17,7 +17,10 @@ It removed both symptoms, and a failover changed no verdict in the comparison wi
 | The path between two service hosts is policed | A third, with no failover | None |
 
 On a quiet machine the attempt's own cost was smaller: one client reached 14, 20 and 21 M packets/s without advances, and 16, 17 and 17 with one in every third packet.
-The replication stream has no back-pressure, and deferred verdicts show no backlog to an interface card. Another attempt needs both, and a failover for a slow path between two cards.
+
+**Second attempt** ([patch](experiments/write-advances-until-overload.patch)), after floods got [back-pressure](bug-flood-delays-writes-of-saved-connections.md) and a narrow path a failover. Each advance was a write until the card was overloaded or its replica 25 ms behind. The record then fell back to a lower bound.
+Neither outage returned. But falling back takes one more write of every active record, just when the stream is behind. With the policed path, 799, 0 and 0 saved packets failed in three runs on a busy machine, and two had waits of about 1 s. Without the patch none failed, and none waited over 340 ms.
+That backlog grows with the table, which had only 20,000 connections. The patch also leaves the bug after each overload, and was not applied. A further attempt should let one stream item revoke the saved numbers of a whole partition.
 
 **Test.** `right_reset_closes_after_a_failover` is expected to fail.
 
@@ -35,6 +38,6 @@ Their descriptors are equal. The first RST is right and must close; the second f
 - The client's cache of segment ends could mark an RST beyond its sender's data. If that data passed another client, the cache is stale and a right RST closes nothing, with no fault or forgery. A forger can also evict the entry.
 - The record could keep both segment ends. A slot would have 40 bytes, which is 53 per record at 75% load against the promised 48, and each segment with data would be a write.
 
-Either leaves a sender who knows the tuple the FIN, RST and SYN that end the connection in Linux too.
+A second review found no gap in this argument. Either leaves a sender who knows the tuple the FIN, RST and SYN that end the connection in Linux too.
 
 **Test.** `acknowledgement_of_unsent_data_verifies_no_reset` is expected to fail.

@@ -261,7 +261,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     peers_.handle_stream_header(peer, *header, items, now);
     if (peer.backlog.has_standing_queue() && peers_.find_queueing_delay(peer.node_id))
         [[unlikely]] {
-      backlog_.record_congested_network();
+      backlog_.record_congested_network(peer.backlog.is_queue_caused_by(
+          peer.sent_create_count - peer.credit.received_count, peer.stream));
     }
     output_commit_.release_verdicts(peer.index);
     return true;

@@ -59,8 +59,13 @@ void BacklogMonitor::record_peer_refusal(std::uint8_t state, TimePoint now) {
 }
 
 double BacklogMonitor::get_max_creation_credit() const {
-  return kMinCreationBurst + recent_confirmation_count_ * to_seconds(kCreationBurstDuration) /
-                                 to_seconds(kRecentDuration);
+  // After a stall, the connections of several seconds arrive together. A few thousand of them
+  // lengthen no queue much.
+  constexpr double kMaxStallBurst = 2048;
+  const double usual_burst =
+      recent_confirmation_count_ * to_seconds(kCreationBurstDuration) / to_seconds(kRecentDuration);
+  return kMinCreationBurst +
+         std::max(usual_burst, std::min(recent_confirmation_count_, kMaxStallBurst));
 }
 
 void BacklogMonitor::add_creation_credit(std::uint32_t request_count) {
@@ -77,8 +82,8 @@ void BacklogMonitor::update_creation_share(const Window& window, TimePoint now) 
       recent_confirmation_count_ * decay + static_cast<double>(window.confirmation_count);
 
   congestion_time_ = window.has_congested_network ? now : congestion_time_;
-  if (window.has_congested_network ||
-      (window.max_delay > kMaxRecoveredDelay && now < congestion_time_ + kRecoveryDuration)) {
+  if (now < congestion_time_ + kRecoveryDuration &&
+      (window.has_standing_stream || window.max_delay > kMaxRecoveredDelay)) {
     creation_credit_ = is_creation_limited() ? creation_credit_ : get_max_creation_credit();
     const double min_share = kMinCreationShare + kCreationsPerConfirmation *
                                                      recent_confirmation_count_ /

@@ -36,10 +36,13 @@ class BacklogMonitor {
     }
   }
 
-  /// Records that the stream to a replica on another host has a standing queue. New connections
-  /// then get a falling share of the requests, because their writes take the bandwidth that the
-  /// packets and writes of saved connections need.
-  void record_congested_network() { window_.has_congested_network = true; }
+  /// Records that the stream to a replica on another host has a standing queue. If creations have
+  /// caused one lately, new connections get a falling share of the requests, because their writes
+  /// take the bandwidth that the packets and writes of saved connections need.
+  void record_congested_network(bool is_caused_by_creations) {
+    window_.has_standing_stream = true;
+    window_.has_congested_network |= is_caused_by_creations;
+  }
   /// Records that a reply or a handshake has confirmed a connection.
   void record_confirmation() { ++window_.confirmation_count; }
   bool is_creation_limited() const { return creation_share_ < 1; }
@@ -99,6 +102,7 @@ class BacklogMonitor {
     std::uint64_t confirmation_count = 0;
     std::uint32_t max_replica_backlog = 0;
     bool has_refusal = false;
+    bool has_standing_stream = false;
     bool has_congested_network = false;
     Duration min_delay = Duration::max();
     Duration max_delay{};

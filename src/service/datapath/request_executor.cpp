@@ -34,8 +34,10 @@ bool opens_unsaved_connection(PacketKind kind, const RecordValue& before, bool i
   if (decision.is_new_record || (!is_saved && decision.verdict == kAdmitted)) {
     return true;
   }
+  // A SYN on an open record may be a duplicate. Only the server's SYN-ACK would restart it.
   const bool continues_connection =
-      is_saved && (get_phase(before) == ConnectionPhase::kOpening || is_closing_packet(kind));
+      is_saved && (get_phase(before) == ConnectionPhase::kOpening || is_closing_packet(kind) ||
+                   (kind == PacketKind::kTcpSyn && before.state == RecordState::kEstablished));
   return !continues_connection && is_handshake_step(kind, before, decision.value);
 }
 

@@ -18,6 +18,7 @@ void Replicator::store_unreplicated_entry(Partition& partition, bool is_ipv6, Sl
   if (observer_ != nullptr) {
     notify_observer(partition, table, stored, value, now);
   }
+  has_written_ = true;
   stored.value = value;
   table.set_device_path_id(stored, device_path_id);
   if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {

@@ -30,6 +30,12 @@ class StreamBacklog {
 
   bool has_standing_queue() const { return has_standing_queue_; }
 
+  /// Returns true if `item_count` unacknowledged items are at least a third of a standing queue.
+  bool is_queue_caused_by(std::uint64_t item_count, const OutboundStream& stream) const {
+    return has_standing_queue_ &&
+           3 * item_count * sizeof(EntryItem) >= stream.get_byte_count() - acknowledged_byte_count_;
+  }
+
   /// Behind a standing queue, background work gets about an eighth of the stream.
   bool admits_background_item() const { return !has_standing_queue_ || background_credit_ > 0; }
   void record_background_item() { background_credit_ -= std::int64_t{sizeof(EntryItem)}; }

@@ -77,6 +77,14 @@ TEST_F(LastCardHandshakeTest, syn_after_the_servers_reset_is_refused) {
   EXPECT_EQ(get_action(decide_packet(kSyn)), Action::kRefused);
 }
 
+TEST_F(LastCardHandshakeTest, duplicate_syn_of_an_open_connection_keeps_its_verdict) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  EXPECT_EQ(decide_packet(kSyn), kAcceptEstablished);
+  EXPECT_EQ(get_action(decide_packet(kSynAck)), Action::kRefused);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
 TEST_F(LastCardHandshakeTest, syn_ack_that_would_restart_an_open_connection_is_refused) {
   open_connection();
   EXPECT_EQ(decide_packet(kSyn), kAcceptEstablished);

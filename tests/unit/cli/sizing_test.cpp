@@ -7,6 +7,8 @@
 #include "base/text_file.h"
 #include "cli/launcher/cpu_layout.h"
 
+#include "support/known_issue.h"
+
 namespace flowring {
 namespace {
 
@@ -41,6 +43,14 @@ TEST(SizingTest, memory_check_covers_the_tables_of_every_card_after_a_change_of_
   EXPECT_THROW(
       check_memory(make_machine(32, 3'600'000'000), {4, 2}, compute_record_limit(10'000'000, 4)),
       std::runtime_error);
+}
+
+TEST(SizingTest, memory_check_covers_small_cards_after_a_failover) {
+  // Each of the two remaining cards took 165 bytes per record of its limit.
+  const std::uint64_t record_limit = compute_record_limit(2'000'000, 3);
+  EXPECT_KNOWN_ISSUE(
+      EXPECT_THROW(check_memory(make_machine(32, 165 * record_limit - 1), {1, 0}, record_limit),
+                   std::runtime_error));
 }
 
 TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) {

@@ -46,7 +46,7 @@ TEST_F(BacklogMonitorTest, congested_network_limits_new_connections_for_seconds)
     int count = 0;
     for (int time_ms = 0; time_ms < duration_ms; ++time_ms) {
       if (is_congested) {
-        monitor_.record_congested_network();
+        monitor_.record_congested_network(true);
       }
       run_cycles(1ms, 32, delay);
       for (int index = 0; index < 32; ++index) {
@@ -68,10 +68,22 @@ TEST_F(BacklogMonitorTest, congested_network_limits_new_connections_for_seconds)
 TEST_F(BacklogMonitorTest, congested_network_refuses_no_connection_of_the_usual_traffic) {
   // Of the 8 requests of a millisecond, one opens a connection. No reply passes the congestion.
   for (int time_ms = 0; time_ms < 6000; ++time_ms) {
-    time_ms < 4000 ? monitor_.record_confirmation() : monitor_.record_congested_network();
+    time_ms < 4000 ? monitor_.record_confirmation() : monitor_.record_congested_network(true);
     run_cycles(1ms, 8);
     ASSERT_TRUE(monitor_.admit_creation());
   }
+  // The connections of a stall of 2 s arrive together.
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_TRUE(monitor_.admit_creation());
+  }
+}
+
+TEST_F(BacklogMonitorTest, queue_of_copies_limits_no_new_connection) {
+  for (int time_ms = 0; time_ms < 1000; ++time_ms) {
+    monitor_.record_congested_network(/*is_caused_by_creations=*/false);
+    run_cycles(1ms, 8, 100ms);
+  }
+  EXPECT_FALSE(monitor_.is_creation_limited());
 }
 
 TEST_F(BacklogMonitorTest, packets_are_delayed_only_while_they_queue) {

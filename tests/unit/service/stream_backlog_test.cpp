@@ -53,6 +53,12 @@ TEST_F(StreamBacklogTest, queue_stands_only_while_the_peer_is_too_slow) {
   EXPECT_FALSE(backlog_.has_standing_queue());
 }
 
+TEST_F(StreamBacklogTest, few_creations_do_not_cause_a_queue_of_other_items) {
+  ASSERT_TRUE(run_stream(500ms, 4));  // 3,000 items are unacknowledged.
+  EXPECT_FALSE(backlog_.is_queue_caused_by(900, stream_));
+  EXPECT_TRUE(backlog_.is_queue_caused_by(1100, stream_));
+}
+
 TEST_F(StreamBacklogTest, background_work_gets_an_eighth_of_a_congested_stream) {
   ASSERT_TRUE(run_stream(500ms, 8));
   int item_count = 0;
