@@ -11,6 +11,12 @@ constexpr bool has_write_result(PacketKind kind) {
   return kind < PacketKind::kLaterFragment && !is_stateless(kind);
 }
 
+/// Returns true if rule 17 lets several such packets of one connection be in flight together.
+constexpr bool allows_concurrent_packets(PacketKind kind) {
+  return is_payload_kind(kind) || kind == PacketKind::kTcpSyn || is_tcp_reset(kind) ||
+         kind == PacketKind::kRelatedLookup;
+}
+
 /// `previous` is the value of the entry that the packet found.
 inline WriteResult make_write_result(std::uint32_t packet_number, const RecordValue& previous,
                                      Verdict verdict) {
@@ -38,11 +44,7 @@ void revise_decision(const Request<Address>& request, const EarlierAttempts& att
       (is_payload ? changes_state(value, decision) : !is_lookup(request.get_kind()))) {
     verdict = kTimeout;
   }
-  // Rule 17 lets only these kinds be in flight with a later packet.
-  const bool can_be_overtaken = is_payload || request.get_kind() == PacketKind::kTcpSyn ||
-                                request.get_kind() == PacketKind::kRelatedLookup ||
-                                is_tcp_reset(request.get_kind());
-  if (!verdict && can_be_overtaken && attempts.next_write) {
+  if (!verdict && allows_concurrent_packets(request.get_kind()) && attempts.next_write) {
     // An earlier attempt preceded that write and changed nothing, if only because it was refused.
     RecordValue previous = value;
     previous.state = attempts.next_write->previous_state;

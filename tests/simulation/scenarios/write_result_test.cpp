@@ -1,6 +1,7 @@
 // Rule 18: a re-sent packet gets the result of its earlier write, wherever its partition is by
 // then.
 
+#include "service/partition/partition_store.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/known_issue.h"
 
@@ -14,7 +15,7 @@ class WriteResultTest : public Scenario {
   static ClusterConfig make_long_config() {
     ClusterConfig config = make_long_timeout_config();
     config.settings.timeouts.tcp_half_open_ms = config.settings.timeouts.tcp_closed_ms = 5000;
-    config.settings.timeouts.udp_unreplied_ms = 5000;
+    config.settings.timeouts.tcp_half_closed_ms = config.settings.timeouts.udp_unreplied_ms = 5000;
     config.settings.max_hold = 1s;
     return config;
   }
@@ -101,6 +102,17 @@ TEST_F(WriteResultTest, packet_whose_result_is_gone_times_out_without_an_effect)
   expect_open_successor();
 }
 
+TEST_F(WriteResultTest, packet_that_reached_no_card_survives_a_long_polling_gap) {
+  open_connection();
+  cut_data(client_, interface_);
+  lose_verdict(kFin);
+  ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}, kSecondIngress), kAcceptEstablished);
+  environment_.run_for(cluster_.config.settings.max_hold * 3 / 2);
+  move_partition();
+  const Verdict verdict = resend_packet();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
+}
+
 class DatagramResultTest : public WriteResultTest {
  protected:
   DatagramResultTest() : WriteResultTest(FlowType::kUdp) {}
@@ -112,6 +124,19 @@ TEST_F(DatagramResultTest, first_datagram_keeps_its_reason_once_its_record_is_st
     ASSERT_EQ(decide_packet({PacketKind::kData, true}, kSecondIngress), kAcceptEstablished);
   }
   EXPECT_EQ(resend_packet(), kAcceptNew);
+}
+
+TEST_F(DatagramResultTest, resent_datagrams_of_a_saved_flow_log_no_results) {
+  decide_packet(kData);
+  decide_packet({PacketKind::kData, true});
+  decide_packet(kData);
+  const auto get_log_position = [&] {
+    return a_.get_card().get_store().find_partition(flow_.partition)->get_results().position;
+  };
+  const std::uint64_t position = get_log_position();
+  lose_verdict(kData);
+  EXPECT_EQ(resend_packet(), kAcceptEstablished);
+  EXPECT_EQ(get_log_position(), position);
 }
 
 // A timeout instead would fail every saved datagram that a long pause has left pending.

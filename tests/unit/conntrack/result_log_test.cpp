@@ -35,6 +35,20 @@ TEST_F(ResultLogTest, result_needs_its_copy_flow_and_packet_number) {
   }
 }
 
+TEST_F(ResultLogTest, earlier_write_of_another_ingress_is_no_later_packet) {
+  add_result(chain_, 1'000'000);
+  now_ms_ += 30;
+  EXPECT_FALSE(find_attempts(7, 29).next_write);
+  EXPECT_TRUE(find_attempts(7, 40).next_write);
+  EXPECT_TRUE(find_attempts(999'990, 29).next_write);
+
+  std::vector<LoggedResult> results;
+  log_.export_results(chain_, 1000, now_ms_, results);
+  chain_ = {};
+  log_.add_result(chain_, results.at(0), now_ms_);
+  EXPECT_FALSE(find_attempts(7, 29).next_write);
+}
+
 TEST_F(ResultLogTest, discarded_result_affects_only_older_packets_of_its_copy) {
   add_result(chain_, 7);
   now_ms_ += 500;
