@@ -2,6 +2,7 @@
 // connection that reuses the tuple of one of its records.
 
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -39,6 +40,37 @@ TEST_F(LastCardHandshakeTest, connection_stays_saved_if_its_syn_ack_was_in_fligh
   commit_repair(b_, nullptr);
   EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+// Write numbers are kept for 16,384 classes of keys.
+TEST_F(LastCardHandshakeTest, connection_stays_saved_if_another_key_of_its_class_was_in_flight) {
+  const auto get_hash = [&](const Flow& flow) {
+    return simulation_.clients.visit_request(
+        flow, [](const auto& request) { return request.id.get_hash(); });
+  };
+  const auto shares_class_and_owner = [&](const Flow& flow) {
+    const ClusterState& state = cluster_.get_state();
+    const FlowHash hash = get_hash(flow);
+    return (hash ^ get_hash(flow_)) % 16384 == 0 &&
+           state.get_assignment(get_partition(hash, state.get_partition_count())).owner.holder ==
+               a_.node_id;
+  };
+  Flow other{.index = 1};
+  for (std::uint32_t count = 0; !shares_class_and_owner(other); ++count) {
+    ASSERT_LT(count, 1U << 18U);
+    other = {(count & 1U) != 0 ? FlowType::kTcp : FlowType::kUdp, (count & 2U) != 0,
+             static_cast<std::uint16_t>(count / 4), 1};
+  }
+  ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+  cut_data(a_, b_);
+  simulation_.clients.submit_packet(simulation_.clients.add_flow(other),
+                                    other.type == FlowType::kTcp ? kSyn : kData, kSecondIngress);
+  environment_.run_for(2ms);
+  const auto syn_ack = submit_packet(kSynAck);
+  commit_repair(b_, nullptr);
+  wait_for_verdict(syn_ack);
+  const Verdict verdict = decide_packet(kData);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
 }
 
 TEST_F(LastCardHandshakeTest, reopening_that_was_in_flight_saves_no_connection) {
