@@ -11,3 +11,7 @@
 **Cost.** One clock reading for each call of `submit`, and 4 bytes for each batch.
 
 **Test.** `time_before_its_submission_is_no_wait_of_a_packet` was an expected failure.
+
+**Still open.** An independent test of this fix found a second cause. A standalone client converts the time to its card's clock with a reading that is too low
+if its message stayed unread: by 1% of the gap, or by all of it after 10 s without another reading. A reply that was submitted 400 ms after the expiry was accepted.
+No fix was tried. `unread_message_dates_no_packet_before_its_submission` is expected to fail.

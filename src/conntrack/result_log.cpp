@@ -13,10 +13,8 @@ constexpr std::uint32_t kMaxWaitMs = 60'000;
 constexpr std::uint32_t kRoundingMs = 4;
 /// A wait comes from readings of other clocks, which can be 10 s old and drift by 1%.
 constexpr std::uint32_t kMaxDriftMs = 128;
-/// The packet numbers of one ingress that can be in flight together. One in 256 other ingresses has
-/// such a distance too, which is harmless only if its write followed the packet's submission.
-constexpr std::uint32_t kMaxNumberDistance = 1U << 24U;
-/// The numbers of one ingress in a burst, whose times cannot be told apart.
+/// A write counts as that of a later packet of the same ingress within this distance. One in four
+/// million other ingresses has such a distance too.
 constexpr std::uint32_t kMaxBurstDistance = 1U << 10U;
 
 }  // namespace
@@ -79,9 +77,7 @@ EarlierAttempts ResultLog::find_attempts(const ResultChain& chain, std::uint32_t
       attempts.is_indeterminate |= distance == 0;
     } else if (distance == 0) {
       attempts.verdict = result.verdict;
-    } else if ((distance < kMaxBurstDistance && age_ms <= wait_ms + kRoundingMs) ||
-               (distance < kMaxNumberDistance && !result.is_copied &&
-                age_ms + kRoundingMs <= wait_ms)) {
+    } else if (distance < kMaxBurstDistance && age_ms <= wait_ms + kRoundingMs) {
       attempts.next_write = result;
     }
   };
@@ -98,9 +94,8 @@ std::optional<std::uint32_t> ResultLog::export_results(const ResultChain& chain,
                                                        std::vector<LoggedResult>& output) const {
   const auto first_index = std::ssize(output);
   const std::optional<std::uint32_t> gap_age_ms =
-      visit_results(chain, max_age_ms, now_ms, [&](const LoggedResult& logged, std::uint32_t) {
-        output.emplace_back(logged).result.is_copied = true;
-      });
+      visit_results(chain, max_age_ms, now_ms,
+                    [&](const LoggedResult& logged, std::uint32_t) { output.push_back(logged); });
   std::reverse(output.begin() + first_index, output.end());
   return gap_age_ms;
 }

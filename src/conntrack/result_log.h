@@ -18,10 +18,8 @@ struct WriteResult {
   Verdict verdict;
   /// The copy cannot tell whether its entry has the write.
   bool is_indeterminate : 1 = false;
-  /// It came with a backfill or a merge, so its write is older than its time in the log.
-  bool is_copied : 1 = false;
   /// Of the entry that the packet found.
-  RecordState previous_state : 6 {};
+  RecordState previous_state : 7 {};
   std::uint8_t previous_shared_flags = 0;
   std::uint8_t previous_local_flags = 0;
 };

@@ -342,6 +342,18 @@ TEST_F(ClientCoreTest, successor_of_a_closing_last_card_is_discovered_soon) {
   }
 }
 
+TEST_F(ClientCoreTest, unread_message_dates_no_packet_before_its_submission) {
+  now += 11s;
+  sessions[kCardA].clock_ns = to_clock_ns(now);
+  now += 700ms;
+  answer_packets(kCardA, {}, kAccept);
+  submit_packet(0, 0);
+  run_for(0s);
+  const std::int64_t submission_ns =
+      ByteReader(sink.take_messages(kCardA).at(0)).read_value<ClientHeader>()->submission_ns;
+  EXPECT_KNOWN_ISSUE(EXPECT_GE(submission_ns, to_clock_ns(now - 5ms)));
+}
+
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
   exit_card(kCardB);
   submit_packet(1, 0);
