@@ -26,6 +26,7 @@ and the guesses for challenge ACKs, deletions and loads are gone. The design had
 |---|---|
 | A logged packet had no effect at all | A merge had made the record forget that the packet's number was current, so a right RST closed nothing (seed 4578) |
 | A payload that would have created the record before a later packet's write was decided anew | Its first attempt had been refused, so it acted out of order (seed 3713). It now gets `timeout` |
+| An incomplete owner held a re-sent lookup | Later lookups overtook it (seeds 9018203, 9018900 and 9019024) |
 | Only writes that changed the record had a result | `rule_6_resent_miss_overrides_its_first_attempt` got `timeout`, because a retired copy had a result of the packet and the owner none |
 
 **What is left.** Without its result, a payload that changes no state is decided anew, so a flow's first datagram can get `established` for `new`:

@@ -354,8 +354,9 @@ template <typename Address>
   const EarlierAttempts attempts = store_.get_result_log().find_attempts(
       partition.get_results(), get_flow_tag(request.id), origin.packet_number,
       now_ms - origin.submission_ms, now_ms);
-  // A merge can still bring the result. Later payloads would overtake one that waited for it.
-  if (!attempts.verdict && !partition.is_complete() && !is_payload_kind(request.get_kind())) {
+  // A merge can still bring the result. Later payloads and lookups would overtake one that waited.
+  if (!attempts.verdict && !partition.is_complete() && !is_payload_kind(request.get_kind()) &&
+      !is_lookup(request.get_kind())) {
     return hold_request(staged, HoldState::kAwaitingEntry);
   }
   const DevicePathIds path_ids{
