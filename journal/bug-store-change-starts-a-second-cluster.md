@@ -12,4 +12,6 @@
 
 **Cost.** Such an `up` takes 3 s longer. A host that is also cut off still starts a [second cluster](bug-isolated-host-starts-a-second-cluster.md), as with an empty disk, and does not hear the first one later if the relays' ports have changed.
 
+**Regression.** An independent test showed that a repetition of the changing `up` took its own waiting hosts for the old cluster. It now skips the check (`test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up`).
+
 **Rejected.** Keeping the relays' ports. The original `up` would choose others on an empty disk, and the further controllers would have the ids of running cards.

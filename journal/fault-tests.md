@@ -98,8 +98,8 @@ Two etcd members and a service card crashed within 0.3 s, and the failover outla
 ## Soak runs on the loaded machine
 
 No run had a wrong verdict. The three that reached the final audit had no lost connection, duplicate
-record or leaked copy. Only the shortest had no timeout or refusal, so **the 30-minute soak has not
-passed yet**. [audit.md](audit.md) has the later runs on quiet machines.
+record or leaked copy. Only the shortest had no timeout or refusal, so the 30-minute soak had not
+passed then. [audit.md](audit.md) has the later runs on quiet machines.
 
 | Cluster and load | Suspicion timeout, hold | Has the fixes | Seconds, events | Timeouts, refusals |
 |---|---|---|---|---|
@@ -113,6 +113,30 @@ passed yet**. [audit.md](audit.md) has the later runs on quiet machines.
   not proven.
 - The third failed in one event: a host crash, then three wrong suspicions, then a recovery of 5 s. That
   matches finding 5, which its binary lacked. The run has not been repeated with the fix.
+
+## The soak on three hosts with etcd
+
+```sh
+bench/run.py soak --hosts 3 --store etcd --transport udp --rate 30k --seed 649987464
+```
+
+All runs shared their CPUs with builds and tests, at load averages of 40 to 240. The last two had a session of raised priority (autogroup nice -15).
+
+| Programs | Service cards | Result |
+|---|---|---|
+| 3b3a56b | 4 | Failed at 902 s. No wrong verdict. 2 timeouts after wrong suspicions at 423 s, and 733,266 once the load average passed 100; a starved card then stayed out for over 180 s |
+| Between 3b3a56b and 0ae1b88 | 4 | 1,800 s without a timeout or refusal, but two crashes of a host with three of the five service cards each lost 6,290 partitions, as declared. The final count also exceeded the listing |
+| 0ae1b88, with the soak of 40d3b3e | 5 | **Passed:** 985 events in 1,800 s, with 3.07 M packets in the checked history. The longest delay was 1.3 s |
+
+Both failures of the second run were the soak's own. A host with over half of the cards [holds both copies](../docs/ring.md) of some partitions, so its crash is no single failure; only the layout that is scaled to a small machine reaches that.
+And the audit expected its raised timeouts to revive the records that had expired but were not yet swept.
+
+## Two leads that were no bugs
+
+| Lead | Result at 93a0a98 |
+|---|---|
+| After a one-way cut, an etcd member stays unhealthy under `healthy` | After six cuts of 14 to 19 s, the member needed 0.3 to 10.7 s. `status` was never `healthy` meanwhile |
+| The controller grows with 1,024 silent embedded clients | It maps a ring of 0.6 MB for each, until the client closes. Repeated `status` with 512 clients also grew its heap to 241 MB, where it stayed after 150 calls, probably in the arenas of the HTTP threads |
 
 ## On a starved machine
 

@@ -421,3 +421,22 @@ def test_added_card_takes_no_port_of_a_crashed_etcd_member(deployment):
     wait_until(lambda: not is_process_running(pid))
     host.run("card", "add")
     host.run("restart", "--crashed")
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_units(deployment.hosts)
+    first_host.run("settings", "set", "unconfirmed_quota_percent=21")
+    cut_all_power(deployment)
+    peer_option = first_host.start_arguments.pop()
+    finish_commands([first_host.start_unit("--metadata-store=sqlite"),
+                     second_host.start_unit(), third_host.start_unit()])
+    cut_all_power(deployment)
+    finish_commands([first_host.start_unit(peer_option, "--no-wait"),
+                     second_host.start_unit("--no-wait")])
+    first_host.cut_power()
+    finish_commands([first_host.start_unit(peer_option, "--no-wait")])
+    start_units([third_host])
+    assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+    assert not list(second_host.directory.glob("abandoned-store-*"))

@@ -329,7 +329,11 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   HostState& state = plan.state;
   state.stopped_host = find_stopped_host(directory, previous_state, state.address);
   FileDescriptor lock = claim_directory(directory);
-  if (read_start_record(directory.get_path()) != 0) check_store_change(previous_state, state);
+  // An unfinished `up` with the same store has passed the check, and its hosts may be waiting.
+  if (read_start_record(directory.get_path()) != 0 && directory.has_host_state() &&
+      directory.load_host_state().uses_etcd != state.uses_etcd) {
+    check_store_change(previous_state, state);
+  }
   state.start_generation = choose_start_generation(previous_state);
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/http_error.h"
+#include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/round_trip.h"
@@ -31,19 +32,36 @@ std::optional<std::size_t> find_local_controller(const HostState& state) {
   return std::nullopt;
 }
 
+std::string format_member_list(const std::vector<EtcdMember>& members) {
+  std::string text;
+  for (const EtcdMember& member : members) text += format_etcd_client_url(member) + "\n";
+  return text;
+}
+
 /// etcd derives its cluster id from the first member list. With the data of another list, a member
-/// keeps running, but never reaches its peers.
+/// keeps running, but never reaches its peers. The list is kept with the data, because a start
+/// without a local controller replaces host.json.
 void abandon_foreign_etcd_data(const ClusterDirectory& directory, const HostState& state,
                                std::size_t index) {
-  const std::filesystem::path path = directory.get_path() / get_etcd_process_name(index);
-  if (!std::filesystem::exists(path) || !directory.has_host_state() ||
-      directory.load_host_state().etcd_members == state.etcd_members) {
-    return;
+  namespace fs = std::filesystem;
+  const fs::path path = directory.get_path() / get_etcd_process_name(index);
+  const fs::path list_path = path / "member-list";
+  const std::string list = format_member_list(state.etcd_members);
+  std::string stored_list;
+  if (fs::exists(list_path)) {
+    stored_list = read_text_file(list_path);
+    if (stored_list == list) return;
+  } else if (fs::exists(path) && directory.has_host_state()) {
+    stored_list = format_member_list(directory.load_host_state().etcd_members);
   }
-  const std::filesystem::path backup_path = directory.create_abandoned_store_directory();
-  fmt::print(stderr, "warning: {} belongs to an etcd cluster with other members, and moves to {}\n",
-             path.string(), backup_path.string());
-  std::filesystem::rename(path, backup_path / path.filename());
+  if (!stored_list.empty() && stored_list != list) {
+    const fs::path backup_path = directory.create_abandoned_store_directory();
+    fmt::print(stderr, "warning: {} belongs to an etcd cluster with other members, and moves to {}\n",
+               path.string(), backup_path.string());
+    fs::rename(path, backup_path / path.filename());
+  }
+  fs::create_directory(path);
+  write_text_file(list_path, list);
 }
 
 void start_local_controller(const ClusterDirectory& directory, std::size_t index,

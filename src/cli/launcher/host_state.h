@@ -13,8 +13,6 @@ struct EtcdMember {
   std::string ip_address;
   std::uint16_t client_port = 0;
   std::uint16_t peer_port = 0;
-
-  bool operator==(const EtcdMember&) const = default;
 };
 
 /// What `up` or `join` decided, and later commands on this host need.
