@@ -10,6 +10,6 @@
 
 **Test.** `test_controller_restarts_on_a_disk_that_another_program_keeps_full`.
 
-**Cost.** None.
+**Cost (open).** As after a crash, `metadata.db-wal` and `-shm` must be deleted before a backup is restored, which an independent test showed (`test_backup_is_restored_after_a_stop_on_a_full_disk` is expected to fail). Invalidating the log after its last checkpoint was not tried.
 
 **Rejected.** Always keeping the log: SQLite would apply it to a `metadata.db` that is restored from a backup.

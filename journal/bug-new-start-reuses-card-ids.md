@@ -25,3 +25,6 @@ and cards that do not fit below those get allocated ones (`test_repeated_up_with
 **After the new start,** the supervisor took a card whose id another host had for a removed one. An independent test of the operator's tools found a host that had been cut off during the start and stayed without cards;
 a killed `restart --crashed` had the same result. The supervisor now renumbers then too, except for the cards whose removal it has seen
 (`test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start`, `test_supervisor_finishes_a_killed_restart_after_the_new_start`).
+
+**Open.** An independent test showed that removed cards return if the supervisor restarts after their ids were reused (`test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash` is expected to fail).
+It also showed that a controller peer which was cut off during a start with another card count keeps its old id, and can lock the first host out at its next reboot. That has no test.

@@ -6,7 +6,7 @@
 
 **Cause.** The wait for the rebalance failed like the wait for the cards' admission.
 
-**Fix.** Once the cards are members and a controller leads, that timeout is a warning.
+**Fix.** Once the cards are members and `status` shows a rebalance, that timeout is a warning. At first any leader sufficed, and an independent test showed a `join` that succeeded with only suspected cards.
 
 **Test.** `test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout`.
 

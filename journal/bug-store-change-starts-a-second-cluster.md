@@ -6,7 +6,7 @@
 
 **Cause.** The new store lists no host to wait for. Its members take the relays' ports, so the controller did not hear the running cards either.
 
-**Fix.** Before it changes the store, `up` listens at the earlier ports of the controller and the relays. If another host sends a datagram, it exits with 1.
+**Fix.** Before it changes the store, `up` listens at the earlier ports of the controller and the relays. If another host sends a datagram, or an etcd member of another host answers, it exits with 1.
 
 **Test.** `test_store_changes_only_after_a_full_stop`.
 

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from cluster import Cluster, finish_traffic, is_process_running, wait_until
+from known_issue import check_promise, mark_known_issue
 
 
 @pytest.fixture
@@ -74,3 +75,24 @@ def test_controller_restarts_on_a_disk_that_another_program_keeps_full(small_dis
                     "bs=4k"], capture_output=True)
     cluster.run("restart", "--crashed")
     cluster.run("settings", "set", "unconfirmed_quota_percent=21")
+
+
+@mark_known_issue("SQLite applies the kept write-ahead log to the restored file",
+                  is_deterministic=False)
+def test_backup_is_restored_after_a_stop_on_a_full_disk(small_disk_cluster):
+    cluster = small_disk_cluster
+
+    def run_script(script):
+        subprocess.run([*cluster.command_prefix, "sh", "-c", f'cd "$0" && {script}',
+                        cluster.directory], check=True)
+
+    cluster.run_up("--set=unconfirmed_quota_percent=21")
+    cluster.run("down")
+    run_script("cp metadata.db backup")
+    cluster.run_up("--set=unconfirmed_quota_percent=22")
+    fill_disk(cluster)
+    cluster.run("down")
+    run_script("rm filler && cp backup metadata.db")
+    cluster.run("up", "--capacity=100k", "--service-cards=3", "--interface-cards=1", check=False)
+    check_promise("unconfirmed_quota_percent=21" in cluster.run(
+        "settings", "show", check=False).stdout, "the cluster lacks the settings of the backup")

@@ -440,3 +440,32 @@ def test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up(deployment):
     start_units([third_host])
     assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
     assert not list(second_host.directory.glob("abandoned-store-*"))
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_store_does_not_change_beside_running_peers(deployment):
+    host = deployment.hosts[0]
+    host.start_arguments.insert(1, "--transport=udp")
+    start_units(deployment.hosts)
+    host.run("down")
+    host.start_arguments.pop()
+    time.sleep(3)  # The others elect a leader.
+    assert "still running" in host.start_unit("--metadata-store=sqlite").communicate()[1]
+
+
+@mark_known_issue("only the supervisor's memory has a removal whose id a later start reuses",
+                  is_deterministic=False)
+def test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    other_host, old_host = sorted(other_hosts, key=lambda host: "service-card-6" in host.get_pids())
+    first_host.run("card", "remove", "--host", old_host.name)
+    time.sleep(3)
+    with deployment.isolate_host(old_host):
+        other_host.run("down", "--no-wait")
+        first_host.run("down", "--no-wait")
+        start_units([first_host])
+        start_units([other_host])
+    os.kill(old_host.get_pids()["supervisor"], signal.SIGKILL)
+    time.sleep(8)
+    check_promise(sum(count_cards_by_host(deployment)) == 8, "the removed cards have returned")

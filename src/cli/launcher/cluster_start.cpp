@@ -42,14 +42,22 @@ bool should_use_etcd(const ClusterOptions& options, const HostState& previous_st
 
 /// The other store lists no host to wait for, and its layout has other ports and controller ids, so
 /// a controller could neither hear nor continue a running cluster.
-void check_store_change(const HostState& previous_state, const HostState& state) {
+void check_store_change(const ClusterDirectory& directory, const HostState& previous_state,
+                        const HostState& state) {
   if (previous_state.controllers.empty() || state.uses_etcd == previous_state.uses_etcd) return;
   std::vector<std::uint16_t> ports{previous_state.controllers.front().port};
   for (std::uint32_t index = 0; index < count_local_relays(previous_state); ++index) {
     ports.push_back(get_relay_address(previous_state, index).port);
   }
-  const std::string sender = wait_for_remote_sender(
-      state.address.ip_address, ports, std::chrono::milliseconds(kNetworkStartDelayMs));
+  std::string sender = wait_for_remote_sender(state.address.ip_address, ports,
+                                              std::chrono::milliseconds(kNetworkStartDelayMs));
+  // A cluster with a leader sends nothing to a stopped host.
+  for (const EtcdMember& member : previous_state.etcd_members) {
+    if (previous_state.uses_etcd && member.ip_address != state.address.ip_address &&
+        is_etcd_started(directory, member)) {
+      sender = member.ip_address;
+    }
+  }
   if (!sender.empty()) {
     throw std::runtime_error(fmt::format(
         "processes of the cluster are still running at address={}: rejoin them with "
@@ -332,7 +340,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   // An unfinished `up` with the same store has passed the check, and its hosts may be waiting.
   if (read_start_record(directory.get_path()) != 0 && directory.has_host_state() &&
       directory.load_host_state().uses_etcd != state.uses_etcd) {
-    check_store_change(previous_state, state);
+    check_store_change(directory, previous_state, state);
   }
   state.start_generation = choose_start_generation(previous_state);
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {

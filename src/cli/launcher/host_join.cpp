@@ -56,7 +56,8 @@ void abandon_foreign_etcd_data(const ClusterDirectory& directory, const HostStat
   }
   if (!stored_list.empty() && stored_list != list) {
     const fs::path backup_path = directory.create_abandoned_store_directory();
-    fmt::print(stderr, "warning: {} belongs to an etcd cluster with other members, and moves to {}\n",
+    fmt::print(stderr,
+               "warning: {} belongs to an etcd cluster with other members, and moves to {}\n",
                path.string(), backup_path.string());
     fs::rename(path, backup_path / path.filename());
   }

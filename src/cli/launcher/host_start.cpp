@@ -42,7 +42,8 @@ void wait_for_rebalance(AdminClient& client, Launch& launch) {
   try {
     launch.wait_until_serving(client);
   } catch (const WaitTimeoutError& error) {
-    client.get("/v1/members");  // Throws without a leader.
+    // The wait also lasts while the new cards are suspected.
+    if (!client.get("/v1/status").at("rebalancing").get<bool>()) throw;
     fmt::print(stderr, "warning: {}; it continues, and `status` shows its progress\n",
                error.what());
   }
