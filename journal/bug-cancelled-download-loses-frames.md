@@ -1,14 +1,15 @@
 # A cancelled download lost frames in a failover
 
-**Partly open. Found by** an independent test of the bridge.
+**Open. Found by** an independent test of the bridge.
 
 **Symptom.** Linux clients closed downloads early while a service card paused. In 6 of 16 pauses, 33 to 155 frames got `timeout`.
 
 **Cause.** The kernel answers each segment in flight with an RST. Each RST was a run of its own under rule 17, and over 32 runs get a single attempt.
 
-**Fix.** The RSTs of one direction are one class. None changes the numbers by which another is judged, and rule 18 gives one that preceded the closing RST its earlier verdict.
+**Failed attempt.** The RSTs of one direction became one class. The first case then still had 15 timeouts in one of 8 pauses. An independent test found that a re-sent stale RST
+was accepted if the right one was [over 16 batches later](bug-other-ingress-counts-as-a-later-packet.md), so it was undone.
 
-**Test.** `burst_of_resets_survives_a_failure`. On a busy machine, the first case still had 15 timeouts in one of 8 pauses.
+**Test.** `burst_of_resets_survives_a_failure` is expected to fail.
 
-**What is left.** RSTs that alternate with the peer's segments are still many runs: `resets_between_the_peers_segments_survive_a_failure` is expected to fail.
+RSTs that alternate with the peer's segments were many runs even then: `resets_between_the_peers_segments_survive_a_failure` is expected to fail.
 A later acknowledgement changes the verdict of an ignored RST's second attempt, and neither is a write. Logging such an RST would let a flood of wrong RSTs cause writes. That was not built.

@@ -16,14 +16,6 @@ ConnectionSequencer::Access ConnectionSequencer::classify_control_packet(
     case PacketKind::kRelatedLookup:
     case PacketKind::kSctpPayload:
       return {key, request.flags, ingress_bit};
-    // No reset changes the numbers by which another is judged.
-    case PacketKind::kTcpRst:
-    case PacketKind::kTcpRstAck:
-    case PacketKind::kTcpRstAtSegmentEnd:
-      return {key,
-              static_cast<std::uint8_t>((request.flags & kDirectionFlag) |
-                                        static_cast<std::uint8_t>(PacketKind::kTcpRst)),
-              ingress_bit};
     case PacketKind::kSctpTagLookup:
       return {key, kBarrierClass};
     default:

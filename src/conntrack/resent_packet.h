@@ -13,8 +13,7 @@ constexpr bool has_write_result(PacketKind kind) {
 
 /// Returns true if rule 17 lets several such packets of one connection be in flight together.
 constexpr bool allows_concurrent_packets(PacketKind kind) {
-  return is_payload_kind(kind) || kind == PacketKind::kTcpSyn || is_tcp_reset(kind) ||
-         kind == PacketKind::kRelatedLookup;
+  return is_payload_kind(kind) || kind == PacketKind::kTcpSyn || kind == PacketKind::kRelatedLookup;
 }
 
 /// `previous` is the value of the entry that the packet found.
