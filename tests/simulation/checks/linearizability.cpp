@@ -174,7 +174,7 @@ class Checker {
         reading_time = std::max(reading_time, other.start_time);
       }
     }
-    return (step.start_time - reading_time) / 100;
+    return std::min<Duration>(step.start_time - reading_time, 10s) / 100;  // No reading is older.
   }
 
   /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.
