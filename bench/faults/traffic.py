@@ -23,6 +23,8 @@ FAILURE_FIELDS = (
     "refused_saved_packet_count", "refused_connection_count", "aborted",
 )
 DAY_MS = 86_400_000
+# Two passes of the expiry sweep, of at most 10 s each, and max_hold_ms.
+SWEEP_TIMEOUT_S = 25
 
 
 @dataclass(frozen=True)
@@ -112,10 +114,10 @@ def audit_cluster(deployment: Deployment, traffic: Traffic) -> Audit:
     lines = deployment.client_host.run_command("conntrack", "-L", "--json").splitlines()
     listing_time_ns = time.monotonic_ns()
     # A record that had already expired is not listed, but counts until the sweep deletes it.
-    if len(lines) < status["connection_count"]:
-        wait_until_empty(lambda: find_current_leaks() or (
-            [f"{len(lines)} records, but connection_count={status['connection_count']}"]
-            if len(lines) < status["connection_count"] else []))
+    deadline = time.monotonic() + SWEEP_TIMEOUT_S
+    while len(lines) < status["connection_count"] and time.monotonic() < deadline:
+        time.sleep(0.1)
+        wait_until_empty(find_current_leaks)
     if len(lines) != status["connection_count"]:
         raise CheckError(f"{len(lines)} records, but connection_count={status['connection_count']}")
     with traffic.history_path.open() as history_file:
