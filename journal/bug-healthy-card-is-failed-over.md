@@ -13,3 +13,11 @@
 **Cost.** A slow card whose every reply takes over 100 ms goes up to 50 ms later.
 
 **Test.** `two_stalls_below_the_suspicion_timeout_fail_over_no_card`, on 16 seeds. The real runs were not repeated, and may have had other causes too.
+
+## The interface card of a slow card
+
+**Found by** `two_cards_that_stay_slow_replace_each_other_only_once`, when another change moved its schedule. It had failed in 1 of 16 seeds before.
+
+**Cause.** A card that returns at a tenth of its speed answers probes promptly, but leaves a link's packets unanswered. The link counted as failed, and the tie took the healthy interface card.
+
+**Fix.** A card that was recently slow explains the overdue links to it for as long as a stalled one does. **Cost.** A cut of a link to such a card is failed over up to `max_stall_ms` later.

@@ -129,7 +129,10 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   }
   find_one_way_members(members, now, suspicions);
   if (has_reports) {
-    verifier_.find_failed_links(members, now, suspicions);
+    const auto is_slow = [&](NodeId node) {
+      return slow_card_monitor_.was_recently_slow(node, now);
+    };
+    verifier_.find_failed_links(members, now, is_slow, suspicions);
   }
   if (suspicions.empty() && members.get_members() == state_.get_members()) {
     suspicions = select_slow_part(state_, slow_card_monitor_, verifier_, now);

@@ -298,6 +298,7 @@ void ReportVerifier::record_cut(const LinkSuspect& suspect, TimePoint now) {
 }
 
 void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now,
+                                       const std::function<bool(NodeId)>& is_slow,
                                        Suspicions& suspicions) {
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
@@ -307,7 +308,8 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
       // A card that is short of CPU time explains its overdue links, but only for a while.
       const bool is_explained = now - link.first_report_time < stall_limit_ &&
-                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
+                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now) ||
+                                 is_slow(nodes.second));
       // An overloaded service card must not move all embedded cards' packets to a few standalone
       // ones. See journal/embedded-steering.md.
       const Duration timeout =

@@ -47,8 +47,10 @@ class ReportVerifier {
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
-  /// Covers the links that `suspicions` does not explain yet.
-  void find_failed_links(const MemberTable& members, TimePoint now, Suspicions& suspicions);
+  /// Covers the links that `suspicions` does not explain yet. A card for which `is_slow` holds
+  /// explains its own for a while.
+  void find_failed_links(const MemberTable& members, TimePoint now,
+                         const std::function<bool(NodeId)>& is_slow, Suspicions& suspicions);
   /// Returns the first probe deadline after `now`.
   TimePoint get_next_deadline(TimePoint now) const;
 

@@ -282,8 +282,9 @@ bool SlowCardMonitor::has_kept_up(NodeId node, TimePoint now) const {
 }
 
 bool SlowCardMonitor::was_recently_slow(NodeId node, TimePoint now) const {
-  return records_.at(node).slow_suspicion_end_time >
-         now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
+  return records_.contains(node) &&
+         records_.at(node).slow_suspicion_end_time >
+             now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
 }
 
 // A card without load shows no rate, so `suspect` may have recovered, whereas `node` does harm now.
