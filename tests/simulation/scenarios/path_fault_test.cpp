@@ -98,9 +98,12 @@ class NarrowPathTest : public PathFaultTest, public testing::WithParamInterface<
  protected:
   /// Only the host of card 3 has an interface card, so no request or verdict uses the path from
   /// the host of card 1 to that of card 2.
-  Cluster& cluster_ = start_cluster(3, 2, 1);
+  Cluster& start_three_hosts() { return start_cluster(3, 2, 1); }
 
-  HostPort& get_path() { return cluster_.get_member(1).host.paths[&cluster_.get_member(2).host]; }
+  HostPort& get_path() {
+    Cluster& cluster = loaded_->cluster;
+    return cluster.get_member(1).host.paths[&cluster.get_member(2).host];
+  }
 
   LoadReport run_flood_on_narrow_path() {
     environment_.run_for(2s);
@@ -114,12 +117,13 @@ class NarrowPathTest : public PathFaultTest, public testing::WithParamInterface<
 };
 
 TEST_P(NarrowPathTest, path_that_is_too_narrow_for_the_writes_fails_no_saved_packet) {
-  ASSERT_EQ(&cluster_.get_member(kFirstInterfaceCardId).host, &cluster_.get_member(3).host);
+  Cluster& cluster = start_three_hosts();
+  ASSERT_EQ(&cluster.get_member(kFirstInterfaceCardId).host, &cluster.get_member(3).host);
   const LoadReport report = run_flood_on_narrow_path();
   EXPECT_EQ(report.failed_saved_packet_count, 0);
   EXPECT_LE(report.max_saved_delay, 1s);
   ASSERT_EQ(get_suspected_ids().size(), 2);
-  EXPECT_THAT(cluster_.get_state().find_card(get_suspected_ids().front())->failure_reason,
+  EXPECT_THAT(cluster.get_state().find_card(get_suspected_ids().front())->failure_reason,
               testing::HasSubstr("writes wait only on the path"));
 
   // The congestion gets a flood's connections refused, but only for seconds.
@@ -134,9 +138,11 @@ using TwoHostPathTest = NarrowPathTest;
 
 // See journal/bug-narrow-path-is-not-failed-over.md.
 TEST_P(TwoHostPathTest, narrow_path_between_the_only_service_hosts_fails_no_saved_packet) {
-  cluster_.run_command(RemoveCardsCommand{{3, 6}, ""});
-  const LoadReport report = run_flood_on_narrow_path();
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
+  const bool has_no_failure = holds_for_seeds(8, [&] {
+    start_three_hosts().run_command(RemoveCardsCommand{{3, 6}, ""});
+    return run_flood_on_narrow_path().failed_saved_packet_count == 0;
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_failure));
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, NarrowPathTest, testing::Values(2e4, 4e4, 6e4));
