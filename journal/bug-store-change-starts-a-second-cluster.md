@@ -8,7 +8,7 @@
 
 **Fix.** Before it changes the store, `up` listens at the earlier ports of the controller and the relays. If another host sends a datagram, or an etcd member of another host answers, it exits with 1.
 
-**Test.** `test_store_changes_only_after_a_full_stop`.
+**Tests.** `test_store_changes_only_after_a_full_stop` and `test_store_does_not_change_beside_running_peers`. Listening alone missed a cluster that has a leader, as an independent test showed.
 
 **Cost.** Such an `up` takes 3 s longer. A host that is also cut off still starts a [second cluster](bug-isolated-host-starts-a-second-cluster.md), as with an empty disk, and does not hear the first one later if the relays' ports have changed.
 
