@@ -10,6 +10,8 @@
 
 **Still open.** With service cards on only two hosts, a narrow path looks like an overloaded network, because no other path keeps up. Up to 52,000 packets then timed out in 5 s. `narrow_path_between_the_only_service_hosts_fails_no_saved_packet` is expected to fail.
 
+**Also open, without a test.** An independent test ran `card add` behind a path of 4 Mbit/s that carried its traffic. The copies got a healthy host failed over in 4 of 9 runs, against 0 of 6 before this rule; no packet failed. Suspending the rule while a card of either host fills did not help: the rule for a low rate then failed over healthy cards in 4 of 4 runs.
+
 **Failed attempt.** The guards of a slow card against overload and CPU shortage delayed real failovers by seconds, or for good: the path's other end has backlogs too.
 
 **Test.** `path_that_is_too_narrow_for_the_writes_fails_no_saved_packet`, at three rates. On real processes, five runs at 2 to 4 Mbit/s failed no packet.
