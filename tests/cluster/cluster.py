@@ -1,7 +1,9 @@
 """Runs the flowring executable against a cluster directory."""
 
+import contextlib
 import json
 import os
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +13,8 @@ EXECUTABLE = Path(
     os.environ.get("FLOWRING_EXECUTABLE", REPOSITORY_DIRECTORY / "build/release/flowring")
 ).resolve()
 COMMAND_TIMEOUT_S = 180
+# Half of the distance that `up` keeps between its random first port and any bound UDP port.
+GUARD_PORT_OFFSET = 24
 MEMBER_LISTS = ("service_cards", "interface_cards", "controllers")
 
 
@@ -64,6 +68,7 @@ class Cluster:
         self.executable = executable
         self.command_prefix = command_prefix
         self._processes = []
+        self._guard_sockets = []
 
     def start(self, *arguments, **popen_options):
         """Starts a command in the background and returns its Popen. close() ends it."""
@@ -99,7 +104,21 @@ class Cluster:
         for option, value in defaults.items():
             if not any(str(argument).startswith(option) for argument in arguments):
                 arguments += (option, value)
-        return self.run("up", *arguments)
+        result = self.run("up", *arguments)
+        self._guard_ports()
+        return result
+
+    def _guard_ports(self):
+        """Keeps parallel tests from choosing this host's ports while all its processes are dead."""
+        if self.command_prefix:
+            return
+        controller = self.get_host_state()["controllers"][0]
+        family = socket.AF_INET6 if ":" in controller["ip_address"] else socket.AF_INET
+        self._guard_sockets.append(socket.socket(family, socket.SOCK_DGRAM))
+        # After a repeated `up`, the port is already bound.
+        with contextlib.suppress(OSError):
+            self._guard_sockets[-1].bind(
+                (controller["ip_address"], controller["port"] - GUARD_PORT_OFFSET))
 
     def start_traffic(self, duration_s, connection_count="20k", packet_rate="20k", arguments=()):
         """Starts `generate`, and returns its process once the connections are open."""
@@ -161,4 +180,6 @@ class Cluster:
         for process in self._processes:
             process.kill()
             process.wait()
+        for guard_socket in self._guard_sockets:
+            guard_socket.close()
         self.run("down", "--no-wait")

@@ -107,6 +107,14 @@ def test_hosts_stop_in_turn_after_the_only_controller(start_hosts):
 
 def test_down_does_not_count_the_copies_of_a_crashed_host(start_hosts):
     first_host, second_host = start_hosts(2, 2)
+
+    def is_redundant():
+        status = first_host.wait_until_balanced()
+        return status["same_host_partition_count"] == 0 and all(
+            card["state"] == "active" for card in status["service_cards"])
+
+    # A suspicion during the load of the records would make the crash a second failure.
+    wait_until(is_redundant)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in first_host.get_pids().values():
             os.kill(pid, signal_number)
