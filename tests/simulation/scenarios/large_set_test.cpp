@@ -99,6 +99,18 @@ TEST_F(LargeSetTest, card_has_the_set_when_it_joins_and_the_store_keeps_only_the
   EXPECT_LT(cluster_.get_state().serialize_snapshot().size(), kMaxSetChunkBytes);
 }
 
+TEST_F(LargeSetTest, chunks_count_toward_the_next_snapshot) {
+  const auto has_snapshot = [&] {
+    return !cluster_.store.execute_request({StoreRequest::Kind::kRead, 1, ""}).snapshot.empty();
+  };
+  ASSERT_FALSE(has_snapshot());
+  for (int network = 1; network <= 10; ++network) {  // Each set has nearly 2 MiB.
+    cluster_.run_command(make_load(network));
+  }
+  ASSERT_LT(cluster_.get_state().get_version(), cluster_.config.snapshot_interval);
+  EXPECT_TRUE(environment_.run_until(has_snapshot, 1s));
+}
+
 TEST_F(LargeSetTest, paused_card_catches_up_with_sets_that_were_replaced_meanwhile) {
   for (const int load_count : {1, 3}) {
     e_.pause_process();

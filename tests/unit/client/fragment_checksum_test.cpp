@@ -170,6 +170,15 @@ TYPED_TEST(FragmentChecksumTest, corrupt_icmp_reply_is_decided_by_its_type) {
   }
 }
 
+TYPED_TEST(FragmentChecksumTest, unfragmented_corrupt_icmp_reply_has_its_type_and_code) {
+  constexpr std::uint8_t kReplyType = kIsIpv6<TypeParam> ? 129 : 0;
+  Bytes payload = this->make_segment(ip_protocol::kIcmpOf<TypeParam>, 0, 40);
+  payload[0] = kReplyType;
+  this->submit_fragment(payload, 0);
+  EXPECT_EQ(this->last_descriptor_.kind, PacketKind::kInvalid);
+  EXPECT_EQ(this->last_descriptor_.destination_port, make_icmp_port(kReplyType, 0));
+}
+
 TYPED_TEST(FragmentChecksumTest, intact_datagrams_keep_their_verdicts_on_any_path) {
   for (const std::size_t client_count : {1, 2}) {
     std::vector<Verdict> expected_verdicts;

@@ -25,5 +25,24 @@ TEST_F(ResetLimitTest, right_reset_closes_after_a_failover) {
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(get_record().state, RecordState::kClosed));
 }
 
+TEST_F(ResetLimitTest, late_duplicate_after_a_failover_verifies_no_stale_reset) {
+  const auto get_state_after_stale_reset = [&](bool has_failover) {
+    tracker_.records.clear();
+    complete_handshake();
+    send_from_server(kData, kClientSequence + 1000);
+    send_from_server(kData, kClientSequence + 2000);
+    send_from_server(kData, kClientSequence + 3000);
+    if (has_failover) {
+      tracker_.fail_over();
+    }
+    send_from_server(kData, kClientSequence + 2000);
+    send_from_client(kTcpRst, kClientSequence + 2000);
+    return get_record().state;
+  };
+  ASSERT_EQ(get_state_after_stale_reset(/*has_failover=*/false), RecordState::kEstablished);
+  const RecordState state = get_state_after_stale_reset(/*has_failover=*/true);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(state, RecordState::kEstablished));
+}
+
 }  // namespace
 }  // namespace flowring

@@ -231,6 +231,51 @@ TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
   EXPECT_EQ(scheduler_.get_allocated_count(), 2000);
 }
 
+class AlternatingFragmentTest : public PacketSchedulerTest {
+ protected:
+  static constexpr std::uint16_t kFragmentCount = 100;
+
+  /// Replays first fragments of one flow in alternating directions, and gives each `verdict`.
+  /// Returns the number of round trips.
+  int count_round_trips(ChecksumMode checksum_mode, Verdict verdict) {
+    for (std::uint16_t index = 0; index < kFragmentCount; ++index) {
+      append_packet(
+          index % 2 == 0 ? IpFields{17, 1, 2, index, 0, true} : IpFields{17, 2, 1, index, 0, true},
+          index % 2 == 0 ? make_udp_header(7, 443, 16) : make_udp_header(443, 7, 16));
+      EXPECT_EQ(scheduler_.stage_packet({.link_type = 101,
+                                         .bytes = std::as_bytes(std::span(frames_.back())),
+                                         .checksum_mode = checksum_mode},
+                                        index),
+                nullptr);
+    }
+    int round_trip_count = 0;
+    for (scheduler_.enqueue_staged_packets(); scheduler_.has_ready_packet(); ++round_trip_count) {
+      std::vector<PacketScheduler::SlotIndex> slot_indexes;
+      for (; scheduler_.has_ready_packet(); scheduler_.pop_ready_packet()) {
+        slot_indexes.push_back(scheduler_.peek_ready_packet());
+      }
+      for (const PacketScheduler::SlotIndex slot_index : slot_indexes) {
+        scheduler_.complete_packet(slot_index, verdict);
+      }
+      scheduler_.enqueue_staged_packets();
+    }
+    EXPECT_EQ(scheduler_.get_allocated_count(), 0);
+    return round_trip_count;
+  }
+};
+
+TEST_F(AlternatingFragmentTest, first_fragments_of_both_directions_take_few_round_trips) {
+  for (const ChecksumMode mode : {ChecksumMode::kIgnore, ChecksumMode::kVerifyUnlessOffloaded}) {
+    EXPECT_LE(count_round_trips(mode, make_verdict(Action::kAccept, Reason::kEstablished)), 6);
+  }
+}
+
+// An invalid fragment creates no record, so the order of the next two directions still matters.
+TEST_F(AlternatingFragmentTest, invalid_first_fragments_keep_the_order_of_the_directions) {
+  EXPECT_EQ(count_round_trips(ChecksumMode::kVerifyUnlessOffloaded, kMalformedVerdict),
+            kFragmentCount);
+}
+
 TEST_F(PacketSchedulerTest, no_order_of_fragments_blocks_a_packet) {
   for (int count = 0; count < 20000; ++count) {
     const auto offset = static_cast<std::uint16_t>(random_() % 3 * 8);
