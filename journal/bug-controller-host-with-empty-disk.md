@@ -6,7 +6,7 @@
 
 **Cause.** etcd members were always bootstrapped, and `find_local_controller` skipped the first controller.
 
-**Fix.** `join` starts whichever controller has its address. If another member has a quorum and the local one exits, `start_etcd_member` removes it, adds it again without data, and waits until it is healthy.
+**Fix.** `join` starts whichever controller has its address. If another member has a quorum and the local one exits, `start_etcd_members` removes it, adds it again without data, and waits until it is healthy.
 
 **Tests.** The `empty_disk` cases of `test_host_rejoins_with_all_its_roles`, `test_first_host_rejoins_with_an_old_disk` and `test_replacement_of_the_first_host_joins_with_its_controller`.
 

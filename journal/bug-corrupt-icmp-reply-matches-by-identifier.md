@@ -13,3 +13,5 @@ The same comparison found that a fragmented datagram was `new` although it was s
 **Tests.** `corrupt_icmp_reply_is_decided_by_its_type`, `datagram_shorter_than_its_udp_length_creates_no_record`.
 
 **Cost.** With verification, a first fragment without a UDP checksum also waits for its datagram. Without verification the length is not checked.
+
+**Without the fix.** Both tests fail. But the first passed with only the parser's part undone, which is the reported case. `unfragmented_corrupt_icmp_reply_has_its_type_and_code` fails then.

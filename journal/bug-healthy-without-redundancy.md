@@ -12,4 +12,4 @@
 
 **Cost.** One thread and one small read per second, for each controller and etcd member. A cluster whose controller host was removed for good keeps a warning until that host is replaced.
 
-**Not covered.** Controllers know nothing of supervisors, so a missing one is not reported. Neither is a layout that the operator chose, such as one SQLite controller; `same_host_partition_count` shows copies that share a host.
+**Not covered.** A missing supervisor has [its own fix](bug-dead-supervisor-is-not-reported.md). A layout that the operator chose, such as one SQLite controller, is not reported; `same_host_partition_count` shows copies that share a host.

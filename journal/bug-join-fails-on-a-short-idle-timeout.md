@@ -11,3 +11,5 @@
 **Test.** `test_join_succeeds_if_the_timeouts_cannot_be_raised`.
 
 **Cost.** Such a host runs with short detection timeouts, as if `up --set` had named them.
+
+**Without the fix.** The test fails with the reported error.

@@ -9,7 +9,7 @@
 | 3674d7a | Records are scaled only in the tests of copies, because `overload_of_the_network_makes_no_card_slow` failed 6 of 8 seeds | Passes 8 of 8 | That test runs with both scales. The other scenarios under load stay unscaled |
 | 1d4b69a | `card_that_stays_slow_returns_after_doubling_delays` got longer delays and less load | Passes, with a worst delay near its limit | Both forms run |
 | 1d4b69a | The overloaded network became slower, and suspicions for silence were allowed | Passes | Restored as `uninterrupted_overload_of_a_faster_network_fails_over_no_card` |
-| 1d4b69a | Every scenario idles for a second after it has measured its peak | **Fails.** Without that second, a capped host went after 780 ms in 3 of 4 seeds, and packets waited over 1 s | `host_that_is_capped_just_after_an_overload_loses_its_load` is [expected to fail](bug-slow-host-fails-other-hosts-packets.md) |
+| 1d4b69a | Every scenario idles for a second after it has measured its peak | **Fails.** Without that second, a capped host went after 780 ms in 3 of 4 seeds, and packets waited over 1 s | `host_that_is_capped_just_after_an_overload_loses_its_load` passes since [its fix](bug-slow-host-fails-other-hosts-packets.md) |
 | b5999ff | Rule 9's scenario and `delayed_expiry_empties_both_copies` use a lone SYN for an established connection; the first also a deletion for an expiry, and one verdict for two | Their setup is impossible: an owner no longer expires a record whose age its replica lacks | `unreplicated_expiry_test.cpp` has both with an established connection. The second keeps every assertion. The first has the earlier schedule and both verdicts, but asserts that the owner keeps the record, and no longer that the packet waits. An attempt to let a retired owner expire the record while the packet waits was dropped: that could outlast `max_hold_ms`, and its record count did not prove an expiry |
 | b5999ff | The successor of a suspected owner awaits a backfill only if a replica is retired too | It asserted the wait that this commit removed | Unchanged. `suspected_owner_test.cpp` asserts the verdicts that the wait protected |
 | d851f7e | A later fragment may wait once, and once more for each kind of move, in place of twice | Not rerun | Unchanged. It is stricter without a move, and looser only with both, where the wait does restart twice. The manual was changed to say so in the same commit |
@@ -36,7 +36,9 @@ Any change to the product gives each scenario another schedule, so one of these 
 
 A model that wrote none of the changes read every removed or altered line of `tests` from 09ed483, and from e6a34d2, to b3816b5. `bench/faults` did not change. A row rests on reading alone unless it gives a result.
 
-### Weaker, and still so
+### Weaker at b3816b5
+
+The first two rows, and those of `test_multiple_faults.py`, `test_hosts.py` and `unit_hosts.py`, have been undone since. The others remain.
 
 | File | Change | Judgment |
 |---|---|---|
@@ -75,3 +77,20 @@ A model that wrote none of the changes read every removed or altered line of `te
 | `record_lifetime_test.cpp`, `packet_parser_test.cpp`, `sizing_test.cpp`, `bridge_test.cpp`, `test_redundancy_health.py` | Rightly changed with their fixes. `bridge_test.cpp` lost the test of a removed class |
 | `test_command_order.py`, `test_card_commands.py` | As strict: only the mocks changed, mainly their certificates |
 | The other files that lost lines | As strict: removed markers of expected failures, moved fixtures, changed signatures and added cases |
+
+## Second independent check
+
+A model that wrote none of the changes read those to the simulator, its checker, `tests/support` and `bench/faults` from 3b3a56b to d028a65, and the changed tests of re-sent packets.
+
+| Change | Judgment at d028a65 |
+|---|---|
+| `get_max_dating_error` lets a record outlast its timeout by up to 100 ms | **Weaker than the promise.** It is largest for a flow's first packet on an ingress, although any flow renews the clock reading. Without it, 1 of 4,000 seeds fails: 449, with embedded clients |
+| `may_have_lost_result` lets data that has waited for `max_hold_ms` act twice or out of order | **Wider than the known issue,** which is a UDP flow's first datagram, but no weaker than before. Limited to UDP, it fails no further seed of those 4,000 |
+| The same function excuses a declared loss or a rollback | Promise 2 excepts those |
+| The audit waits up to 25 s until the count equals the listing | Longer than the promised sweep of 10 s. The earlier check was wrong, since a listing omits expired records |
+| A restarted interface card closes its sessions | As the daemon does. A run without faults now permits no second attempt |
+| The tests of the last reachable card accept closes | Rightly changed with [the fix](bug-last-card-forgets-a-close.md). The undone close is an expected failure |
+| The soak fails no host with over half of the service cards | Such a host is a single failure only up to 55.7% |
+| `connection_model.cpp`, the other excuses for re-sent packets, `test_multiple_faults.py`, `unit_hosts.py` | Stricter |
+
+The checker has an older gap: it accepts a record's expiry at any time until the verdict, so it cannot find a record that expires while its packet waits.

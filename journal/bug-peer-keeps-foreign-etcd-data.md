@@ -14,3 +14,5 @@
 **Test.** `test_peer_gives_up_the_etcd_data_of_another_member_list`.
 
 **Cost.** None.
+
+**Without the regression's fix.** `test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up` fails: a peer moves its valid data away, and its `join` times out.

@@ -21,3 +21,16 @@ The same test then found that a retry mixed datagrams with one identifier, so de
 (`fragment_is_not_submitted_again_after_its_identifier_was_reused`). Fragments that precede their first now wait for that one, and not for all earlier packets.
 
 **Cost.** 3 MiB for the table of datagrams. In an overload, a capture that reuses identifiers quickly still gets `refused overload`.
+
+**Without the fixes.** Each part was undone alone. Two had no test, and got one.
+
+| Part | Tests that fail |
+|---|---|
+| The first fix | `fragment_does_not_wait_for_another_connection`, `refused_fragments_of_a_datagram_can_be_submitted_again` |
+| First fragments are data packets, also verified ones | Only the added `first_fragments_of_both_directions_take_few_round_trips` |
+| An invalid one restores the order of the directions | Only the added `invalid_first_fragments_keep_the_order_of_the_directions` |
+| No wait for another datagram of the bucket; early fragments wait for their first | `fragment_does_not_wait_for_another_connection`, for each |
+| The retry of an orphan | `orphan_is_retried_only_if_a_packet_was_refused_during_its_wait` |
+| No retry after an identifier's reuse | `fragment_is_not_submitted_again_after_its_identifier_was_reused` |
+
+The last two tests check the conditions. None checks that `replay.cpp` uses them.

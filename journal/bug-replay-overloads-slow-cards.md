@@ -10,3 +10,5 @@
 
 **Still open.** A card that needs over 100 ms for those packets is busy for 200 ms in a row anyway, and the first case still ended as critical in two of three runs on a machine with three runnable
 threads for each CPU. `scan_does_not_overload_a_starved_card` is expected to fail. A window that follows the latency was not tried.
+
+**Without the fix.** `scan_does_not_overload_a_card_that_needs_the_pause_for_its_queue` fails.

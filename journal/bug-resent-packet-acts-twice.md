@@ -72,8 +72,8 @@ An independent test of this fix found two regressions:
 | Symptom | Cause | Test |
 |---|---|---|
 | A re-sent INIT that a policy load had denied got `accept new`, and no record ever existed | It kept the verdict of a preparation that had found no record. Such a chunk is now decided anew | `lost_init_is_not_accepted_after_a_policy_load_denies_it` |
-| An interface card did not refuse an INIT flood before saved packets | It did not take the INIT's preparation for an opening packet. It now also counts a preparation that fails | `growing_queue_refuses_and_counts_the_preparations_of_an_init_flood` |
-| After a refused INIT, the last reachable card dropped the rest of the handshake as invalid | It did not take a preparation for its chunk. An earlier reproducer found this third one | `preparation_of_a_cookie_echo_on_a_closed_record_is_a_handshake_step` |
+| An interface card did not refuse an INIT flood before saved packets | It did not take the INIT's preparation for an opening packet. It now also counts a preparation that fails | `growing_queue_refuses_and_counts_an_init_flood` |
+| After a refused INIT, the last reachable card dropped the rest of the handshake as invalid | It did not take a preparation for its chunk. An earlier reproducer found this third one | `cookie_echo_on_a_closed_record_is_a_handshake_step` |
 
 ## Tests
 
@@ -92,7 +92,7 @@ test, with untimed pauses, passed without the fix: it now stalls the service car
 
 ## Cost
 
-A FIN or an RST takes two requests. If its lookup is refused or times out, the cards' counters miss that packet, as they do for an
+These figures precede [rule 18](bug-resent-packet-changes-its-result.md), which removed the second request and the excuses of the checker. A FIN or an RST took two requests. If its lookup is refused or times out, the cards' counters miss that packet, as they do for an
 ICMP error. Each packet is hashed in the client, and enters and leaves a hash table.
 
 `generate --connections 1M --packet-rate max --workers 1`, three service and two interface cards, all on four CPUs of a machine with a

@@ -11,3 +11,5 @@
 **Cost.** After a second failure, a merge can leave such a packet with an indeterminate result, and so with `timeout`.
 
 **Test.** `resent_datagrams_of_a_saved_flow_log_no_results`.
+
+**Without the fix.** The test fails.

@@ -22,7 +22,7 @@ On a quiet machine the attempt's own cost was smaller: one client reached 14, 20
 Neither outage returned. But falling back takes one more write of every active record, just when the stream is behind. With the policed path, 799, 0 and 0 saved packets failed in three runs on a busy machine, and two had waits of about 1 s. Without the patch none failed, and none waited over 340 ms.
 That backlog grows with the table, which had only 20,000 connections. The patch also leaves the bug after each overload, and was not applied. A further attempt should let one stream item revoke the saved numbers of a whole partition.
 
-**Test.** `right_reset_closes_after_a_failover` is expected to fail.
+**Test.** `right_reset_closes_after_a_failover` and `late_duplicate_after_a_failover_verifies_no_stale_reset` are expected to fail.
 
 ## A forged ACK: open
 

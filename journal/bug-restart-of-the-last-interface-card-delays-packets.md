@@ -16,3 +16,5 @@
 **Cost.** About 12 more discovery datagrams for each known address, whenever a client loses its last card.
 
 **Tests.** `last_card_is_discovered_soon_after_its_restart`, `successor_of_a_closing_last_card_is_discovered_soon`. A random run without faults now fails if any packet but a later fragment is sent again.
+
+**Without the fix.** `successor_of_a_closing_last_card_is_discovered_soon` fails if the search starts only at the exit.

@@ -6,7 +6,7 @@
 
 **Cause.** The wait for the rebalance failed like the wait for the cards' admission.
 
-**Fix.** Once the cards are members and `status` shows a rebalance, that timeout is a warning. At first any leader sufficed, and an independent test showed a `join` that succeeded with only suspected cards.
+**Fix.** Once the cards are members and `status` shows a rebalance, that timeout is a warning. At first any leader sufficed, and an independent test showed [a `join` that succeeded with only suspected cards](bug-join-succeeds-although-its-cards-are-suspected.md).
 
 **Test.** `test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout`.
 

@@ -15,3 +15,5 @@
 **Regression.** An independent test showed that a repetition of the changing `up` took its own waiting hosts for the old cluster. It now skips the check (`test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up`).
 
 **Rejected.** Keeping the relays' ports. The original `up` would choose others on an empty disk, and the further controllers would have the ids of running cards.
+
+**Without the later fixes.** `test_store_does_not_change_beside_running_peers` fails if `up` does not ask the etcd members. `test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up` fails if a repeated `up` checks again.
