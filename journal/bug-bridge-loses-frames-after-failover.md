@@ -49,6 +49,7 @@ of its source, which can delay it by one datagram of a slower class. See `new_da
 **Cause.** The thread was chosen by both addresses. **Fix.** Packet sockets choose it by the source. **Test.** `test_threads_keep_the_order_of_one_source`.
 
 **Cost.** All connections of one source share a thread. DPDK devices still hash both addresses: hashing one needs hardware to test.
+No test can show that here: the bridge refuses several queues on veth, and the peer of a memif device chooses the queue itself.
 
 ## DPDK took its own limit for congestion
 

@@ -81,19 +81,22 @@ def test_combined_tunnel_frames_are_forwarded(
 
 
 @on_one_backend
-def test_partly_refused_combined_frame_duplicates_no_segment(topology, cluster):
+@pytest.mark.parametrize("tags", [(), (0x88A8, 5), (0x8100, 5, 0x8100, 6)],
+                         ids=["untagged", "802.1ad", "two_tags"])
+def test_partly_refused_combined_frame_duplicates_no_segment(topology, cluster, tags):
     # With GRO, a veth device drops the frames beyond its ring of 256. It combines none with URG.
     topology.server.run("ethtool", "-K", "eth0", "gro", "on")
     topology.firewall.run("ethtool", "-K", "outside", "tso", "off")
     load_rules(cluster, "accept")
     start_bridge(cluster)
     urgent_flag = 0x20
-    frame = build_frame(FLOW.build_tcp(ACK | urgent_flag, 0, 1, 40_000), 0x0800)
+    frame = build_frame(FLOW.build_tcp(ACK | urgent_flag, 0, 1, 40_000), *tags, 0x0800)
+    tcp_offset = 34 + 2 * len(tags)
     # NEEDS_CSUM, GSO_TCPV4, header length, segment size, checksum start and offset.
-    offload_header = struct.pack("<BB4H", 1, 1, 54, 100, 34, 16)
+    offload_header = struct.pack("<BB4H", 1, 1, tcp_offset + 20, 100, tcp_offset, 16)
     segments = exchange_ordered_frames(
         topology.subscriber, topology.server, [frame], 400, offload_header)
-    sequences = [int.from_bytes(segment[38:42], "big") for segment in segments]
+    sequences = [int.from_bytes(segment[tcp_offset + 4:][:4], "big") for segment in segments]
     assert sequences == list(range(0, 40_000, 100))
 
 
@@ -107,6 +110,34 @@ def test_combined_frame_with_an_outer_tag_needs_no_larger_mtu(topology, cluster)
     segments = exchange_ordered_frames(
         topology.subscriber, topology.server, [frame], 5, offload_header)
     assert [len(segment) for segment in segments] == [1518] * 5
+
+
+@on_one_backend
+@pytest.mark.parametrize("protocol", ["tcp", "udp"])
+def test_segments_with_an_outer_tag_equal_those_of_the_kernel(topology, cluster, protocol):
+    """Without the offloads, the subscriber's kernel segments the frame and computes checksums."""
+    if protocol == "tcp":
+        packet = bytearray(FLOW.build_tcp(ACK, 0, 1, 12 + 5 * 1448 - 7))
+        packet[32] = 8 << 4  # Makes the first 12 bytes of the payload options.
+        packet[40:52] = bytes([1]) * 12
+        offload_header, field_offset = struct.pack("<BB4H", 1, 1, 70, 1448, 38, 16), 36
+    else:
+        payload = bytes(range(255)) * 28
+        packet = bytearray(
+            FLOW.build_ip(17, struct.pack("!4H", 4000, 443, 8 + len(payload), 0) + payload))
+        offload_header, field_offset = struct.pack("<BB4H", 1, 5, 46, 1472, 38, 6), 26
+    pseudo_header_sum = int.from_bytes(packet[12:20], "big") + packet[9] + len(packet) - 20
+    struct.pack_into("!H", packet, field_offset, pseudo_header_sum % 0xFFFF)
+    frame = build_frame(bytes(packet), 0x88A8, 5, 0x0800)
+    topology.firewall.run("ethtool", "-K", "outside", "tx", "off")
+    load_rules(cluster, "accept")
+    start_bridge(cluster)
+    segments = exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], 5, offload_header)
+    topology.subscriber.run("ethtool", "-K", "eth0", "tx", "off")
+    topology.firewall.configure("link set outside mtu 1504")
+    assert segments == exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], 5, offload_header)
 
 
 @on_one_backend

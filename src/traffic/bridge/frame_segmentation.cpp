@@ -2,6 +2,7 @@
 
 #include <linux/if_ether.h>
 
+#include <algorithm>
 #include <cstring>
 #include <optional>
 
@@ -75,8 +76,11 @@ std::optional<Layer> find_inner_layer(PacketView frame, const Layer& outer,
 /// Rewrites the headers of one segment, which start as a copy of the combined frame's.
 class SegmentWriter {
  public:
-  SegmentWriter(std::vector<std::byte>& bytes, std::size_t segment_index)
-      : bytes_(bytes), view_(bytes, bytes.size()), segment_index_(segment_index) {}
+  SegmentWriter(SocketFrame& segment, std::size_t segment_index)
+      : offload_(segment.offload),
+        bytes_(segment.bytes),
+        view_(bytes_, bytes_.size()),
+        segment_index_(segment_index) {}
 
   void update_tcp_header(std::size_t offset, std::size_t payload_offset, bool is_last) {
     constexpr unsigned kFinAndPushFlags = 0x09;
@@ -103,10 +107,15 @@ class SegmentWriter {
     const PacketView addresses = is_ipv6 ? view_.get_suffix(ip_offset + 8).get_prefix(32)
                                          : view_.get_suffix(ip_offset + 12).get_prefix(8);
     const std::size_t pseudo_header_sum = fold_words(addresses) + protocol + segment.get_length();
-    if (protocol == ip_protocol::kTcp) {
+    if (protocol == ip_protocol::kUdp) {
+      write_uint16(offset + 4, segment.get_length());
+    }
+    if ((offload_.flags & OffloadHeader::kNeedsChecksumFlag) != 0) {
+      write_uint16(offset + (protocol == ip_protocol::kTcp ? 16 : 6),
+                   pseudo_header_sum % kChecksumModulus);
+    } else if (protocol == ip_protocol::kTcp) {
       write_checksum(offset + 16, segment, pseudo_header_sum);
     } else if (protocol == ip_protocol::kUdp) {
-      write_uint16(offset + 4, segment.get_length());
       if (!is_tunnel || segment.read_uint16(6) != 0) {
         write_checksum(offset + 6, segment, pseudo_header_sum, true);
       }
@@ -128,6 +137,7 @@ class SegmentWriter {
     write_uint16(offset, sum != 0 || is_zero_reserved ? kChecksumModulus - sum : 0);
   }
 
+  const OffloadHeader& offload_;
   std::vector<std::byte>& bytes_;
   PacketView view_;
   std::size_t segment_index_;
@@ -147,10 +157,7 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_
       read_layer(view, bytes.size() - find_payload(bytes, {}).bytes.get_length());
   const bool has_offsets = (offload.flags & OffloadHeader::kNeedsChecksumFlag) != 0;
   const bool is_tunnel = outer && has_offsets && offload.checksum_start != outer->transport_offset;
-  // A packet socket lets only a combined frame exceed the MTU by other tags than one of 802.1Q.
-  const bool has_plain_header =
-      outer && outer->ip_offset <= ETH_HLEN + 4 && view.read_uint16(ETH_HLEN - 2) != ETH_P_8021AD;
-  if (!outer || (has_offsets && !is_tunnel && !(is_forced && has_plain_header))) {
+  if (!outer || (has_offsets && !is_tunnel && !is_forced)) {
     return {};
   }
   const std::optional<Layer> inner =
@@ -166,12 +173,25 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_
     return {};
   }
   const std::size_t header_length = inner->transport_offset + transport_length;
+  // A packet socket lets only a combined frame exceed the MTU by other tags than one of 802.1Q.
+  // The kernel transmits one that is within its segment size as an ordinary frame.
+  OffloadHeader segment_offload;
+  if (has_offsets && !is_tunnel &&
+      (outer->ip_offset > ETH_HLEN + 4 || view.read_uint16(ETH_HLEN - 2) == ETH_P_8021AD)) {
+    segment_offload = offload;
+    segment_offload.header_length = static_cast<std::uint16_t>(header_length);
+    // It counts the TCP options as payload, and reserves UINT16_MAX.
+    segment_offload.segment_size = static_cast<std::uint16_t>(
+        std::min<std::size_t>(offload.segment_size + transport_length, UINT16_MAX - 1));
+  }
   std::vector<SocketFrame> segments;
   for (std::size_t offset = header_length; offset < bytes.size(); offset += offload.segment_size) {
     const std::size_t length = std::min<std::size_t>(offload.segment_size, bytes.size() - offset);
     segments.push_back(
-        {{}, {}, concatenate_bytes({bytes.first(header_length), bytes.subspan(offset, length)})});
-    SegmentWriter writer(segments.back().bytes, segments.size() - 1);
+        {{},
+         segment_offload,
+         concatenate_bytes({bytes.first(header_length), bytes.subspan(offset, length)})});
+    SegmentWriter writer(segments.back(), segments.size() - 1);
     if (is_tcp) {
       writer.update_tcp_header(inner->transport_offset, offset - header_length,
                                offset + length == bytes.size());

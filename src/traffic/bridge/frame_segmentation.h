@@ -9,7 +9,8 @@ namespace flowring::bridge {
 /// Splits a combined frame that a packet socket cannot transmit into its segments, and computes
 /// their checksums. Those are the frames of a UDP, GRE or IP tunnel, which an OffloadHeader cannot
 /// describe, and those of a GRO list or of LRO, which lack the checksum offsets. Returns no segment
-/// for any other frame, unless `is_forced` and it has at most an 802.1Q tag.
+/// for any other frame, unless `is_forced`. If such a frame has other tags than one of 802.1Q, each
+/// segment is a combined frame of one segment, whose transport checksum the kernel computes.
 ///
 /// Requires that a device has verified the transport checksum, or has yet to compute it.
 std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_forced = false);
